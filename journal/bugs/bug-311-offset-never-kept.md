@@ -55,3 +55,5 @@ The first retries again after an upgrade, and after a restore.
 ## The cost
 
 Such a retry reads events for up to 5 s.
+
+**Closed since.** The search and its tests are deleted, because it could acknowledge records that were never stored. A retry of an old row's last record batch succeeds with no offset, and any other times out.

@@ -26,8 +26,6 @@ impl ClusterVersion {
     pub const ESCROW: Self = Self(2);
     /// Partitions' logs may hold Sweep and Retime commands, and their checkpoints a time basis.
     pub const LIFETIMES: Self = Self(3);
-    /// A Kafka producer's row may list its recent record batches.
-    pub const RECENT_RECORD_BATCHES: Self = Self(3);
     /// Sub-batches may hold escrow adds whose aborts wait for the undecided adds, and adds that keep
     /// a shared lock until their events have offsets.
     pub const EXACT_ESCROW: Self = Self(3);

@@ -13,7 +13,6 @@ mod placement;
 mod produced_batch;
 mod producer_id;
 mod resumption;
-mod search;
 mod sequence;
 
 use std::collections::HashMap;

@@ -107,7 +107,7 @@ impl<H: BrokerBackend> Broker<H> {
         timeout: Duration,
     ) -> Result<ProducerState, KafkaError> {
         let key = ResumePoint::key(producer);
-        let state = ProducerState::after_gap(gap.state, gap.sequence, &self.backend.map());
+        let state = ProducerState::after_gap(gap.state, gap.sequence);
         let old = self.get(key.clone(), timeout).await?;
         let decoded = old.clone().and_then(ResumePoint::decode);
         let point = gap.next_point(decoded, producer_id::second(self.backend.now()))?;

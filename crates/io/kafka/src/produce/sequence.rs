@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
-use kore_control::{ClusterMap, ClusterVersion};
+use kore_control::ClusterMap;
 use kore_model::producer_offsets::{self, RECENT_MAX};
 use kore_model::{
     AbortReason, Batch, Catalog, Event, Expect, Invalid, Key, NotAttempted, Offset, PRODUCERS,
@@ -31,7 +31,6 @@ use kore_model::{
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::resumption::Gap;
-use super::search::Search;
 use super::{AppendAttempt, first_offset, producer_id};
 use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend, TopicPartition};
@@ -213,15 +212,9 @@ impl ProducerState {
 
     /// The state in which the producer continues here after a gap. The row must not seem to
     /// [omit](Self::may_omit) what was skipped, so if it lists nothing, it gets an empty record batch.
-    pub fn after_gap(old: Option<Self>, sequence: ProducerSequence, map: &ClusterMap) -> Self {
+    pub fn after_gap(old: Option<Self>, sequence: ProducerSequence) -> Self {
         let mut state = Self::before(old, sequence);
-        if map.cluster_version >= ClusterVersion::RECENT_RECORD_BATCHES {
-            state.recent[0].get_or_insert(AppendedBatch {
-                first: sequence.first,
-                count: 0,
-                digest: 0,
-            });
-        }
+        state.recent[0].get_or_insert(AppendedBatch { first: sequence.first, count: 0, digest: 0 });
         state
     }
 
@@ -235,6 +228,14 @@ impl ProducerState {
 
     pub fn next_sequence(self) -> NextSequence {
         self.next_sequence
+    }
+
+    /// Checks that a record batch whose sequence numbers have been passed is the one that passed them.
+    fn check_retry(self, sequence: ProducerSequence, digest: u64) -> Result<(), KafkaError> {
+        if self.is_last(sequence, digest) || self.is_recent(sequence, digest) {
+            return Ok(());
+        }
+        Err(if self.may_omit(sequence) { cannot_tell() } else { not_a_retry() })
     }
 
     fn is_last(self, sequence: ProducerSequence, digest: u64) -> bool {
@@ -286,8 +287,8 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Commits `batch` if `sequence` is next, and recognizes a retry. Returns what the next record
-    /// batch needs to know, and this one's offset unless it committed before cluster version 3 and
-    /// [cannot be found](super::search).
+    /// batch needs to know, and this one's offset unless it committed before cluster version 3, which
+    /// kept none.
     pub(super) async fn commit_in_sequence(
         &self,
         attempt: &mut AppendAttempt<'_>,
@@ -320,14 +321,8 @@ impl<H: BrokerBackend> Broker<H> {
             };
             state = Some(Box::pin(self.resume(&key, gap, timeout)).await?);
         }
-        let events = batch.events.iter().map(|append| &append.event);
-        let duplicates = events.clone().filter(|_| check == SequenceCheck::Duplicate);
-        let duplicates: Vec<_> = duplicates.cloned().collect();
-        let digest = digest(events);
-        let mut after = ProducerState::after(state, sequence, digest);
-        if map.cluster_version < ClusterVersion::RECENT_RECORD_BATCHES {
-            after.recent = Default::default();
-        }
+        let digest = digest(batch.events.iter().map(|append| &append.event));
+        let after = ProducerState::after(state, sequence, digest);
         let (from, expect) = match check {
             SequenceCheck::Next | SequenceCheck::Early => (
                 state.map(|it| it.next_sequence),
@@ -374,42 +369,17 @@ impl<H: BrokerBackend> Broker<H> {
             }
             Response::Final(Err(AbortReason::ConditionFailed { .. }))
             | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused)) => {
-                let is_last = state.is_some_and(|it| it.is_last(sequence, digest));
-                let is_listed = is_last || state.is_some_and(|it| it.is_recent(sequence, digest));
-                if !is_listed && !state.is_some_and(|it| it.may_omit(sequence)) {
-                    return Err(not_a_retry());
-                }
-                Box::pin(self.late_offset(attempt, &key, after, &duplicates, is_listed)).await?
+                state.ok_or_else(not_a_retry)?.check_retry(sequence, digest)?;
+                let offsets =
+                    Key { bytes: producer_offsets::key(&key.bytes).into(), ..key.clone() };
+                let offsets = self.get(offsets, timeout).await?;
+                offsets.and_then(|row| producer_offsets::find(&row, &after.encode()))
             }
             response => Some(first_offset(response)?),
         };
         // After a duplicate, the row may be further on, so the next record batch has to read it.
         let is_duplicate = check == SequenceCheck::Duplicate;
         Ok((if is_duplicate { PriorSequence::Unknown } else { committed() }, first))
-    }
-
-    /// The offset of a duplicate whose request ID has expired. It left the producer's row as `after`,
-    /// if it is a retry at all. Unless that row lists it, only the stored events can show that.
-    async fn late_offset(
-        &self,
-        &AppendAttempt { topic_partition, timeout, .. }: &AppendAttempt<'_>,
-        key: &Key,
-        after: ProducerState,
-        wanted: &[Event],
-        is_listed: bool,
-    ) -> Result<Option<Offset>, KafkaError> {
-        let offsets = Key { bytes: producer_offsets::key(&key.bytes).into(), ..key.clone() };
-        let offsets = self.get(offsets, timeout).await?;
-        if let Some(kept) = offsets.and_then(|row| producer_offsets::find(&row, &after.encode())) {
-            return Ok(Some(kept));
-        }
-        self.backend.catch_up(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)?;
-        let deadline = tokio::time::Instant::now() + timeout;
-        let search = Search { backend: &self.backend, topic_partition, wanted, deadline };
-        if !is_listed && !search.is_stored().await.ok_or_else(cannot_tell)? {
-            return Err(not_a_retry());
-        }
-        Ok(search.only_copy().await)
     }
 
     pub(super) async fn get(
@@ -484,7 +454,7 @@ fn request_id(
 }
 
 /// Hashes everything in the events except their timestamps.
-pub fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
+fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
     let mut hasher = Xxh3Default::new();
     let mut add = |field: Option<&[u8]>| {
         hasher.update(&field.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());

@@ -1,23 +1,20 @@
 //! What producers send is committed whole, once and in order.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{
     ApiVersionsRequest, FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest,
 };
-use kore_local::{Cluster, Options};
+use kore_local::Options;
 use kore_model::{
-    Batch, ClockState, Event, Header, Key, Offset, PRODUCERS, Retention, StreamPartition,
-    Timestamp, limits,
+    Batch, Event, Header, Key, Offset, PRODUCER_ROW_HEAD_BYTES, PRODUCERS, Retention,
+    StreamPartition, Timestamp, limits,
 };
 use tokio::io::AsyncWriteExt;
 
 use super::wire::*;
-use crate::backup;
-use crate::clocks::{HOUR, WallClock, until_all_are};
-use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, until};
 
 /// Its ID says that it began in 2001.
@@ -202,165 +199,49 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     assert_eq!(kore.values(0).await, numbers(21));
 }
 
-async fn at_version_2(nodes: usize) -> (Kore, Wire) {
-    let mut kore = Kore::start_with(version_2(nodes)).await;
-    kore.settle().await;
-    let wire = Wire::to(&kore, 0).await;
+/// The key of one of [`PRODUCER`]'s rows for partition 0.
+fn producer_row(kore: &Kore, suffix: &str) -> Key {
+    let catalog = &kore.client.map().catalog;
+    let stream = catalog.stream(&STREAM.into()).unwrap();
+    let partition = catalog.raft_partition(stream, StreamPartition(0)).unwrap();
+    let mut routing_keys = (0..).map(|n: u64| n.to_string());
+    let routing_key = routing_keys.find(|it| catalog.partition_of_key(it.as_bytes()) == partition);
+    let name = format!("{}/{PRODUCER:x}{suffix}", stream.id);
+    Key::new(PRODUCERS, name).routed_by(routing_key.unwrap())
+}
+
+/// Stores two record batches, leaves their producer's rows as cluster version 2 did, and waits until
+/// their request IDs have expired.
+async fn with_an_old_row() -> (Kore, Wire) {
+    let id_window = Some(Duration::from_secs(2));
+    let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    for first in [0, 10] {
+        assert_eq!(insist(&mut wire, ten(first)).await, Ok(first.into()));
+    }
+    let row = producer_row(&kore, "");
+    let head = kore.value(&row).await.unwrap().slice(..PRODUCER_ROW_HEAD_BYTES);
+    let old_form = Batch::new().put(row, head).delete(producer_row(&kore, "/offsets"));
+    kore.client.commit(old_form).await.unwrap();
+    until("the request IDs have expired", async || {
+        wire.produce(0, ten(0)).await != Ok(0) && insist(&mut wire, ten(10)).await != Ok(10)
+    })
+    .await;
     (kore, wire)
 }
 
-fn version_2(nodes: usize) -> Options {
-    let (id_window, flags) = (Some(Duration::from_secs(2)), vec!["--max-cluster-version=2".into()]);
-    Options { id_window, flags, ..Kore::options(nodes) }
-}
-
-/// The first record batch of the `n`th of many producers that send the same record.
-fn same(n: i64) -> Bytes {
-    stamped(PRODUCER + 1 + n, 0, 0, &events(["same"]))
-}
-
-/// Retries [`same`] until its request ID has expired. No event then shows which copy is whose.
-async fn until_offset_is_unknown(wire: &mut Wire, n: i64, offset: i64) {
-    until("the request ID has expired", async || {
-        let answer = insist(wire, same(n)).await.unwrap();
-        assert!(answer == offset || answer < 0, "offset {offset} was reported as {answer}");
-        answer < 0
-    })
-    .await;
-}
-
-/// With several nodes, a row's lifetime begins a little after the commit time of its batch's events.
+/// A success could lose the records, and a client that is refused sends them again under new numbers.
 #[tokio::test]
-async fn a_late_retry_never_gets_the_offset_of_another_producer_s_copy() {
-    let (_kore, mut wire) = at_version_2(2).await;
-    let mut offsets = Vec::new();
-    for n in 0..300 {
-        offsets.push(insist(&mut wire, same(n)).await.unwrap());
+async fn a_record_batch_that_an_old_row_does_not_list_has_an_unknown_outcome() {
+    let (kore, mut wire) = with_an_old_row().await;
+    let same = |producer| stamped(producer, 0, 0, &events(["same"]));
+    assert_eq!(insist(&mut wire, same(PRODUCER + 1)).await, Ok(20));
+    for unlisted in [ten(0), same(PRODUCER)] {
+        assert_eq!(wire.produce(0, unlisted).await, Err(Code::RequestTimedOut));
     }
-    for (n, offset) in (0..).zip(offsets) {
-        until_offset_is_unknown(&mut wire, n, offset).await;
-    }
-}
-
-#[tokio::test]
-async fn a_late_retry_of_a_record_batch_from_before_version_3_gets_its_offset() {
-    let (mut kore, mut wire) = at_version_2(3).await;
-    // These are the same records in another order.
-    let reversed = stamped(PRODUCER - 1, 0, 0, &events((0..10).rev()));
-    for (records, offset) in [(reversed, 0), (ten(0), 10), (same(0), 20), (same(1), 21)] {
-        assert_eq!(insist(&mut wire, records).await, Ok(offset));
-    }
-    let retry = async |kore: &Kore| {
-        let mut wire = Wire::to(kore, 0).await;
-        until_offset_is_unknown(&mut wire, 1, 21).await;
-        assert_eq!(insist(&mut wire, ten(0)).await, Ok(10));
-        assert_eq!(kore.end(0).await, Offset(22));
-    };
-    retry(&kore).await;
-    let backups = tempfile::tempdir().unwrap();
-    let location = backups.path().display().to_string();
-    let created = kore.run(&format!("backup create {location} --json")).json();
-
-    kore.nodes.kill_all();
-    kore.nodes.options_mut().flags.clear();
-    backup::start(&mut kore.nodes);
-    until("the cluster is upgraded", async || kore.run("cluster upgrade --yes").code == 0).await;
-    retry(&kore).await;
-
-    kore.nodes = Cluster::prepare(Kore::options(3)).unwrap();
-    finish(&mut command(&backup::restore(&location, backup::name(&created), &kore.nodes))).text();
-    backup::start(&mut kore.nodes);
-    kore.client = backup::connect(&kore.nodes).await;
-    retry(&kore).await;
-}
-
-/// A client that is told `OUT_OF_ORDER_SEQUENCE_NUMBER` numbers its records anew, and sends them again.
-#[tokio::test]
-async fn a_late_retry_of_an_earlier_record_batch_from_before_version_3_is_not_refused() {
-    let (mut kore, mut wire) = at_version_2(1).await;
-    let nth = |n: i32| ten_at(10 * n, 100 + n as u64);
-    for n in 0..4 {
-        assert_eq!(insist(&mut wire, nth(n)).await, Ok(10 * i64::from(n)));
-    }
-    outlast_the_request_ids(&mut wire).await;
-    let retry = async |wire: &mut Wire| {
-        for n in 0..4 {
-            assert_eq!(insist(wire, nth(n)).await, Ok(10 * i64::from(n)));
-        }
-        // Each has other values or other timestamps than those that were stored.
-        for others in [ten_others(10), ten_at(10, 200)] {
-            assert_eq!(insist(wire, others).await, Err(Code::OutOfOrderSequenceNumber));
-        }
-    };
-    retry(&mut wire).await;
-
-    kore.nodes.options_mut().flags.clear();
-    kore.nodes.restart(0).unwrap();
-    kore.nodes.wait_ready().unwrap();
-    until("the cluster is upgraded", async || kore.run("cluster upgrade --yes").code == 0).await;
-    let mut wire = Wire::to(&kore, 0).await;
-    assert_eq!(insist(&mut wire, nth(4)).await, Ok(42));
-    retry(&mut wire).await;
-
-    wire.call(2, &super::admin::delete_before(15)).await;
-    assert_eq!(wire.produce(0, nth(1)).await, Err(Code::RequestTimedOut));
-    assert!(insist(&mut wire, nth(2)).await.unwrap() < 0);
-    assert_eq!(kore.end(0).await, Offset(52));
-}
-
-/// Timestamps are the producers' own, so an older event may come after the records.
-#[tokio::test]
-async fn a_late_retry_is_not_refused_if_its_records_are_deleted_and_older_ones_are_left() {
-    let (_kore, mut wire) = at_version_2(1).await;
-    assert_eq!(insist(&mut wire, ten_at(0, 200)).await, Ok(0));
-    assert_eq!(insist(&mut wire, ten_at(10, 100)).await, Ok(10));
-    outlast_the_request_ids(&mut wire).await;
-    wire.call(2, &super::admin::delete_before(10)).await;
-    assert_eq!(wire.produce(0, ten_at(0, 200)).await, Err(Code::RequestTimedOut));
-}
-
-#[tokio::test]
-async fn a_late_retry_is_not_refused_if_its_records_are_compacted_away() {
-    let (_kore, mut wire) = at_version_2(1).await;
-    assert_eq!(insist(&mut wire, ten_at(0, 2 * LONG_AGO)).await, Ok(0));
-    assert_eq!(insist(&mut wire, ten_at(10, 100)).await, Ok(10));
-    outlast_the_request_ids(&mut wire).await;
-    let configs = [(0, "cleanup.policy", "compact"), (0, "max.compaction.lag.ms", "1000")];
-    wire.call(1, &super::admin::edit(STREAM, &configs)).await;
-    until("they are compacted away", async || {
-        let answer = wire.produce(0, ten_at(0, 2 * LONG_AGO)).await;
-        assert_ne!(answer, Err(Code::OutOfOrderSequenceNumber));
-        answer == Err(Code::RequestTimedOut)
-    })
-    .await;
-}
-
-/// The first event that is left was committed two hours ago. So what is gone is older than records of
-/// the present, but perhaps not than those of an hour and a half ago.
-#[tokio::test]
-async fn other_records_are_refused_if_all_that_is_deleted_is_much_older() {
-    let Some((clock, kore)) = WallClock::found_with(-2 * HOUR, version_2(1)).await else { return };
-    let mut wire = Wire::to(&kore, 0).await;
-    for n in 0..2 {
-        assert_eq!(insist(&mut wire, ten(10 * n)).await, Ok(10 * i64::from(n)));
-    }
-    clock.set(0);
-    until_all_are(&kore, ClockState::Holding).await;
-    kore.run("cluster accept-clocks --yes").text();
-    kore.run("cluster status --wait 60s").text();
-    outlast_the_request_ids(&mut wire).await;
-    let deleted = wire.call(2, &super::admin::delete_before(10)).await;
-    assert_eq!(deleted.topics[0].partitions[0].low_watermark, 10);
-
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let others = |minutes_ago: u64| {
-        let created = Some(Timestamp(now - minutes_ago * 60_000));
-        let dated = events(["other"; 10]).into_iter().map(|event| Event { created, ..event });
-        stamped(PRODUCER, 0, 0, &Vec::from_iter(dated))
-    };
-    let refused = Err(Code::OutOfOrderSequenceNumber);
-    until("a search ends in time", async || wire.produce(0, others(0)).await == refused).await;
-    assert_eq!(wire.produce(0, others(90)).await, Err(Code::RequestTimedOut));
+    assert_eq!(insist(&mut wire, ten_others(10)).await, Err(Code::OutOfOrderSequenceNumber));
+    assert_eq!(insist(&mut wire, ten(20)).await, Ok(21));
+    assert_eq!(kore.end(0).await, Offset(31));
 }
 
 /// Its row lists nothing before the gap, as if that were from before cluster version 3.
@@ -373,66 +254,16 @@ async fn a_record_batch_that_was_skipped_is_not_taken_for_a_later_one_with_the_s
     assert_eq!(insist(&mut wire, nth(0)).await, Err(Code::OutOfOrderSequenceNumber));
 }
 
-/// Appends two events, and waits until their request IDs have expired, and so all earlier ones.
-async fn outlast_the_request_ids(wire: &mut Wire) {
-    let offset = insist(wire, same(0)).await.unwrap();
-    assert_eq!(insist(wire, same(1)).await, Ok(offset + 1));
-    until_offset_is_unknown(wire, 1, offset + 1).await;
-}
-
-#[tokio::test]
-async fn a_late_retry_from_before_version_3_gets_its_offset_in_a_large_partition() {
-    let (_kore, mut wire) = at_version_2(1).await;
-    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
-    outlast_the_request_ids(&mut wire).await;
-    let page = batch(&events(["x".repeat(256 << 10)]));
-    for _ in 0..300 {
-        insist(&mut wire, page.clone()).await.unwrap();
-    }
-    until("a search ends in time", async || insist(&mut wire, ten(0)).await == Ok(0)).await;
-}
-
-/// Another producer's copy of the first ten records is all that is left, and their request ID is gone.
-async fn with_first_copy_deleted() -> (Kore, Wire) {
-    let (kore, mut wire) = at_version_2(1).await;
-    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
-    assert_eq!(insist(&mut wire, stamped(PRODUCER + 1, 0, 0, &events(0..10))).await, Ok(10));
-    let deleted = wire.call(2, &super::admin::delete_before(10)).await;
-    assert_eq!(deleted.topics[0].partitions[0].low_watermark, 10);
-    until("the request ID has expired", async || insist(&mut wire, ten(0)).await != Ok(0)).await;
-    (kore, wire)
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue 311")]
-async fn a_late_retry_gets_its_offset_though_its_records_have_been_deleted() {
-    let (_kore, mut wire) = with_first_copy_deleted().await;
-    let offset = insist(&mut wire, ten(0)).await.unwrap();
-    assert!(offset >= 0, "known issue 311: the retry got offset {offset}");
-    assert_eq!(offset, 0);
-}
-
 #[tokio::test]
 async fn each_client_is_told_in_its_own_way_that_a_late_retry_has_no_offset() {
-    let (_kore, mut wire) = with_first_copy_deleted().await;
+    let (_kore, mut wire) = with_an_old_row().await;
     // The first adds each record's index to it. The others compare it with -1.
     let lowest = -(limits::SINGLE_PARTITION_EVENTS as i64);
     for (software, offset) in [("librdkafka", lowest), ("apache-kafka-java", -1), ("kgo", -1)] {
         let request = ApiVersionsRequest::default().with_client_software_name(text(software));
         wire.call(3, &request).await;
-        assert_eq!(insist(&mut wire, ten(0)).await, Ok(offset), "{software}");
+        assert_eq!(insist(&mut wire, ten(10)).await, Ok(offset), "{software}");
     }
-}
-
-/// The producer gave up on its first record batch, and uses a number of that for another record.
-#[tokio::test]
-#[should_panic(expected = "known issue 311")]
-async fn other_records_are_no_duplicate_though_another_producer_has_stored_the_same() {
-    let (_kore, mut wire) = at_version_2(1).await;
-    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
-    assert_eq!(insist(&mut wire, same(0)).await, Ok(10));
-    let answer = insist(&mut wire, stamped(PRODUCER, 0, 0, &events(["same"]))).await;
-    assert!(answer.is_err(), "known issue 311: it was not stored, and got {answer:?}");
 }
 
 /// A client that gives up on a record batch, which has committed, may use its numbers again.
@@ -475,13 +306,7 @@ async fn a_record_batch_that_aborted_when_its_row_was_lost_is_appended_once() {
     let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
     let mut wire = Wire::to(&kore, 0).await;
     assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
-    let catalog = &kore.client.map().catalog;
-    let stream = catalog.stream(&STREAM.into()).unwrap();
-    let partition = catalog.raft_partition(stream, StreamPartition(0)).unwrap();
-    let mut routing_keys = (0..).map(|n: u64| n.to_string());
-    let routing_key = routing_keys.find(|it| catalog.partition_of_key(it.as_bytes()) == partition);
-    let row =
-        Key::new(PRODUCERS, format!("{}/{PRODUCER:x}", stream.id)).routed_by(routing_key.unwrap());
+    let row = producer_row(&kore, "");
     assert!(kore.client.get(row.clone()).await.unwrap().is_some());
     kore.client.commit(Batch::new().delete(row)).await.unwrap();
 
