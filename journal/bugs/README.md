@@ -132,7 +132,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-310-leader-of-a-later-epoch](bug-310-leader-of-a-later-epoch.md) | A thawed follower served events that a recovery had lost. | The leader answers only for its own epoch. | Fixed. |
 | [bug-300-failed-connection-kept](bug-300-failed-connection-kept.md) | One refused connection kept a follower from serving readers. | Open the connection again. | Fixed. |
 | [bug-120-late-retry-offset](bug-120-late-retry-offset.md) | A late Kafka retry got a negative offset. | The partition keeps the last five offsets. | Fixed. |
-| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 got a negative offset. | Search the stored events, or say in the client's own way that there is no offset. | Open in part. |
+| [bug-311-offset-never-kept](bug-311-offset-never-kept.md) | A late Kafka retry of a record batch from before cluster version 3 got a negative offset. | Search the stored events, or say in the client's own way that there is no offset. | Closed: the search is deleted. |
 | [bug-431-old-retry-refused](bug-431-old-retry-refused.md) | A late Kafka retry from before cluster version 3 was refused, and the Java client stored it again. | Look for its records first. | Fixed. |
 | [bug-485-missing-records-taken-for-never-stored](bug-485-missing-records-taken-for-never-stored.md) | It was still refused if its records were gone and older timestamps were left. | Judge what is missing by commit times. | Fixed. |
 | [bug-486-skipped-record-batch-acknowledged](bug-486-skipped-record-batch-acknowledged.md) | A skipped Kafka record batch was acknowledged with a later one's offset. | The producer's row marks the gap. | Fixed. |
@@ -291,7 +291,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None. | Open. |
 | [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Open. |
 | [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
-| [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | None. | Open. |
+| [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | A bucket of their own. | Fixed. |
 | [bug-590-old-id-behind-slow-clocks](bug-590-old-id-behind-slow-clocks.md) | A batch can run after its ID's window, if all machines reboot with their clocks behind. | None. | Open. |
 | [bug-591-cut-after-a-truncation](bug-591-cut-after-a-truncation.md) | A replica whose log was truncated after a restart keeps no state for a backup, which can then give up. | None. A restart ends it. | Open. |
 | [bug-592-late-first-copy-unjudged](bug-592-late-first-copy-unjudged.md) | The simulator missed a batch that arrived during its last read. | It asks for that outcome too. | Fixed. |
@@ -330,14 +330,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-530-tail-at-a-cut-off-leader](bug-530-tail-at-a-cut-off-leader.md) | A tail that opened at a cut-off former leader never began. | The node says that it does not lead. | Fixed. |
 | [bug-531-tail-of-a-remade-stream](bug-531-tail-of-a-remade-stream.md) | A stale map denied a tail a stream that had been made again. | Rust asks the control group, and a node stops the tail as unavailable. | Fixed. |
 | [bug-532-tail-by-the-last-map](bug-532-tail-by-the-last-map.md) | A library still did so while the control group was silent. | The tail ends as unavailable. | Fixed. |
-| [bug-533-member-by-the-last-map](bug-533-member-by-the-last-map.md) | A group's member is still denied such a stream. | None. | Open. |
+| [bug-533-member-by-the-last-map](bug-533-member-by-the-last-map.md) | A group's member is still denied such a stream. | The coordinator's partition checks the stream's ID. | Fixed. |
 | [bug-461-checked-add-overtaken](bug-461-checked-add-overtaken.md) | The event of an add overtook that of an earlier one, which had checked the counter. | Such an add locks as a put does. | Fixed. |
 | [bug-480-commit-after-a-drop](bug-480-commit-after-a-drop.md) | A batch committed to a table after its drop was acknowledged. | The drop waits for the batches that have voted. | Fixed. |
 | [bug-481-old-map-denies-a-new-table](bug-481-old-map-denies-a-new-table.md) | A leader with an old map aborted a batch, and refused reads, for a table that had been made again. | It answers that it is busy. | Fixed. |
 | [bug-482-lost-drop-unsaid](bug-482-lost-drop-unsaid.md) | A name whose drop the map had lost was refused as busy, and the status said nothing. | The status names it. | Fixed. |
 | [bug-488-offsets-of-a-dropped-stream](bug-488-offsets-of-a-dropped-stream.md) | A coordinator with an old map gave a group a dropped stream's offsets, and lost a commit. | The leader refuses such a batch. | Fixed. |
 | [bug-550-position-in-a-dropped-stream](bug-550-position-in-a-dropped-stream.md) | A Rust member and `kore stream fetch` went on in a new stream from their place in the dropped one. | They keep the stream's ID. | Fixed. |
-| [bug-551-retry-after-a-drop](bug-551-retry-after-a-drop.md) | A retry is refused, and does not get its outcome, once one of its names has been dropped. | None. `inspect` gives it. | Open. |
+| [bug-551-retry-after-a-drop](bug-551-retry-after-a-drop.md) | A retry is refused, and does not get its outcome, once one of its names has been dropped. | Look the ID up before any final refusal. | Fixed. |
 | [bug-552-deletion-by-an-old-id](bug-552-deletion-by-an-old-id.md) | DeleteTopics with a dropped topic's ID deleted the topic that had its name. | The node waits for the latest map. | Fixed. |
 | [bug-553-records-of-a-dropped-topic](bug-553-records-of-a-dropped-topic.md) | DeleteRecords succeeded and deleted nothing, at a node that had missed a drop. | The leader confirms the topic's ID. | Fixed. |
 | [bug-554-overtaken-deletion](bug-554-overtaken-deletion.md) | A deletion by ID that is overtaken deleted the next topic of that name. | The drop carries the ID. | Fixed. |
