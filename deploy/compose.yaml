@@ -1,5 +1,6 @@
 # Three nodes for development, with no security. See docs/containers.md.
-# They found a cluster whenever all three volumes are empty. For data that matters, add --join-only.
+# `init` founds a cluster whenever all three volumes are empty. For data that matters, remove it
+# after the first start.
 # Untested under Compose: a test runs each node's command as a plain process.
 name: kore
 
@@ -54,6 +55,11 @@ services:
       - --insecure
     volumes: ["kore-3:/var/lib/kore", "flush-records:/dev/shm"]
     ports: ["127.0.0.1:7482:7480"]
+
+  init:
+    build: { context: .., dockerfile: Containerfile }
+    depends_on: [kore-1, kore-2, kore-3]
+    command: [cluster, init, "--servers=kore-1:7420", --timeout=60s]
 
 volumes:
   kore-1:

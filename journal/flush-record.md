@@ -8,8 +8,8 @@ replaces [attestors](old-disks.md), and no rule of safety rests on a closed or r
 A replica may vote again only once its peers' responses, with its own disk, cover every term and every committed entry that any
 process of its node had a part in. Three sets of responses do:
 
-1. **Every holder's,** if the map names every member of the newest membership that they report. One that is retired, or
-   whose volume is late, is passed over, unless the disk [may be a copy](bugs/bug-132-original-after-its-clone.md) whose original could go on with it.
+1. **Every holder's,** if the map names every member of the newest membership that they report. One that is retired
+   is passed over, unless the disk [may be a copy](bugs/bug-132-original-after-its-clone.md) whose original could go on with it.
 2. **Those that show a leader to be the latest.**
 3. **A quorum's, if the disk is complete.** The disk must hold all that the last process acted on, that process must have been
    past probation in the group, and no later process may have run.
@@ -39,9 +39,10 @@ A record that the disk does not reach shows that the disk is old. Not even `trus
 ## The model
 
 `node/tests/restart_model.rs` tries this rule in every order of commits, moves, stale maps, late volumes, copies, reboots and trust.
-It loses no write. It loses one when the fix of any of bugs 15 to 20 is taken out, or any of the three parts of bug 132's, or the
+At first it left out every order in which a volume is late while a disk has forgotten something, and this entry did not say so. The rule then
+passed over a late volume, and lost a write in just those orders: see [member-is-its-disk](member-is-its-disk.md). With them, today's rule loses no write. It loses one when the fix of any of bugs 15 to 20 is taken out, or of bug 520, or two of the three parts of bug 132's, or the
 peers' epochs, or the test of whether a peer would know. It takes a round and an election as one step each, and only one node's disk
-is copied. For bug 20 a group grows from one seed, which is then emptied. It has no invitations, and no snapshots of memory.
+is copied. For bug 20 a group grows from one seed, which is then emptied. It retires no member, and has no snapshots of memory.
 `probation_model.rs` has the terms and the rounds.
 
 ## What it costs

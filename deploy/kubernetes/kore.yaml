@@ -1,5 +1,7 @@
 # Three secured nodes in the namespace `kore`. See docs/containers.md.
 # Untested on Kubernetes: a test runs each pod's arguments as a plain process, and calls its probes.
+# Run `kore cluster init` once, by hand, and `kore cluster replace` for a pod that gets a new volume.
+# No job does that here, because it would also run when volumes are only late.
 apiVersion: v1
 kind: Service
 metadata:
@@ -63,8 +65,6 @@ spec:
             - --listen=0.0.0.0:7420
             - --advertise=$(POD_NAME).kore.kore.svc:7420
             - --seeds=kore-0.kore.kore.svc:7420,kore-1.kore.kore.svc:7420,kore-2.kore.kore.svc:7420
-            # Run `kore cluster init` once, by hand. Pods on empty volumes then never found a second cluster.
-            - --join-only
             - --data-dir=/var/lib/kore/data
             - --certs=/etc/kore/certs
             - --open-probes

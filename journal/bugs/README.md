@@ -37,7 +37,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-028-second-sigterm](bug-028-second-sigterm.md) | A second SIGTERM undid a clean stop. | A process that has met no peer leaves its disk as complete as it found it. | Fixed. |
 | [bug-029-stop-during-a-repair](bug-029-stop-during-a-repair.md) | A restart just as a repair began left a sound majority down. | A node's marks say which of its replicas are on probation, so that a new replica makes no other wait. | Fixed. |
 | [bug-030-replaced-disk-and-moved-peers](bug-030-replaced-disk-and-moved-peers.md) | A disk from before its replacement never rejoined. | Until a node has been ready, it asks its seeds whether it is retired. | Fixed. |
-| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists. Otherwise the status gives a way out that loses nothing. | Open. |
+| [bug-031-two-late-volumes](bug-031-two-late-volumes.md) | Two late volumes that are mounted together stop the cluster. | An empty node waits for a volume that `/etc/fstab` lists. Otherwise the status gives a way out that loses nothing. | Fixed by [member-is-its-disk](../member-is-its-disk.md). |
 | [bug-032-all-addresses-change](bug-032-all-addresses-change.md) | Nodes that all got new addresses never found each other. | Nodes pass on where they have found others. | Fixed. |
 | [bug-033-old-disk-exits](bug-033-old-disk-exits.md) | A node on an old disk exited if its clock was once ahead. | It starts again in place, with a higher epoch. | Fixed. |
 | [bug-034-floor-of-a-former-voter](bug-034-floor-of-a-former-voter.md) | After a power cut at the end of a move, nobody could be elected. | A replica that is not a voter of the newest membership adds to the floor only what it has applied. | Fixed. |
@@ -165,7 +165,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-170-one-down-and-one-full](bug-170-one-down-and-one-full.md) | With one node down and one at its disk limit, even deletes timed out. | Once a replica is at its disk limit, a replica that is down counts as having no room. | Fixed. |
 | [bug-171-transfer-fills-its-sender](bug-171-transfer-fills-its-sender.md) | A slow transfer kept its sender's file from being rewritten. | A peer pins no file on a node near its limit. | Fixed. |
 | [bug-172-given-up-draft](bug-172-given-up-draft.md) | A follower at its limit stayed restoring after it gave a draft up. | The old file's size counts again. | Fixed. |
-| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | `kore cluster init` with `--join-only` closes it. Other command lines are guarded, and cannot be made safe. | Open. |
+| [bug-180-all-seeds-emptied](bug-180-all-seeds-emptied.md) | Seeds that are all emptied at once, and cut off from the other members, found a second cluster. | `kore cluster init` with `--join-only` closes it. Other command lines are guarded, and cannot be made safe. | Fixed by [member-is-its-disk](../member-is-its-disk.md). |
 | [bug-173-behind-at-the-disk-limit](bug-173-behind-at-the-disk-limit.md) | A follower that is behind at its disk limit misses some deletes. | It passes the limit if the quorum needs it, and is told what was deleted. | Fixed. |
 | [bug-174-catching-up-past-the-memory-limit](bug-174-catching-up-past-the-memory-limit.md) | Catching up can take a node past its memory limit. | It stops at 95% of the limit. | Fixed. |
 | [bug-181-describe-escapes-the-quota](bug-181-describe-escapes-the-quota.md) | Requests for the cluster map counted against no quota. | They have a bucket of their own. | Fixed. |
@@ -312,9 +312,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-422-learner-ahead-of-old-voters](bug-422-learner-ahead-of-old-voters.md) | A move never ended after every voter came back on an old disk. | None. A new epoch erased writes, and was undone. | Open. |
 | [bug-423-incoming-voter-retired](bug-423-incoming-voter-retired.md) | A late volume retired the voter that a move had just added. | Count the incoming voters too. | Fixed. |
 | [bug-425-retired-learner-promoted](bug-425-retired-learner-promoted.md) | A learner that ended unseen was promoted just as it was replaced. | It may be promoted or replaced, never both. | Fixed. |
-| [bug-426-copy-of-a-lone-replica](bug-426-copy-of-a-lone-replica.md) | A copy from when a group had one replica led beside the real leader. | A replica with no peer waits until its map is known to be current. | Fixed in part. |
+| [bug-426-copy-of-a-lone-replica](bug-426-copy-of-a-lone-replica.md) | A copy from when a group had one replica led beside the real leader. | A replica with no peer waits until its map is known to be current. | Fixed by [member-is-its-disk](../member-is-its-disk.md). |
 | [bug-505-lone-copy-beside-late-volumes](bug-505-lone-copy-beside-late-volumes.md) | That copy still led while the other control voters' volumes were late. | A control replica that has lost its majority does not vouch for the map. | Fixed. |
-| [bug-520-old-copy-beside-an-empty-disk](bug-520-old-copy-beside-an-empty-disk.md) | An old copy beside a late volume lost what the third replica lacked. | None. Waiting made a power cut with one empty disk need an operator. | Open. |
+| [bug-520-old-copy-beside-an-empty-disk](bug-520-old-copy-beside-an-empty-disk.md) | An old copy beside a late volume lost what the third replica lacked. | None. Waiting made a power cut with one empty disk need an operator. | Fixed by [member-is-its-disk](../member-is-its-disk.md). |
 | [bug-521-lone-copy-beside-one-late-volume](bug-521-lone-copy-beside-one-late-volume.md) | A lone replica's old copy led while the only other control voter's volume was late. | Only a control replica that could be elected alone vouches for the map. | Fixed. |
 | [bug-522-advice-to-recover-after-a-reboot](bug-522-advice-to-recover-after-a-reboot.md) | A cluster of one advised `recover` for 2 s after every reboot. | It only says that it is catching up. | Fixed. |
 | [bug-523-upgrade-that-raised-nothing](bug-523-upgrade-that-raised-nothing.md) | `kore cluster upgrade` succeeded at the old version just after a restart. | It waits for a node's report, and otherwise fails. | Fixed. |

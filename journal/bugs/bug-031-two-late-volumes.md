@@ -32,9 +32,11 @@ serve, that write is lost. So they must wait for B' or C', and that is no hang o
 - **Have a replacement tell A of its last entry when it stops.** It can start again and go on while A is cut off, and a crash tells nothing.
 - **Read the hidden directory.** A process that starts after the mount has no path to it, unless it may make mounts of its own. One that is running [keeps its directory](bug-224-mounted-over-a-running-node.md), so the mounts alone stop nothing.
 
-**Test.** `the_status_leads_out_of_two_volumes_that_hide_a_majority`, in `cli/tests/cluster/identity.rs`, follows the advice and finds that write. `os/mounts.rs` has unit tests.
+**Test.** `the_status_leads_out_of_two_volumes_that_hide_a_majority`, in `cli/tests/cluster/identity.rs`, follows the advice and finds that write. The check of `/etc/fstab` had unit tests.
 `two_late_volumes_may_be_mounted_together` is expected to fail, and the first reproduction still shows the wait, since neither has a mount point.
 
 **Cost.** A disk that is gone for good must be taken out of `/etc/fstab` before its node may start on the file system beneath.
 
 **Review.** The check of `/etc/fstab` missed a mount point that is a symbolic link, and held a node up for a `tmpfs` entry that a container had not mounted. Both are mended. An entry with `noauto` does not count.
+
+**Closed** by [one rule for restarts](../member-is-its-disk.md), which replaces the guards above.

@@ -82,3 +82,5 @@ In `joining.rs`: `three_emptied_seeds_that_are_cut_off_found_no_second_cluster`,
 The first node of a cluster that grew from one node needs `--join-only` to start. A test cluster that grew to other machines and was deleted waits if only some of its nodes
 are started again, until `kore cluster init`.
 A deleted cluster's last node, if it is paused or cut off during the next first start at the same addresses, stops the new seeds when it is heard again. They cannot tell that from this bug.
+
+**Closed** by [one rule for restarts](../member-is-its-disk.md), which replaces the guards above.

@@ -20,3 +20,5 @@ A longer wait would only move the limit. A copy from when the cluster had two no
 `a_copy_that_is_behind_its_learner_waits_until_it_is_recovered` each fail without one rule. `a_lone_replicas_copy_does_not_lead_while_it_is_cut_off_after_a_reboot` is expected to fail.
 
 **Cost.** After a reboot, a cluster of one serves 2 s later. A partition's only replica waits for the control group, so it waits beside a dead voter of that group as larger partitions do. The status says so, and `trust-disk` ends the wait.
+
+**Closed** by [one rule for restarts](../member-is-its-disk.md), which replaces the guards above.

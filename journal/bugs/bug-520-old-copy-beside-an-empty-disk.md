@@ -18,3 +18,5 @@ C could catch some copies by the last heartbeat that it had from A, but none tha
 **What to do.** List the volumes in `/etc/fstab`, so that a node does not start without its own. Restore one disk at a time, and only while the other nodes are healthy.
 
 **Tests.** In `sim/tests/sim/old_disk.rs`, `an_unrecognised_old_disk_beside_a_late_volume_loses_no_write` is expected to fail. `a_power_cut_that_leaves_one_disk_empty_needs_no_operator` fails with the fix that was tried.
+
+**Closed** by [one rule for restarts](../member-is-its-disk.md), which replaces the guards above.

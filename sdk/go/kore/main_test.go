@@ -50,6 +50,7 @@ func startCluster() (stop func()) {
 		check(node.Start())
 		nodes = append(nodes, node)
 	}
+	check(exec.Command(os.Getenv("KORE_BIN"), "cluster", "init", "--timeout=60s").Run())
 	return func() {
 		for _, node := range nodes {
 			_, _ = node.Process.Kill(), node.Wait()

@@ -39,6 +39,7 @@ def client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[kore.Client]:
             listener.close()
             command = [program, "serve", f"--seeds={','.join(servers)}", *place, *flags]
             stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        subprocess.run([program, "cluster", "init", "--timeout=60s"], check=True, stdout=subprocess.DEVNULL)
         clients = []
 
         def connects() -> bool:

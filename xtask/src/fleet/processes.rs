@@ -47,6 +47,8 @@ struct StatusRow {
 pub fn measure(sh: &Shell, kore: &Path, dir: &Path, nodes: u32) -> Result<Point> {
     let began = Instant::now();
     let mut fleet = Fleet::start(kore, dir, nodes)?;
+    let (seed, timeout) = (&fleet.addresses[0], format!("{}s", FORM_TIMEOUT.as_secs()));
+    cmd!(sh, "{kore} cluster init --servers {seed} --timeout {timeout}").quiet().read()?;
     fleet.wait_until_ready(began + FORM_TIMEOUT)?;
     let form_s = Some(round(began.elapsed().as_secs_f64()));
     sleep(SETTLE);

@@ -1,16 +1,16 @@
 //! When a data directory may join the cluster, and when it may replace a member.
 //!
 //! An empty directory at a member's address may mean a lost disk, or only a volume that is not
-//! mounted yet. The cluster cannot tell which, so a replacement must be harmless in both cases:
+//! mounted yet. The cluster cannot tell which, so it replaces the member only on an operator's order.
+//! Even a mistaken order must lose nothing:
 //!
 //! - The old member is retired only if every group that it holds has a leader, and a majority of
 //!   complete replicas, without it. In joint consensus, that holds for both sets of voters.
 //! - It is not retired while a leader may still make it a voter, which ends after a second of silence.
 //! - Below cluster version 3, it is not retired while a group is moving away from it.
-//! - If the old disk comes back, it replaces its replacement under the same rule. If it comes back
-//!   at another address, it joins there with no replicas.
+//! - The old disk is retired for good.
 //!
-//! See `journal/identity.md`.
+//! See `journal/identity.md` and `journal/member-is-its-disk.md`.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ use derive_more::Display;
 use kore_model::NodeId;
 
 use crate::{
-    ClusterMap, ClusterMember, ClusterVersion, DiskId, GroupId, MetadataChange, ReplicaReport,
+    ClusterMap, ClusterMember, ClusterVersion, GroupId, MetadataChange, ReplicaReport,
     ReplicaReports,
 };
 
@@ -29,38 +29,27 @@ pub enum ReplacementBlocked {
     StillAnswers(NodeId),
     #[display(
         "node {old} has this address, and without it {group} would have no majority of complete \
-         replicas; if this machine's volume is not mounted, mount it and restart the node"
+         replicas; start the other nodes, and if they wait for this one, see `kore cluster trust-disk`"
     )]
     NoMajority { old: NodeId, group: GroupId },
     #[display("node {old} has this address, and has only just answered in {group}")]
     Promotable { old: NodeId, group: GroupId },
-    #[display("node {_0} has replaced this node, and has yet to take over all its replicas")]
-    TakingOver(NodeId),
     #[display(
         "node {old} has this address, and below cluster version 3 it cannot be replaced until \
-         {group} has moved away from it; if this machine's volume is not mounted, mount it and \
-         restart the node"
+         {group} has moved away from it"
     )]
     Leaving { old: NodeId, group: GroupId },
 }
 
 impl ClusterMap {
     /// The nodes whose reports [`Self::admission`] needs.
-    pub fn nodes_to_poll(&self, address: &str, disk: DiskId) -> Vec<NodeId> {
+    pub fn nodes_to_poll(&self, address: &str) -> Vec<NodeId> {
         let with_neighbours = |old| self.neighbours(old).into_iter().chain([old]);
-        let at_address = self.node_at(address).into_iter().flat_map(with_neighbours);
-        at_address
-            .chain(self.replacement_of(disk).filter(|_| self.node_at(address).is_none()))
-            .collect()
+        self.node_at(address).into_iter().flat_map(with_neighbours).collect()
     }
 
-    /// The member that has taken the place of this disk's node.
-    fn replacement_of(&self, disk: DiskId) -> Option<NodeId> {
-        let node = self.node_with_disk(disk).filter(|&node| self.is_replaced(node))?;
-        self.node_at(&self.members[&node].address)
-    }
-
-    /// The change that admits the new member. The reports must be no older than this map.
+    /// The change that admits the new member. The reports must be no older than this map. If a
+    /// member has the address, only an operator's order to replace it may lead here.
     pub fn admission(
         &self,
         newcomer: ClusterMember,
@@ -68,12 +57,6 @@ impl ClusterMap {
     ) -> Result<MetadataChange, ReplacementBlocked> {
         let ClusterMember { disk, address, rack, .. } = newcomer;
         let Some(old) = self.node_at(&address) else {
-            // A replaced node joins with no replicas, so no group may still count it as a voter.
-            let is_done =
-                |new: &NodeId| reports.get(new).is_some_and(|it| self.has_taken_over(*new, it));
-            if let Some(new) = self.replacement_of(disk).filter(|new| !is_done(new)) {
-                return Err(ReplacementBlocked::TakingOver(new));
-            }
             return Ok(MetadataChange::Join { disk, address, rack });
         };
         if reports.contains_key(&old) {
@@ -122,20 +105,15 @@ impl ClusterMap {
             && (!is_whole_log || self.node_at(address).is_some_and(is_leaving))
     }
 
-    /// Whether the node is retired, and another member has its address. It may then come back.
+    /// Whether the node is retired, and another member has its address.
     pub fn is_replaced(&self, node: NodeId) -> bool {
         self.is_retired(node)
             && !self.lost.contains(&node)
             && self.node_at(&self.members[&node].address).is_some()
     }
 
-    /// Whether `new` now has the place of `old`, which may come back.
-    pub fn has_replaced(&self, new: NodeId, old: NodeId) -> bool {
-        self.is_replaced(old) && self.node_at(&self.members[&old].address) == Some(new)
-    }
-
-    /// Whether the node was replaced, and may join again at another address.
-    pub fn may_rejoin(&self, node: NodeId) -> bool {
+    /// Whether a logged `Join` of the node's disk takes effect. Only earlier releases proposed one.
+    pub(crate) fn may_rejoin(&self, node: NodeId) -> bool {
         self.is_replaced(node) && self.cluster_version >= ClusterVersion::REJOINING
     }
 
@@ -169,7 +147,7 @@ mod tests {
     use kore_model::PartitionId;
 
     use super::*;
-    use crate::{ClusterId, ClusterSettings, MetadataProposal, NodeState};
+    use crate::{ClusterId, ClusterSettings, DiskId, MetadataProposal, NodeState};
 
     const P0: GroupId = GroupId::Partition(PartitionId(0));
 
@@ -246,7 +224,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replaced_disk_comes_back_as_the_node_that_it_was() {
+    fn an_old_log_still_gives_a_replaced_disk_its_place_back() {
         let mut map = five_nodes();
         admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
         assert!(map.is_replaced(NodeId(1)) && map.is_replacement(NodeId(6)));
@@ -257,11 +235,9 @@ mod tests {
     }
 
     #[test]
-    fn a_replaced_disk_joins_at_another_address_once_its_replacement_has_taken_over() {
+    fn an_old_log_still_lets_a_replaced_disk_join_at_another_address() {
         let mut map = five_nodes();
         admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
-        let early = map.admission(disk_at(1, 7), &reports(&map, &[2, 3, 4, 5]));
-        assert_eq!(early, Err(ReplacementBlocked::TakingOver(NodeId(6))));
         admit(&mut map, disk_at(1, 7), &[6]);
         assert_eq!(map.node_at("host7:1"), Some(NodeId(1)));
         assert!(!map.is_retired(NodeId(6)) && !map.partitions[0].is_held_by(NodeId(1)));

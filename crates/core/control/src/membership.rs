@@ -40,8 +40,7 @@ pub enum NodeState {
     Draining,
     /// It is draining, and is retired once it has no replicas.
     Removing,
-    /// It has been removed, or another disk has taken its place. Only then can it come back: by
-    /// taking that place again, or by joining at another address with no replicas.
+    /// It has been removed, or another disk has taken its place. It never comes back.
     Retired,
 }
 

@@ -140,7 +140,9 @@ impl RecoveryPlan {
             let is_led = survivors().any(|(_, it)| it.is_serving);
             // A replica on probation waits for a lost node until that is fenced, and it takes the
             // control group to fence it.
-            let is_deadlocked = group == GroupId::Control && !unfenced.is_empty();
+            // The control group's only replica has no peer that could end its probation.
+            let is_deadlocked = group == GroupId::Control
+                && (!unfenced.is_empty() || placement.holders().count() == 1);
             let is_whole = |it: &SurvivorReport| {
                 !(it.recovery.is_incomplete
                     || it.is_restoring

@@ -24,6 +24,9 @@ pub struct NodeConfig {
     /// Whether the disk may be a copy of one whose flush record the driver could not void: it
     /// [has moved](crate::DiskLocation), or another copy runs on this machine.
     pub may_have_original: bool,
+    /// Whether the cluster has only this node, and never takes another. No copy of the disk can then
+    /// have forgotten a peer.
+    pub is_single_node: bool,
     pub disk: DiskState,
     /// `None` if the machine does not identify its boots. Every start then counts as a reboot.
     pub boot: Option<Boot>,

@@ -50,7 +50,7 @@ pub(crate) struct WorkerState {
     pub met: BTreeMap<NodeId, [Incarnation; 2]>,
     /// Damage to the WAL may have taken the node's last map, and no peer has shown otherwise yet.
     pub may_have_lost_map: bool,
-    /// See [`LocalMessage::MapChecked`]. A new disk has forgotten no move.
+    /// See [`LocalMessage::MapChecked`]. A new disk has forgotten no move, and a single node has none.
     pub is_map_checked: bool,
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
@@ -67,8 +67,6 @@ pub(crate) struct WorkerState {
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
-    /// The peers at whose addresses an empty disk has answered.
-    pub empty_disk_peers: BTreeSet<NodeId>,
     /// The peers that do not answer the failure detector's pings.
     pub silent_peers: BTreeSet<NodeId>,
     /// The nodes that are demoted for being slow, among this node and its neighbours.
@@ -112,7 +110,7 @@ impl WorkerState {
             accepted_before: BTreeSet::new(),
             met: BTreeMap::new(),
             may_have_lost_map: false,
-            is_map_checked: config.disk == DiskState::New,
+            is_map_checked: config.disk == DiskState::New || config.is_single_node,
             is_disk_full: false,
             is_at_disk_limit: false,
             rewrite_room: RewriteRoom::Ample,
@@ -124,7 +122,6 @@ impl WorkerState {
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
-            empty_disk_peers: BTreeSet::new(),
             silent_peers: BTreeSet::new(),
             slow_nodes: Vec::new(),
             is_unreachable: false,
@@ -179,8 +176,6 @@ impl WorkerState {
             LocalMessage::Clock(clock) => self.clock = Some(**clock),
             LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
             LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
-            LocalMessage::EmptyDisk(peer) => _ = self.empty_disk_peers.insert(*peer),
-            LocalMessage::PeerJoined(peer) => _ = self.empty_disk_peers.remove(peer),
             LocalMessage::Met(peer, latest) => {
                 let met = self.met.entry(*peer).or_insert([*latest; 2]);
                 *met = [*latest, met[0]];
@@ -266,14 +261,11 @@ impl Context<'_> {
         self.holders(group).any(|holder| holder == node)
     }
 
-    /// The other nodes that hold the group, and still have their disks.
+    /// The other members that hold the group. One whose address has an empty directory counts until
+    /// it is retired, because its disk may only be late.
     pub fn peers(&self, group: GroupId) -> Vec<NodeId> {
-        self.holders(group).filter(|&node| node != self.id() && !self.is_gone(node)).collect()
-    }
-
-    /// Whether the node is retired, or an empty disk has answered at its address.
-    pub fn is_gone(&self, node: NodeId) -> bool {
-        self.state.empty_disk_peers.contains(&node) || self.state.map.is_retired(node)
+        let is_peer = |&node: &NodeId| node != self.id() && !self.state.map.is_retired(node);
+        self.holders(group).filter(is_peer).collect()
     }
 
     /// The reason to refuse the batch, if it would add data to a node that is near its limit on

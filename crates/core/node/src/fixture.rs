@@ -20,6 +20,7 @@ pub fn worker_state(worker: WorkerId) -> WorkerState {
         previous: None,
         last_flush: None,
         may_have_original: false,
+        is_single_node: false,
         id: NodeId(3),
         incarnation: Incarnation(1),
         disk: DiskState::New,

@@ -193,11 +193,9 @@ pub enum LinkEvent {
     /// The connection on which the peer's system worker sends was closed in an orderly way. A live
     /// process never closes it so, but resets it.
     Ended,
-    /// Our system worker sent to the peer, and was told at once that nothing listens there.
+    /// Our system worker sent to the peer, and was told at once that nothing listens there, or only
+    /// an empty directory. That says nothing of the peer's disk, which may only be late.
     Refused,
-    /// Our system worker sent to the peer, and a different disk answered at the peer's address,
-    /// where it waits to be admitted. A disk that is already a member is not reported.
-    EmptyDisk,
 }
 
 /// An action that a worker asks of its driver. The driver carries out a worker's effects in order.

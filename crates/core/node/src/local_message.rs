@@ -31,10 +31,6 @@ pub(crate) enum LocalMessage {
     /// The peer has stopped answering pings. That holds until `PeerHeard`.
     PeerSilent(NodeId),
     PeerHeard(NodeId),
-    /// An empty disk has answered at the peer's address.
-    EmptyDisk(NodeId),
-    /// The peer has been heard after all: the empty disk was the peer itself, still joining.
-    PeerJoined(NodeId),
     /// A heartbeat has come from this incarnation of the peer.
     Met(NodeId, Incarnation),
     /// An operator declares that the node's disk has forgotten nothing.

@@ -6,10 +6,8 @@
 //! the rule is told nothing of ports.
 //!
 //! Node A restarts, in any of three places, from its disk or from a copy. The volume of any other node
-//! may be late, but not while A has forgotten something. An operator trusts only a disk that has not.
-//!
-//! A node whose volume is late runs on an empty directory. It may be cut off from all but its seeds, so
-//! invitations and what its machine remembers are left out.
+//! may be late at any time, and the node then runs on an empty directory. An operator trusts only a disk
+//! that has forgotten nothing, and never orders such a node to found a cluster or to replace its member.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -48,11 +46,10 @@ fn each_bug_is_found_when_its_fix_is_taken_out() {
         (Group::moving(), Flaw::AsksByTheMapAlone),
         (Group::at_rest(), Flaw::RefusedPortIsProof),
         (Group::always_trusted(), Flaw::LostLogIsIntact),
-        (Group::growing(), Flaw::LoneSeedGrows),
-        (Group::growing(), Flaw::LoneSeedStartsAsAMember),
+        (Group::growing(), Flaw::EmptySeedsFoundACluster),
         (Group::at_rest(), Flaw::CopyLeavesTheRecord),
         (Group::at_rest(), Flaw::MovedDiskIsTrusted),
-        (Group::at_rest(), Flaw::MovedDiskPassesOver),
+        (Group::at_rest(), Flaw::EmptyDirectoryIsPassedOver),
         (Group::at_rest(), Flaw::EpochsAreIgnored),
         (Group::moving_with_a_clone(), Flaw::AnyPeerWouldKnow),
     ] {
@@ -67,11 +64,10 @@ enum Flaw {
     AsksByTheMapAlone,
     RefusedPortIsProof,
     LostLogIsIntact,
-    LoneSeedGrows,
-    LoneSeedStartsAsAMember,
+    EmptySeedsFoundACluster,
     CopyLeavesTheRecord,
     MovedDiskIsTrusted,
-    MovedDiskPassesOver,
+    EmptyDirectoryIsPassedOver,
     EpochsAreIgnored,
     AnyPeerWouldKnow,
 }
@@ -120,8 +116,6 @@ struct State {
     promised: (Epoch, Log),
     has_written: bool,
     late_volumes: u8,
-    /// Whether the first seed has `--join-only`.
-    is_join_only: bool,
     /// The empty nodes that have founded a cluster of their own.
     second_cluster: Set,
     has_lost_a_write: bool,
@@ -172,7 +166,6 @@ enum Step {
     Trust { original_is_gone: bool },
     Unmount(usize),
     Mount(usize),
-    SetJoinOnly(bool),
     Found,
     CommitInSecondCluster,
 }
@@ -258,10 +251,6 @@ impl Group {
         state.those(|node, it| !it.is_late && self.holders(it.disk.map) & 1 << node != 0)
     }
 
-    fn founds_alone(&self, is_join_only: bool) -> bool {
-        self.seeds.count_ones() == 1 && !is_join_only
-    }
-
     /// Whether the replica's log is known to lack what it once held.
     fn is_incomplete(&self, node: usize, replica: &Node) -> bool {
         let is_blank = replica.disk.log == 0
@@ -274,14 +263,13 @@ impl Group {
     fn is_enough(&self, state: &State, node: usize, heard: Set) -> bool {
         let (ours, us) = (state.nodes[node], 1 << node);
         let voters = self.voters(state, state.longest(heard | us));
-        let late = state.those(|_, it| it.is_late);
+        let passed_over =
+            state.those(|_, it| it.is_late && self.has(Flaw::EmptyDirectoryIsPassedOver));
         let incomplete = state.those(|node, it| self.is_incomplete(node, it));
 
         let holders = self.holders(ours.disk.map);
-        let has_original = ours.disk.has_moved && !self.has(Flaw::MovedDiskPassesOver);
-        let has_heard_all = holders & !(us | late | heard) == 0
-            && (voters & !holders == 0 || self.has(Flaw::AsksByTheMapAlone))
-            && !(has_original && voters & late != 0 && is_quorum(voters, us | late));
+        let has_heard_all = holders & !(us | passed_over | heard) == 0
+            && (voters & !holders == 0 || self.has(Flaw::AsksByTheMapAlone));
 
         let leaders = state.those(|_, it| it.is_proven() && it.disk.log == state.history);
         let has_found_latest_leader = heard & leaders & voters != 0
@@ -292,7 +280,7 @@ impl Group {
             };
 
         let is_excused = self.is_excused(state, node, voters, heard & !incomplete);
-        let has_lost_majority = is_quorum(voters, late | (incomplete & (heard | us)));
+        let has_lost_majority = is_quorum(voters, passed_over | (incomplete & (heard | us)));
         has_found_latest_leader || ((has_heard_all || is_excused) && !has_lost_majority)
     }
 
@@ -393,30 +381,23 @@ impl Group {
         steps.extend(behind.map(|follower| Step::CatchUp { leader, follower }));
     }
 
-    /// The seeds found a cluster if all are empty. An operator may restart a lone seed with other flags.
     fn foundings(&self, state: &State, steps: &mut Vec<Step>) {
         if state.second_cluster != 0 {
             steps.push(Step::CommitInSecondCluster);
         } else if members(self.seeds).all(|seed| state.nodes[seed].is_late) {
-            steps.extend((!state.is_join_only).then_some(Step::Found));
-        } else if self.seeds.count_ones() == 1 {
-            let is_refused = self.founds_alone(!state.is_join_only)
-                && self.holders(state.map).count_ones() > 1
-                && !self.has(Flaw::LoneSeedStartsAsAMember);
-            steps.extend((!is_refused).then_some(Step::SetJoinOnly(!state.is_join_only)));
+            steps.extend(self.has(Flaw::EmptySeedsFoundACluster).then_some(Step::Found));
         }
     }
 
     fn faults(&self, state: &State, steps: &mut Vec<Step>) {
         let a = state.nodes[A];
-        let (is_any_late, has_forgotten) =
-            (state.those(|_, it| it.is_late) != 0, state.lacks(a.disk));
+        let has_forgotten = state.lacks(a.disk);
         for node in members(self.running(state) & !(1 << A)) {
-            let may = state.late_volumes < self.late_volumes && !has_forgotten;
+            let may = state.late_volumes < self.late_volumes;
             steps.extend(may.then_some(Step::Unmount(node)));
         }
         if state.epoch < self.starts {
-            let has_copy = state.copy.is_some_and(|copy| !(is_any_late && state.lacks(copy)));
+            let has_copy = state.copy.is_some();
             for &place in if self.places.is_empty() { &[0] } else { self.places } {
                 for from_copy in [false, true].into_iter().filter(|&it| has_copy || !it) {
                     steps.extend([false, true].map(|reboots| Step::Start {
@@ -429,7 +410,7 @@ impl Group {
             steps.extend(
                 (!self.places.is_empty() && state.copy.is_none()).then_some(Step::CopyDisk),
             );
-            steps.extend((self.loses_logs && !is_any_late).then_some(Step::LoseLog));
+            steps.extend(self.loses_logs.then_some(Step::LoseLog));
         }
         if a.floor.is_none() && !a.disk.is_newcomer && !has_forgotten {
             let original_is_gone = a.disk.has_moved && !self.has(Flaw::MovedDiskIsTrusted);
@@ -475,8 +456,7 @@ impl Model for Group {
         }
         // A move is finished only once every new voter has it.
         let (target, is_moving) = (usize::from(state.map / 2) + 1, state.map % 2 == 1);
-        let may_grow = !self.founds_alone(state.is_join_only) || self.has(Flaw::LoneSeedGrows);
-        if let Some(&voters) = self.plan.get(target).filter(|_| is_moving || may_grow) {
+        if let Some(&voters) = self.plan.get(target) {
             let has_it = |it: usize| state.moves_in(state.nodes[it].disk.log) == target;
             steps.extend((!is_moving || members(voters).all(has_it)).then_some(Step::NextMap));
         }
@@ -536,7 +516,6 @@ impl Model for Group {
                 (it.is_late, it.is_complete) = (false, it.disk.was_proven);
                 state.second_cluster &= !(1 << node);
             }
-            Step::SetJoinOnly(is_join_only) => state.is_join_only = is_join_only,
             Step::Found => state.second_cluster = self.seeds,
             // It takes an offset that is taken. That counts only if a majority has kept its disks.
             Step::CommitInSecondCluster => {

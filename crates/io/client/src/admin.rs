@@ -48,8 +48,6 @@ pub struct MemberStatus {
     pub node: NodeId,
     pub address: String,
     pub status: Result<NodeStatus, Error>,
-    /// The status of a node that the member had replaced, if that answers at its address again.
-    pub predecessor: Option<NodeStatus>,
 }
 
 impl ClusterStatus {
@@ -62,10 +60,7 @@ impl ClusterStatus {
     /// Whether the cluster is healthy, and if not, why.
     pub fn health(&self) -> ClusterHealth {
         let statuses = self.members.iter();
-        let statuses = statuses.map(|it| {
-            let answer = it.status.as_ref().map_err(Error::to_string);
-            (it.node, it.predecessor.as_ref().map_or(answer, Ok))
-        });
+        let statuses = statuses.map(|it| (it.node, it.status.as_ref().map_err(Error::to_string)));
         let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         kore_health::assess(&self.map, &statuses.collect::<Vec<_>>(), now)
     }
@@ -373,12 +368,7 @@ impl Client {
 
     async fn member(&self, map: &ClusterMap, node: NodeId) -> MemberStatus {
         let status = self.member_status(map, node).await;
-        let (address, mut predecessor) = (map.members[&node].address.clone(), None);
-        if status.is_err() && map.is_replacement(node) {
-            let answer = self.with_timeout(self.timeout / 2).node_status(&address).await;
-            predecessor = answer.ok().filter(|it| map.has_replaced(node, it.node));
-        }
-        MemberStatus { node, status, address, predecessor }
+        MemberStatus { node, status, address: map.members[&node].address.clone() }
     }
 
     pub(crate) async fn change(&self, change: MetadataChange) -> Result<(), Error> {

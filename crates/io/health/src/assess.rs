@@ -43,18 +43,11 @@ impl ClusterHealth {
 /// Assesses the whole cluster. `answers` has one entry for each member that is not retired.
 pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> ClusterHealth {
     let (mut findings, mut statuses) = (Findings::new(map), BTreeMap::new());
-    let mut hidden = BTreeSet::new();
     for (node, answer) in answers {
         let why = match answer {
             Ok(status) if status.node == *node => {
                 findings.add(node_causes(status));
                 statuses.insert(*node, *status);
-                continue;
-            }
-            Ok(status) if map.has_replaced(*node, status.node) => {
-                let address = map.members[node].address.clone();
-                findings.add([ProblemCause::Hidden { node: *node, by: status.node, address }]);
-                hidden.insert(*node);
                 continue;
             }
             Ok(status) => format!("node {} answers at its address", status.node),
@@ -77,23 +70,9 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
         let draining =
             placement.holders().filter(is_draining).map(|node| ProblemCause::Draining { node });
         let causes = index.causes(group, placement).into_iter();
-        findings.add_for(group, causes.map(|it| blame_hidden(it, &hidden)).chain(draining));
+        findings.add_for(group, causes.chain(draining));
     }
     ClusterHealth { problems: findings.into_problems(), leaders: index.leaders }
-}
-
-/// A majority that lacks hidden members has not been lost, and a recovery would discard their writes.
-fn blame_hidden(cause: ProblemCause, hidden: &BTreeSet<NodeId>) -> ProblemCause {
-    match &cause {
-        ProblemCause::NoMajority { missing: out }
-        | ProblemCause::LostMajority { incomplete: out }
-            if out.iter().any(|node| hidden.contains(node)) =>
-        {
-            let hidden = hidden.iter().copied().filter(|node| out.contains(node)).collect();
-            ProblemCause::HiddenMajority { hidden }
-        }
-        _ => cause,
-    }
 }
 
 /// The problems that one node can see without asking any other.
@@ -194,11 +173,18 @@ fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Opt
         Some(ProblemCause::NoMemoryToCatchUp { node })
     } else if replica.restoring {
         Some(ProblemCause::Restoring { node })
+    } else if is_lone_voter_in_doubt(map, node, replica) {
+        Some(ProblemCause::LoneVoter { node, address: map.members[&node].address.clone() })
     } else if replica.on_probation {
         Some(ProblemCause::CatchingUp { node })
     } else {
         (replica.missing_events > 0).then_some(ProblemCause::MissingHistory { node })
     }
+}
+
+/// Whether the replica is the control group's only one, and on probation. No peer can end that.
+pub fn is_lone_voter_in_doubt(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> bool {
+    replica.group == GroupId::Control && replica.on_probation && map.control.holders().eq([node])
 }
 
 /// What is wrong with a voter, by its leader's account.
@@ -215,12 +201,15 @@ fn takes_part(status: &NodeStatus, replica: &ReplicaStatus) -> bool {
     !status.disk_is_hung && replica.waiting_for.is_empty() && !replica.restoring
 }
 
-/// Whether a group's only replica is on probation, and waits for no node. That lasts for two seconds
-/// after a reboot, and needs no operator.
+/// Whether a group's only replica is on probation, and waits for no node. It leads once its map has
+/// been checked, or its disk trusted.
 fn is_about_to_lead(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> bool {
     map.placement(replica.group).is_some_and(|it| it.holders().eq([node]))
         && replica.voters == [node]
-        && replica_cause(map, node, replica) == Some(ProblemCause::CatchingUp { node })
+        && matches!(
+            replica_cause(map, node, replica),
+            Some(ProblemCause::CatchingUp { .. } | ProblemCause::LoneVoter { .. })
+        )
 }
 
 /// Whether the voters have no majority without those who are missing.

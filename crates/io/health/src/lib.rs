@@ -14,7 +14,9 @@ mod problem;
 mod replacement;
 mod tracker;
 
-pub use assess::{ClusterHealth, StatusAnswer, assess, leaders, own_problems};
+pub use assess::{
+    ClusterHealth, StatusAnswer, assess, is_lone_voter_in_doubt, leaders, own_problems,
+};
 pub use clocks::ClockOffset;
 pub use problem::{AffectedGroups, Problem, ProblemCause, nodes};
 pub use replacement::ReplacementStatus;

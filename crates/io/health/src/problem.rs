@@ -27,9 +27,10 @@ pub enum ProblemCause {
     Forming {
         nodes_needed: u32,
     },
-    /// There is no majority, and these voters are [`Self::Hidden`].
-    HiddenMajority {
-        hidden: Vec<NodeId>,
+    /// The control group's only voter has restarted, and cannot rule out that the group has grown.
+    LoneVoter {
+        node: NodeId,
+        address: String,
     },
     /// These voters are a majority, and their logs are known to be damaged, empty or gone.
     LostMajority {
@@ -53,13 +54,6 @@ pub enum ProblemCause {
         node: NodeId,
         address: String,
         waiting_for: Vec<NodeId>,
-    },
-    /// The node that this member had replaced runs at its address again, as when a volume is mounted
-    /// over the member's directory.
-    Hidden {
-        node: NodeId,
-        by: NodeId,
-        address: String,
     },
     Unreachable {
         node: NodeId,
@@ -186,24 +180,13 @@ impl Display for Problem {
             ProblemCause::Forming { nodes_needed } => {
                 write!(f, "No partition is placed until {nodes_needed} nodes have joined.")
             }
-            ProblemCause::HiddenMajority { hidden } => {
-                writeln!(f, "No majority in {groups}.")?;
-                write!(f, "  Requests there wait for {}, ", nodes(hidden))?;
-                writeln!(f, "whose directories may alone have the newest writes.")?;
-                writeln!(
-                    f,
-                    "  Stop what runs in their place, unmount its volume, and start it again."
-                )?;
-                writeln!(f, "  Once the cluster is healthy, mount the volumes one at a time.")?;
-                write!(f, "  If partitions have only one replica, drain each such node first.")
-            }
-            ProblemCause::Hidden { node, by, address } => {
-                writeln!(f, "Node {node} had replaced node {by}, which runs at {address} again.")?;
-                write!(
-                    f,
-                    "  Node {by} takes its place back once every group can spare node {node}."
-                )
-            }
+            ProblemCause::LoneVoter { node, address } => write!(
+                f,
+                "Node {node} is the control group's only voter, and waits after a restart.\n  \
+                 It cannot tell that its disk is not a copy from before the group grew.\n  \
+                 Start the other nodes, if there are any, or see `kore cluster trust-disk {address}`.\n  \
+                 If the cluster is to stay one node, start that once with --single-node instead."
+            ),
             ProblemCause::LostMajority { incomplete } => {
                 write!(f, "A majority has lost data in {groups}: {}.\n  ", nodes(incomplete))?;
                 write!(f, "Unless a volume is only not mounted, see `kore cluster recover`.")

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use kore_control::{ClusterId, ClusterVersion};
-use kore_model::{Invalid, PartitionId};
+use kore_model::{Invalid, NodeId, PartitionId};
 
 /// A reason for which the process exits. Its message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -45,12 +45,6 @@ pub enum Error {
     )]
     NoIdentity { found: String },
     #[error(
-        "the data directory is empty, and nothing is mounted on {}, which /etc/fstab lists. Mount \
-         it, or take it out of /etc/fstab if that disk is gone for good",
-        .0.display()
-    )]
-    NotMounted(PathBuf),
-    #[error(
         "another directory is now at the path of the empty one in which this node started, as when \
          a volume has been mounted"
     )]
@@ -58,18 +52,15 @@ pub enum Error {
     #[error("this empty directory was a copy of another node's, and now has a disk ID of its own")]
     CopiedWhileEmpty,
     #[error(
-        "this node's cluster was founded in the place of another, whose member at {member} was \
-         running all the while. Delete nothing: both may hold acknowledged writes. To go back to the \
-         other, mount this node's volume, or move this directory aside. If that one is given up, stop \
-         its nodes and start this one with --join-only"
+        "--single-node is for a cluster of one node, and this one has or expects {members}. Nothing \
+         was changed: start the node without that flag"
     )]
-    SecondCluster { member: String },
+    NotSingleNode { members: usize },
     #[error(
-        "this node's cluster has {members} members, and its flags would let it found a second one \
-         if it lost its disk. Nothing is damaged: start it with --join-only, or with --seeds that \
-         name three nodes"
+        "this cluster is a single node for good, so --single-node=false cannot apply. Nothing was \
+         changed: start the node without that flag. To grow, take a backup, and restore it on more nodes"
     )]
-    TooFewSeeds { members: usize },
+    SingleNodeForGood,
     #[error(
         "the identity file has a good checksum, but is not laid out as format {} is in this build \
          of Kore. Do not delete anything: run the build that wrote it",
@@ -141,8 +132,12 @@ pub enum IdentityMismatch {
          aside and start it with --seeds that name live nodes, and it will join as a new node"
     )]
     Retired,
-    #[error("another directory has replaced it at {0}; it can take its place back only there")]
-    OtherAddress(String),
+    #[error(
+        "node {new} has replaced its node, which cannot come back. If this volume hides the \
+         directory of node {new}, unmount it. If that directory is gone, move this one aside, start \
+         the node empty, and run `kore cluster replace {new}`"
+    )]
+    Replaced { new: NodeId },
     #[error("it is a copy of the directory of the node that is running at {0}")]
     OriginalIsRunning(String),
 }

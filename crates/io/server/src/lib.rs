@@ -46,10 +46,11 @@ mod shared;
 mod startup;
 mod worker;
 
+pub use cluster::node_info::Awaited;
 use error::halt;
 pub use error::{Error, IdentityMismatch};
 pub use startup::flags::{LogFormat, ServeArgs};
-pub use startup::init::{InitError, Initialized, init_cluster};
+pub use startup::orders::{Membership, OrderError, awaited_at, init_cluster, replace_member};
 pub use startup::run;
 
 /// The formats that the server itself decodes, exported for tests and for `kore restore`.
@@ -59,7 +60,6 @@ pub mod formats {
         ConnectionPurpose, DialerInfo, Hello, HelloResponse, MAGIC as PEER_MAGIC,
     };
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
-    pub use crate::startup::founding::Founding;
     pub use crate::startup::frozen_identity::Identity as FrozenIdentity;
     pub use crate::startup::identity::{ClusterMembership, Identity};
 }

@@ -2,14 +2,11 @@
 //!
 //! Its contents are opaque here. See `journal/identity.md`.
 
-use std::path::Path;
-
 use crate::disk::directory_of;
 use crate::error::unless_damaged;
 use crate::{Disk, Error, Result, checkpoints, events, mirrored};
 
 const PATH: &str = "identity";
-const FOUNDING_PATH: &str = "founding";
 /// An empty file that marks a directory whose restore has not finished.
 pub const RESTORE_MARK: &str = "unfinished-restore";
 /// An empty file that marks a directory with the data of a secured cluster.
@@ -24,21 +21,6 @@ pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
 /// [`crate::Error::Corrupt`] or [`crate::Error::Unreadable`].
 pub fn read(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
     mirrored::read(disk, PATH)
-}
-
-/// Replaces the record of how the node founded its cluster, as [`write()`] does the identity.
-pub fn write_founding(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
-    mirrored::write(disk, FOUNDING_PATH, bytes)
-}
-
-pub fn read_founding(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
-    mirrored::read(disk, FOUNDING_PATH)
-}
-
-/// Whether this directory, which another process may have locked, is known to have no identity.
-pub fn is_absent(directory: &Path) -> bool {
-    let is_absent = |name: &str| matches!(directory.join(name).try_exists(), Ok(false));
-    is_absent(PATH) && is_absent(&mirrored::mirror_path(PATH))
 }
 
 /// Durably marks the directory, so that no node takes a new identity in it.

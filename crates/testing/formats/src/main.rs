@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse};
 use kore_control::{ClusterVersion, MetadataProposal, frozen};
-use kore_server::formats::{Founding, FrozenIdentity, Hello, HelloResponse, Identity, PEER_MAGIC};
+use kore_server::formats::{FrozenIdentity, Hello, HelloResponse, Identity, PEER_MAGIC};
 
 use self::golden::Golden;
 use self::trace::Tracer;
@@ -40,7 +40,7 @@ impl Format {
             tracer.lines.extend(samples::entries());
         }
         disk.lines.extend(tagged::lines::<Identity>());
-        disk.trace::<(FrozenIdentity, Founding, kore_node::Epochs, kore_node::DiskLocation)>();
+        disk.trace::<(FrozenIdentity, kore_node::Epochs, kore_node::DiskLocation)>();
         disk.lines.extend(samples::files().expect("a disk in memory does not fail"));
         peers.trace::<(Hello, HelloResponse, kore_node::Envelope, NodeRequest, NodeResponse)>();
         peers.trace::<(kore_model::SnapshotRequest, kore_model::SnapshotAnswer)>();

@@ -156,6 +156,11 @@ impl Shape {
         self.settings.replicas.min(self.settings.nodes)
     }
 
+    /// Whether the cluster has one node, and no machine to grow on.
+    pub(crate) fn is_single_node(&self) -> bool {
+        self.settings.nodes == 1 && self.spares == 0
+    }
+
     /// How many nodes may have forgotten something at once: a minority of every group.
     pub(crate) fn forgetful_max(&self) -> usize {
         let control =

@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kore_client::{Client, Error};
 use kore_model::NotAttempted;
+use kore_server::Awaited;
+use kore_tls::Connector;
 
 use crate::discovery;
 use crate::failure::{Failure, Kind};
@@ -50,10 +53,26 @@ impl Connection {
         servers.or_else(discovery::find).unwrap_or_else(|| vec![LONE_NODE.into()])
     }
 
+    /// Those of these nodes that run with an empty directory, and what each waits for.
+    pub async fn empty_nodes(&self, addresses: &[String]) -> Vec<(String, Awaited)> {
+        let connector = self.ca.as_ref().and_then(|ca| Connector::trusting(ca).ok());
+        let connector = connector.unwrap_or_default();
+        let ask =
+            async |it: &String| Some((it.clone(), kore_server::awaited_at(&connector, it).await?));
+        join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
     pub async fn open_at(&self, servers: Vec<String>) -> Result<Client, Failure> {
         let builder = Client::builder().timeout(self.timeout).with_env()?;
         let builder = builder.with_files(self.ca.clone(), self.token_file.clone())?;
-        builder.connect(servers).await.map_err(|error| match error {
+        let error = match builder.connect(servers.clone()).await {
+            Ok(client) => return Ok(client),
+            Err(error) => error,
+        };
+        if let Some((address, awaited)) = self.empty_nodes(&servers).await.first() {
+            return Err(waits(address, *awaited));
+        }
+        Err(match error {
             Error::NotAttempted(NotAttempted::Unavailable { .. }) => {
                 Failure::new(Kind::NotAttempted, "the node cannot check this token yet")
                     .advise("Nothing was sent.")
@@ -79,4 +98,21 @@ impl Connection {
             }
         })
     }
+}
+
+fn waits(address: &str, awaited: Awaited) -> Failure {
+    let (what, advice) = match awaited {
+        Awaited::Init => (
+            "is waiting for `kore cluster init`",
+            "Run that if the cluster is new. If it is not, mount the volumes or start the other seeds.",
+        ),
+        Awaited::Replace => (
+            "is waiting for `kore cluster replace`",
+            "Run that if the member's disk is gone. If its volume is only late, mount it.",
+        ),
+        Awaited::Admission => ("is waiting to join its cluster", "Its log says why."),
+    };
+    Failure::new(Kind::NotAttempted, format!("the node at {address} is empty, and {what}"))
+        .advise("Nothing was sent.")
+        .advise(advice)
 }

@@ -74,8 +74,11 @@ enum Command {
     #[command(after_help = "\
 Examples:
   kore serve --listen 10.0.0.1:7420 --seeds 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 \\
-    --join-only --certs certs/10.0.0.1
-  kore serve --config kore.toml")]
+    --certs certs/10.0.0.1
+  kore serve --config kore.toml
+
+A node with an empty directory joins its seeds' cluster as a new member. It founds a cluster only on
+`kore cluster init`, and takes a member's place only on `kore cluster replace`.")]
     Serve(Box<kore_server::ServeArgs>),
     /// Create tables, and read and write their keys
     #[command(after_help = "Example:\n  kore table put orders order/7 paid --if-absent")]

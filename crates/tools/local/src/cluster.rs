@@ -1,12 +1,13 @@
 //! Starts, stops, freezes and wipes the nodes of a local cluster.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus};
+use std::process::{Command, ExitStatus, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,12 @@ const ADDRESSES: &str = "addresses";
 pub struct Cluster {
     // First, so that the nodes are gone before their directory is.
     processes: Vec<Option<Process>>,
+    /// The `kore cluster init` that may still be running.
+    init: Option<Process>,
+    /// By node, each `kore cluster replace` that may.
+    replacements: BTreeMap<usize, Process>,
+    /// The nodes that have been wiped, and have not been ready since.
+    wiped: BTreeSet<usize>,
     hosts: Vec<Host>,
     options: Options,
     dir: PathBuf,
@@ -45,11 +52,30 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Starts every node, and does not wait.
+    /// Starts every node, and does not wait. Unless the first seed is another cluster's node, it
+    /// also runs [`Self::init`].
     pub fn launch(options: Options) -> Result<Self, Error> {
         let mut cluster = Self::prepare(options)?;
         (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
+        let seeds = cluster.options.flags.iter().find_map(|flag| flag.strip_prefix("--seeds="));
+        let first_seed = seeds.and_then(|it| it.split(',').next());
+        if first_seed.is_none_or(|it| cluster.node_at(it).is_some()) {
+            cluster.init()?;
+        }
         Ok(cluster)
+    }
+
+    /// Starts `kore cluster init`, and does not wait. It changes nothing if the nodes have a cluster.
+    pub fn init(&mut self) -> Result<(), Error> {
+        self.init = Some(self.order(0, &["init", "--servers", self.address(0)])?);
+        Ok(())
+    }
+
+    /// Starts `kore cluster replace` for a node that runs with an empty directory, and does not wait.
+    /// The command goes on until it succeeds, or the node is killed.
+    pub fn replace(&mut self, node: usize) -> Result<(), Error> {
+        self.replacements.insert(node, self.order(node, &["replace", self.address(node)])?);
+        Ok(())
     }
 
     /// Chooses the nodes' addresses and directories, and starts none.
@@ -66,6 +92,9 @@ impl Cluster {
         let (hosts, reservations) = choose_hosts(&options, &dir)?;
         Ok(Self {
             processes: hosts.iter().map(|_| None).collect(),
+            init: None,
+            replacements: BTreeMap::new(),
+            wiped: BTreeSet::new(),
             hosts,
             options,
             dir,
@@ -111,7 +140,9 @@ impl Cluster {
         {
             sleep(POLL);
         }
-        self.processes[node].take()?.exit_status()
+        let status = self.exit_status(node);
+        self.kill(node);
+        status
     }
 
     /// A change to the flags holds for each node from its next start.
@@ -200,7 +231,10 @@ impl Cluster {
 
     /// `kill -9`. Returns once the process has gone.
     pub fn kill(&mut self, node: usize) {
-        self.processes[node] = None;
+        self.replacements.remove(&node);
+        if self.processes[node].take().is_some_and(|it| it.is_ready()) {
+            self.wiped.remove(&node);
+        }
     }
 
     /// SIGTERM, as for a planned stop. Kills the node if it outlasts [`Options::timeout`].
@@ -213,7 +247,7 @@ impl Cluster {
     /// Kills all nodes as nearly at once as signals allow.
     pub fn kill_all(&mut self) {
         (0..self.nodes()).for_each(|node| self.signal(node, Signal::KILL));
-        self.processes.fill_with(|| None);
+        (0..self.nodes()).for_each(|node| self.kill(node));
     }
 
     /// Deletes the flush record of each node that runs, as the reboot of its machine would.
@@ -235,9 +269,12 @@ impl Cluster {
         self.signal(node, Signal::CONT);
     }
 
-    /// Kills the node and deletes its data.
+    /// Kills the node and deletes its data. [`Self::restart`] then runs [`Self::replace`] too, as the
+    /// operator would.
     pub fn wipe(&mut self, node: usize) -> Result<(), Error> {
         self.kill(node);
+        self.init = None;
+        self.wiped.insert(node);
         let dir = self.data_dir(node);
         match fs::remove_dir_all(&dir) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
@@ -258,7 +295,7 @@ impl Cluster {
         command.stderr(log.map_err(Error::io("open", path))?);
         let cannot_run = Error::io("run", command.get_program().to_owned());
         self.processes[node] = Some(Process::spawn(command).map_err(cannot_run)?);
-        Ok(())
+        if self.wiped.contains(&node) { self.replace(node) } else { Ok(()) }
     }
 
     /// Waits until each node that has not been killed has, in its present run, seen a leader for
@@ -309,12 +346,29 @@ impl Cluster {
         }
     }
 
-    fn command(&self, node: usize) -> Command {
-        let Host { address, prefix } = &self.hosts[node];
-        let mut words: Vec<OsString> = prefix.iter().map(OsString::from).collect();
+    /// `kore`, as it runs on the node's host.
+    fn program(&self, node: usize) -> Command {
+        let mut words: Vec<OsString> = self.hosts[node].prefix.iter().map(OsString::from).collect();
         words.push(self.options.binary.clone().into());
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).arg("serve").envs(self.options.env.iter().cloned());
+        command.args(&words[1..]);
+        command
+    }
+
+    /// Starts a `kore cluster` command on the node's host. The node's log says why it does not obey.
+    fn order(&self, node: usize, words: &[&str]) -> Result<Process, Error> {
+        let mut command = self.program(node);
+        command.arg("cluster").args(words).arg("--timeout=1h").stderr(Stdio::null());
+        if self.options.secure {
+            command.arg("--certs").arg(self.node_certs_dir(node));
+        }
+        let cannot_run = Error::io("run", command.get_program().to_owned());
+        Process::spawn(command).map_err(cannot_run)
+    }
+
+    fn command(&self, node: usize) -> Command {
+        let (address, mut command) = (self.address(node), self.program(node));
+        command.arg("serve").envs(self.options.env.iter().cloned());
         command.args(["--listen", address]);
         if !self.options.flags.iter().any(|flag| flag.starts_with("--seeds=")) {
             command.args(["--seeds", &self.addresses().join(",")]);

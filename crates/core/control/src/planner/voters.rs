@@ -26,6 +26,8 @@ pub(super) fn plan(view: &PlannerView) -> Option<PlacementChange> {
         5 if active < 5 => 3,
         _ if is_free && view.available.len() >= 5 => 5,
         _ if is_free && view.available.len() >= 3 => present.len().max(3),
+        // A lone voter would need an operator after a reboot.
+        1 if is_free && view.available.len() == 2 => 2,
         size => size,
     };
     let is_silent = |node: NodeId| !view.available.contains(&node);

@@ -182,6 +182,7 @@ mod tests {
             previous: None,
             last_flush: None,
             may_have_original: false,
+            is_single_node: false,
             id: NodeId(3),
             incarnation: Incarnation(1),
             disk: DiskState::New,

@@ -33,7 +33,10 @@ impl RaftGroup {
         });
         let may_have_forgotten = targets.iter().filter(|&&node| match node == cx.id() {
             true => self.has_lost_data(cx),
-            false => cx.is_gone(node) || latest.get(&node).is_some_and(|it| it.has_lost_data),
+            false => {
+                cx.state.map.is_retired(node)
+                    || latest.get(&node).is_some_and(|it| it.has_lost_data)
+            }
         });
         let is_quorum = unheard.len() + may_have_forgotten.count() > targets.len() / 2;
         if is_quorum { unheard } else { Vec::new() }

@@ -15,8 +15,9 @@
 //! committed entry that any process of its node had a part in.** Three sets of responses do:
 //!
 //! - Those of every holder, if the map names every member of the newest membership that they report.
-//!   One whose volume is late is passed over, unless our disk [may be a copy](crate::DiskLocation) whose
-//!   original could go on with it. If the map names no other holder, it must be known to be current.
+//!   A member is its disk, so an empty directory at its address is silence. A retired one is passed
+//!   over, unless our disk [may be a copy](crate::DiskLocation) whose original could go on with it. If
+//!   the map names no other holder, it must be known to be current.
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
 //!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
@@ -25,7 +26,7 @@
 //! waits until an operator lets it go on in a new [epoch](super::divergence), or has the group
 //! [rebuilt](super::rebuild). Even [trust](super::trust) does not overrule a log that is still there.
 //!
-//! See `journal/old-disks.md`.
+//! See `journal/old-disks.md` and `journal/member-is-its-disk.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -97,7 +98,7 @@ impl Probation {
         let membership = log.membership.as_ref().expect("a replica starts with a membership");
         let was_newcomer = cx.state.disk.unproven.contains(&group)
             && placement.moves > 1
-            && !unknown_majority(membership, placement, |_| true).is_empty();
+            && has_unknown_majority(membership, placement);
         Self {
             recovery: RecoveryRound::new(cx.state.config.incarnation),
             found: log.log_id_at(log.last()).expect("a log has its last entry"),
@@ -174,11 +175,6 @@ impl RaftGroup {
             probation.recovery.unanswered().next().is_none()
                 && !self.majority_with_data_loss(probation, cx).is_empty()
         })
-    }
-
-    /// Whether we need no peer in order to be elected.
-    pub fn could_lead_alone(&self, cx: &Context) -> bool {
-        self.membership().all_voters().eq([cx.id()]) && !self.has_lost_majority(cx)
     }
 
     pub(super) fn send_recovery_requests(&mut self, cx: &mut Context) {
@@ -295,7 +291,7 @@ impl RaftGroup {
             && cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0)
             && self.last_log_id() == LogId::default()
             && self.membership().all_voters().eq([cx.id()])
-            && self.is_only_holder(cx);
+            && cx.peers(self.group).is_empty();
         if is_refounded || (is_unchecked && cx.state.config.disk != DiskState::New) {
             self.begin_epoch(cx);
         }
@@ -336,10 +332,9 @@ impl RaftGroup {
         !cx.state.is_map_checked && cx.peers(self.group).is_empty()
     }
 
-    /// The control group's other members, if we wait for it to check our map. One whose volume is late counts.
+    /// The control group's other members, if we wait for it to check our map.
     fn checkers_of_the_map(&self, cx: &Context) -> Vec<NodeId> {
-        let members = cx.holders(GroupId::Control).filter(|_| self.may_have_unknown_peers(cx));
-        members.filter(|&node| node != cx.id() && !cx.state.map.is_retired(node)).collect()
+        if self.may_have_unknown_peers(cx) { cx.peers(GroupId::Control) } else { Vec::new() }
     }
 
     /// The end of the longest log that was reported. A learner or a former voter cannot be elected,
@@ -379,7 +374,7 @@ impl RaftGroup {
             .collect()
     }
 
-    /// The voters that we would pass over, if our disk may be a copy and its original could form a
+    /// The retired voters, which we pass over, if our disk may be a copy and its original could form a
     /// quorum with them. They have not met us, so their real disks would take it for the latest.
     fn quorum_of_the_original(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         if !cx.state.config.may_have_original {
@@ -387,17 +382,11 @@ impl RaftGroup {
         }
         let mut quorum = self.newest_membership(probation).majority_where(|&node| {
             node == cx.id()
-                || (cx.is_gone(node) && !probation.recovery.responses.contains_key(&node))
+                || (cx.state.map.is_retired(node)
+                    && !probation.recovery.responses.contains_key(&node))
         });
         quorum.retain(|&node| node != cx.id());
         quorum
-    }
-
-    /// Whether the map gives the group to no other member, not even one whose volume is late.
-    fn is_only_holder(&self, cx: &Context) -> bool {
-        let mut holders =
-            cx.state.map.placement(self.group).into_iter().flat_map(Placement::holders);
-        holders.all(|node| node == cx.id() || cx.state.map.is_retired(node))
     }
 
     /// Whether we lead, no change of membership is under way, and no removed voter can be elected.
@@ -440,17 +429,9 @@ impl RaftGroup {
                     || self.is_blank_founder(cx)
                     || self.is_behind_learner(probation, cx)
             }
-            None => cx.is_gone(*node),
+            None => cx.state.map.is_retired(*node),
         };
-        let membership = self.newest_membership(probation);
-        let lost = membership.majority_where(has_lost);
-        let Some(placement) = cx.state.map.placement(self.group).filter(|_| lost.is_empty()) else {
-            return lost;
-        };
-        // If the volumes of most of the leaving voters are late, the newest membership that is left
-        // may be from before they joined.
-        let is_late = |node: &NodeId| cx.state.empty_disk_peers.contains(node);
-        if probation.is_newcomer { unknown_majority(membership, placement, is_late) } else { lost }
+        self.newest_membership(probation).majority_where(has_lost)
     }
 
     /// Whether the node's disk is known to lack something that it once held of this group.
@@ -483,7 +464,7 @@ impl RaftGroup {
             && (cx.state.returned.contains(&self.group) || self.raft.store().has_lost_entries())
             && self.is_voter(cx)
             && cx.state.map.placement(self.group).is_some_and(|it| it.moves > 1)
-            && !self.is_only_holder(cx)
+            && !cx.peers(self.group).is_empty()
     }
 
     /// Whether we are a voter. An outgoing voter counts, because it helps to commit until joint
@@ -498,16 +479,10 @@ impl RaftGroup {
     }
 }
 
-/// The leaving holders that pass the test and that `membership` does not know as voters, if they are
-/// enough to be a quorum. Otherwise it is empty.
-fn unknown_majority(
-    membership: &Membership,
-    placement: &Placement,
-    test: impl Fn(&NodeId) -> bool,
-) -> Vec<NodeId> {
-    let unknown = placement.leaving.iter().copied().filter(|&node| !membership.has_voter(node));
-    let unknown: Vec<_> = unknown.filter(test).collect();
-    if unknown.len() > placement.replicas.len() / 2 { unknown } else { Vec::new() }
+/// Whether the leaving holders that `membership` does not know as voters are enough to be a quorum.
+fn has_unknown_majority(membership: &Membership, placement: &Placement) -> bool {
+    let unknown = placement.leaving.iter().filter(|&&node| !membership.has_voter(node));
+    unknown.count() > placement.replicas.len() / 2
 }
 
 /// The peers that must respond. Once a move has finished, the replicas that it removes are left

@@ -98,7 +98,9 @@ impl RaftGroup {
     /// Whether we lead, and can commit nothing until a follower has been restored. Such a follower
     /// votes and answers heartbeats, so we would never step down.
     fn leads_without_quorum(&self, cx: &Context) -> bool {
-        let counts = |node: &NodeId| !cx.is_gone(*node) && !self.restoring_peers.contains_key(node);
+        let counts = |node: &NodeId| {
+            !cx.state.map.is_retired(*node) && !self.restoring_peers.contains_key(node)
+        };
         let voters: Vec<_> = self.membership().all_voters().filter(counts).collect();
         self.is_leader() && !self.membership().has_quorum(&voters)
     }

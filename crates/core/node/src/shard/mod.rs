@@ -475,8 +475,6 @@ impl Shard {
             // Every replica is marked as ready at its next Raft tick, and acts on these then.
             LocalMessage::Clock(_)
             | LocalMessage::PeerHeard(_)
-            | LocalMessage::EmptyDisk(_)
-            | LocalMessage::PeerJoined(_)
             | LocalMessage::DiskEvidence(_)
             | LocalMessage::MapInDoubt
             | LocalMessage::Met(..)

@@ -11,7 +11,11 @@
 //! ask on its behalf. Their questions are later than its own, so their answers hold for it too.
 //!
 //! A node also asks for its own sake, if a replica on probation has no peer by its map. The group may
-//! have grown since that map.
+//! have grown since that map. If that is the control group's only voter, nobody can answer, and no
+//! timer could stand in. It waits for a newer map or for `trust-disk`, unless its cluster can never
+//! have [another node](crate::NodeConfig::is_single_node).
+//!
+//! See `journal/member-is-its-disk.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +28,7 @@ use super::announce;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::replica::{AWAY_TICKS, RaftGroup};
+use crate::replica::RaftGroup;
 use crate::{Effect, Incarnation};
 
 /// A node that has had no answer for this long asks the followers to relay its questions.
@@ -52,8 +56,6 @@ pub(super) struct MapCheck {
     unanswered_since: Option<Instant>,
     /// The question that we relay for each node, and when it came.
     relayed: BTreeMap<NodeId, (MapQuestion, Instant)>,
-    /// The Raft ticks for which a replica with no peer has waited.
-    lone_ticks: usize,
 }
 
 /// A round of ReadIndex, with the questions that came before it began.
@@ -76,20 +78,6 @@ impl MapCheck {
         let question = MapQuestion { incarnation: cx.state.config.incarnation, asked, wants_relay };
         for node in Vec::from_iter(cx.state.map.control.holders()) {
             cx.send(node, GroupId::Control, PeerMessage::MapQuestion(question));
-        }
-    }
-
-    /// Must be called at every Raft tick while a replica with no peer waits for the check.
-    ///
-    /// If that is the control group's replica, there is nobody to ask. Any members that we have
-    /// forgotten are then given time to reach us.
-    pub fn tick_for_lone_replica(&mut self, may_be_old: bool, cx: &mut Context) {
-        self.lone_ticks += 1;
-        let is_alone = cx.holds(GroupId::Control) && cx.peers(GroupId::Control).is_empty();
-        if is_alone && self.lone_ticks >= AWAY_TICKS && !may_be_old {
-            announce(LocalMessage::MapChecked, cx);
-        } else {
-            self.ask(cx.now.instant, cx);
         }
     }
 

@@ -59,9 +59,7 @@ use crate::local_message::LocalMessage;
 use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::stored::{decode_map, encode_map};
 use crate::wal::{REWRITE_AGE, WalLocation, WalRecord};
-use crate::{
-    Corrupt, DiskState, Effect, Input, LinkEvent, LocalEnvelope, NodeConfig, WorkerStatus,
-};
+use crate::{Corrupt, DiskState, Effect, Input, LocalEnvelope, NodeConfig, WorkerStatus};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// A node that has just started does not rebuild the control group for this long. Members that its
@@ -279,7 +277,7 @@ impl SystemWorker {
                 }
             },
             Input::Peer { from, envelope } => self.receive(from, envelope.body, cx),
-            Input::Link { peer, link } => self.note_link(peer, link, cx),
+            Input::Link { peer, .. } => self.note_link(peer, cx),
             Input::Written { position } => {
                 self.gauges.sync = cx.state.wal.oldest_unsynced_wait(cx.now.instant);
                 let (chunk, _) = cx.state.wal.synced(position);
@@ -510,17 +508,10 @@ impl SystemWorker {
         if cx.state.met.get(&from).is_none_or(|&[latest, _]| latest != incarnation) {
             announce(LocalMessage::Met(from, incarnation), cx);
         }
-        if cx.state.empty_disk_peers.contains(&from) {
-            announce(LocalMessage::PeerJoined(from), cx);
-        }
     }
 
     /// Reports a peer that seems to be down, so that its groups elect other leaders at once.
-    fn note_link(&mut self, peer: NodeId, link: LinkEvent, cx: &mut Context) {
-        match link {
-            LinkEvent::Ended | LinkEvent::Refused => {}
-            LinkEvent::EmptyDisk => announce(LocalMessage::EmptyDisk(peer), cx),
-        }
+    fn note_link(&mut self, peer: NodeId, cx: &mut Context) {
         self.with_raft_group(|replica| _ = replica.note_peer_down(peer, cx));
         announce(LocalMessage::PeerDown(peer), cx);
     }
@@ -722,10 +713,7 @@ impl SystemWorker {
 
     fn check_map_for_lone_replicas(&mut self, cx: &mut Context) {
         if !cx.state.is_map_checked && self.on_probation.keys().any(|&it| cx.peers(it).is_empty()) {
-            // Voters whose volumes are late are no peers, but those volumes may have a newer map.
-            let may_be_old = self.neighbours.has_newer_map(cx)
-                || self.control.replica.as_ref().is_some_and(|it| !it.could_lead_alone(cx));
-            self.map_check.tick_for_lone_replica(may_be_old, cx);
+            self.map_check.ask(cx.now.instant, cx);
         }
     }
 

@@ -6,37 +6,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::NodeId;
 use parking_lot::RwLock;
 
+#[derive(Default)]
 pub struct AddressBook {
     /// The nodes that have been found at another address than the map's.
     found: RwLock<BTreeMap<NodeId, String>>,
-    /// Since when this process's map has had a member at each address.
-    listed_at: RwLock<BTreeMap<String, Instant>>,
 }
 
 impl AddressBook {
-    pub fn new(map: &ClusterMap) -> Self {
-        let book = Self { found: RwLock::default(), listed_at: RwLock::default() };
-        book.note_listed(map);
-        book
-    }
-
-    /// For how long this process's map has had a member at the address.
-    pub fn listed_for(&self, address: &str) -> Duration {
-        self.listed_at.read().get(address).map_or(Duration::ZERO, Instant::elapsed)
-    }
-
-    fn note_listed(&self, map: &ClusterMap) {
-        let (mut listed_at, now) = (self.listed_at.write(), Instant::now());
-        let since = |address: &String| (address.clone(), *listed_at.get(address).unwrap_or(&now));
-        *listed_at = map.nodes().map(|(_, member)| since(&member.address)).collect();
-    }
-
     /// The address at which to dial a member, if it has one.
     pub fn of(&self, map: &ClusterMap, node: NodeId) -> Option<String> {
         let found = self.found.read().get(&node).cloned();
@@ -60,9 +41,6 @@ impl AddressBook {
 
     /// Forgets where a node was found, once the map has moved it.
     pub fn follow_map(&self, old: &ClusterMap, new: &ClusterMap) {
-        if new.version != old.version {
-            self.note_listed(new);
-        }
         let address = |map: &ClusterMap, node| Some(map.members.get(&node)?.address.clone());
         self.found.write().retain(|&node, _| {
             let now = address(new, node);

@@ -16,30 +16,32 @@ pub struct NodeInfo {
     pub routes: Vec<(DiskId, String)>,
     /// The highest cluster version that it can follow.
     pub max_version: ClusterVersion,
-    /// How many nodes it would expect in a cluster that it founded. `None` with `--join-only`.
-    pub expects: Option<u32>,
-    /// What its machine remembers, if the node started with an empty directory.
-    pub former: Option<FormerCluster>,
-    /// Whether this process saw its cluster founded on `kore cluster init`.
-    pub founded_on_order: bool,
+    /// Whether its cluster never takes a second node.
+    pub is_single_node: bool,
 }
 
-/// The cluster that a data directory belonged to, and the addresses of some members that are no seeds.
+/// What a node with an empty directory waits for. Anybody may ask, so it names no node or cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// `kore cluster init`, since it has found no cluster.
+    Init,
+    /// `kore cluster replace`, since a member has its address.
+    Replace,
+    /// Its admission as a new member, which needs no command.
+    Admission,
+}
+
+/// Why an empty node is no member yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerCluster {
-    pub cluster: ClusterId,
-    pub members: Vec<String>,
+pub struct Waiting {
+    pub awaited: Awaited,
+    /// The cluster that it has found.
+    pub cluster: Option<ClusterId>,
+    pub why: String,
 }
 
 impl NodeInfo {
     pub fn member(&self) -> ClusterMember {
         ClusterMember::new(self.disk, &self.address, &self.rack)
-    }
-
-    /// Whether this node was set up for the same cluster as a node with these seeds. One seed in
-    /// common does not show that, since an address that was given up may go to a new cluster's node.
-    pub fn shares_seeds(&self, theirs: &[String]) -> bool {
-        let shared = theirs.iter().filter(|seed| self.seeds.contains(seed)).count();
-        shared >= 2 || self.seeds == theirs
     }
 }

@@ -56,7 +56,7 @@ struct ElectionCount(AtomicU64);
 impl LocalView {
     pub fn new(map: ClusterMap) -> Self {
         Self {
-            addresses: AddressBook::new(&map),
+            addresses: AddressBook::default(),
             map: ArcSwap::from_pointee(map),
             map_changed: Notify::new(),
             map_current_as_of: RwLock::default(),

@@ -34,7 +34,8 @@ pub struct NativeListener {
     pub callers: CallerLog,
     /// What the node says of itself, but for its map.
     info: NodeInfo,
-    saved_map: OnceLock<ClusterMap>,
+    /// With whether the cluster never takes a second node.
+    saved_map: OnceLock<(ClusterMap, bool)>,
     running: OnceLock<(Arc<Peers>, ClientAcceptor)>,
 }
 
@@ -53,8 +54,8 @@ impl NativeListener {
 
     /// Records the map with which this node joined. It must be on disk already, because other nodes
     /// will adopt it.
-    pub fn set_saved_map(&self, map: ClusterMap) {
-        self.saved_map.set(map).expect("a node has one identity");
+    pub fn set_saved_map(&self, map: ClusterMap, is_single_node: bool) {
+        self.saved_map.set((map, is_single_node)).expect("a node has one identity");
     }
 
     /// From now on, peers' connections go to `peers` and clients' connections to `clients`.
@@ -77,7 +78,8 @@ impl NativeListener {
     fn local_node(&self) -> LocalNode<'_> {
         LocalNode {
             info: &self.info,
-            saved_map: self.saved_map.get(),
+            saved_map: self.saved_map.get().map(|(map, _)| map),
+            is_single_node: self.saved_map.get().is_some_and(|&(_, is_single)| is_single),
             callers: &self.callers,
             peers: self.running.get().map(|(peers, _)| &**peers),
         }
@@ -111,6 +113,10 @@ impl NativeListener {
         let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
         let opened = opened.map_err(|it| self.security.audit_malformed(from, Protocol::Tls, it));
         let Some((mut socket, first)) = opened? else { return Ok(()) };
+        if first == handshake::AWAITED_QUESTION {
+            let waiting = self.callers.waiting().filter(|_| self.saved_map.get().is_none());
+            return handshake::answer_awaited(&mut socket, waiting.map(|it| it.awaited)).await;
+        }
         if first == handshake::MAGIC[0] {
             if self.security.is_on() && !socket.is_from_node() {
                 let why = "the caller has no node's certificate";

@@ -6,7 +6,6 @@ pub mod generation;
 pub mod keepalives;
 pub mod machine;
 pub mod machine_id;
-pub mod mounts;
 pub mod poller;
 pub mod restart;
 pub mod sockets;

@@ -2,7 +2,6 @@
 //! shards' connection to its channel, or reads a system worker's connection to its end.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId, MetadataChange, MetadataProposal};
@@ -14,7 +13,7 @@ use tracing::warn;
 
 use super::callers::CallerLog;
 use super::dial::post_accepted_before;
-use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse, Inviter};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
 use super::{Peers, enable_keepalive, reset_on_close};
 use crate::cluster::node_info::NodeInfo;
 use crate::os::clock;
@@ -33,6 +32,7 @@ pub struct LocalNode<'a> {
     pub info: &'a NodeInfo,
     /// The map in the identity file. `None` until the node has joined a cluster.
     pub saved_map: Option<&'a ClusterMap>,
+    pub is_single_node: bool,
     pub callers: &'a CallerLog,
     /// `None` until the workers run.
     pub peers: Option<&'a Peers>,
@@ -45,8 +45,7 @@ impl LocalNode<'_> {
         let routes =
             routes.map(|(peers, map)| peers.node.view.addresses.routes(map)).unwrap_or_default();
         let map = newest.or_else(|| self.saved_map.cloned());
-        let founded_on_order = self.callers.is_founded_on_order();
-        NodeInfo { map, routes, founded_on_order, ..self.info.clone() }
+        NodeInfo { map, routes, is_single_node: self.is_single_node, ..self.info.clone() }
     }
 
     /// Copying and encoding a large map takes a millisecond, and a whole fleet may ask at once. So
@@ -57,25 +56,6 @@ impl LocalNode<'_> {
         tokio::task::yield_now().await;
         HelloResponse::NodeInfo(self.node_info().into())
     }
-
-    fn note_invitation(&self, from: Inviter) {
-        match self.saved_map {
-            None => self.callers.note_inviter(from.address),
-            Some(map) if map.cluster == from.cluster => {}
-            Some(_) => {
-                let expected_for = Duration::from_millis(from.expected_for_millis);
-                self.callers.note_stranger(from.address, expected_for);
-            }
-        }
-    }
-
-    /// Whether the node is empty, or has been replaced and wants its place back. Either way the
-    /// member that peers expect at this address is not here, so a peer that restarts must not wait
-    /// for it.
-    fn awaits_admission(&self) -> bool {
-        let is_replaced = |peers: &Peers| peers.node.is_replaced.load(Relaxed);
-        self.saved_map.is_none() || self.peers.is_some_and(is_replaced)
-    }
 }
 
 /// Answers the `hello` that has been read from `socket`, and serves what follows it.
@@ -84,43 +64,33 @@ pub async fn serve(
     hello: Hello,
     local: LocalNode<'_>,
 ) -> io::Result<()> {
+    if let (Hello::Envelopes(dialer), None) = (&hello, local.saved_map) {
+        local.callers.note_member(dialer.address.clone());
+    }
     let response = match (hello, local.peers) {
         (Hello::Admit(cluster, proposal), Some(peers))
             if cluster == peers.node.view.map().cluster =>
         {
-            if admit(peers, proposal).await {
+            let is_join = matches!(proposal.change, MetadataChange::Join { .. });
+            if !(is_join && local.is_single_node) && admit(peers, proposal).await {
                 local.node_info_in_turn().await
             } else {
                 HelloResponse::NodeInfo(local.info.clone().into())
             }
         }
-        (Hello::FindCluster(address), _) => {
-            local.callers.note_empty(address);
+        (Hello::Order(order), _) if local.saved_map.is_none() => {
+            local.callers.note_order(order);
+            HelloResponse::Waiting(local.callers.waiting())
+        }
+        (Hello::GetNodeInfo | Hello::Admit(..) | Hello::Order(_), _) => {
             local.node_info_in_turn().await
         }
-        (Hello::Invite { from, to }, _) => {
-            // Stale DNS may lead the member of any cluster here.
-            if to == local.info.address || local.info.seeds.contains(&to) {
-                local.note_invitation(from);
-            }
-            HelloResponse::NodeInfo(local.info.clone().into())
-        }
-        (Hello::InviteSeed { from, seeds }, _) => {
-            if local.info.shares_seeds(&seeds) {
-                local.note_invitation(from);
-            }
-            HelloResponse::NodeInfo(local.info.clone().into())
-        }
-        (Hello::Init, _) if local.saved_map.is_none() => {
-            HelloResponse::NotFounded(local.callers.note_init())
-        }
-        (Hello::GetNodeInfo | Hello::Admit(..) | Hello::Init, _) => local.node_info_in_turn().await,
         (
             Hello::Envelopes(DialerInfo { expected_disk, .. }) | Hello::GetEpoch(expected_disk),
             _,
         ) if expected_disk != local.info.disk => {
-            if local.awaits_admission() {
-                HelloResponse::Empty { address: local.info.address.clone() }
+            if local.saved_map.is_none() {
+                HelloResponse::Empty
             } else {
                 HelloResponse::OtherNode
             }

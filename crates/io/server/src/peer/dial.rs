@@ -7,7 +7,7 @@ use kore_model::NodeId;
 use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
-use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse, Inviter};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
 use super::{Peers, enable_keepalive};
 use crate::{Error, halt};
 
@@ -53,27 +53,17 @@ pub async fn dial(
             enable_keepalive(&socket, purpose == ConnectionPurpose::System)?;
             return Ok(Some((socket, epoch)));
         }
-        // Stale DNS can lead us to an empty node with another address, which says nothing about
-        // this peer's disk.
-        HelloResponse::Empty { address: theirs }
-            if theirs == address && theirs == member.address =>
-        {
-            report(LinkEvent::EmptyDisk);
-            invite(peers, address).await
-        }
-        // It may have founded a second cluster before any invitation reached it.
-        HelloResponse::OtherNode if address == member.address => invite(peers, address).await,
+        HelloResponse::Empty => report(LinkEvent::Refused),
         HelloResponse::Retired => _ = peers.node.retired_by.send_replace(Some(address)),
         HelloResponse::Fenced(later) => peers.fence.stop(later, peer).await,
         HelloResponse::Duplicate => halt(Error::Duplicate),
         HelloResponse::TooOld(needed) => {
             halt(Error::TooOld { needed, max: peers.node.max_version })
         }
-        HelloResponse::Empty { .. }
-        | HelloResponse::Starting
+        HelloResponse::Starting
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)
-        | HelloResponse::NotFounded(_)
+        | HelloResponse::Waiting(_)
         | HelloResponse::Relaying
         | HelloResponse::Epoch(_) => {}
     }
@@ -84,12 +74,4 @@ pub async fn dial(
 /// before anything is sent to that peer.
 pub fn post_accepted_before(peers: &Peers, earlier: Epoch) {
     peers.node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
-}
-
-/// Tells the node at this address where its cluster is, in case none of its seeds knows.
-async fn invite(peers: &Peers, to: String) {
-    let view = &peers.node.view;
-    let from = Inviter::new(&peers.address, view.map().cluster, view.addresses.listed_for(&to));
-    let hello = Hello::Invite { from, to: to.clone() };
-    _ = handshake::dial(&peers.node.security, &to, &hello).await;
 }

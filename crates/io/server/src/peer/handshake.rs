@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use crate::cluster::node_info::NodeInfo;
+use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
 use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
@@ -28,6 +28,9 @@ use crate::shared::peer_frames::{self, FrameReader, malformed};
 const VERSION: u8 = 6;
 /// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
+/// Opens a connection on which anybody may ask what an empty node waits for. It needs no node's
+/// certificate and no login, since such a node has no users.
+pub const AWAITED_QUESTION: u8 = b'?';
 /// The time allowed for a whole handshake, connecting included.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The largest hello is a proposal to replace a node, which lists the cluster's members.
@@ -46,40 +49,20 @@ pub enum Hello {
     Envelopes(DialerInfo),
     /// Asks which process of the node with this disk is at the address.
     GetEpoch(DiskId),
-    /// As `GetNodeInfo`, from the empty node at this address to one of its seeds.
-    FindCluster(String),
-    /// Tells a node that a cluster expects another disk at the address `to`. The answer is as to
-    /// `GetNodeInfo`, but has no map.
-    Invite {
-        from: Inviter,
-        to: String,
-    },
-    /// As `Invite`, to one of the member's `seeds` at which it knows of no member.
-    InviteSeed {
-        from: Inviter,
-        seeds: Vec<String>,
-    },
-    /// The operator's order to found a cluster. It lapses unless it is repeated. A node that
-    /// has a cluster answers as to `GetNodeInfo`.
-    Init,
+    /// A node that has a cluster answers as to `GetNodeInfo`.
+    Order(Order),
     /// Asks the node to connect to this member, and to copy all that follows in both directions.
     Relay(ClusterId, NodeId),
 }
 
-/// The member that sends an invitation.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Inviter {
-    pub address: String,
-    pub cluster: ClusterId,
-    /// For how long its process has expected a node of its cluster where it sends this.
-    pub expected_for_millis: u64,
-}
-
-impl Inviter {
-    pub fn new(address: &str, cluster: ClusterId, expected_for: Duration) -> Self {
-        let expected_for_millis = expected_for.as_millis() as u64;
-        Self { address: address.into(), cluster, expected_for_millis }
-    }
+/// An operator's order to an empty node. It lapses unless it is repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Found a cluster.
+    Init,
+    /// Take the place of the member at this address. Stale DNS may lead it to another node, which
+    /// does not obey.
+    Replace { address: String },
 }
 
 /// Which process is dialling, and what it knows of the node that it means to reach.
@@ -127,10 +110,8 @@ pub enum HelloResponse {
     },
     /// This is the expected node, but its workers do not run yet.
     Starting,
-    /// This node has another disk than expected, and is waiting to be admitted at `address`.
-    Empty {
-        address: String,
-    },
+    /// This node has another disk than expected, and is no member of any cluster.
+    Empty,
     /// This node has another disk than expected, and is a member of some cluster.
     OtherNode,
     /// The dialer is no longer a member.
@@ -143,10 +124,10 @@ pub enum HelloResponse {
     Duplicate,
     /// The dialer cannot follow this cluster version, which is the cluster's target.
     TooOld(ClusterVersion),
-    /// The response to `Init` from an empty node: why the last such order founded nothing.
-    NotFounded(Option<String>),
     /// The response to `Relay`, once the connection leads to the member.
     Relaying,
+    /// An empty node's response to `Order`.
+    Waiting(Option<Waiting>),
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if
@@ -181,6 +162,19 @@ pub async fn open(connector: &Connector, address: &str) -> io::Result<MaybeTlsSt
     let socket = connect(address).await?;
     socket.set_nodelay(true)?;
     connector.handshake(socket, address).await
+}
+
+/// Returns `None` if the node is a member, or has only just started.
+pub async fn ask_awaited(connector: &Connector, address: &str) -> io::Result<Option<Awaited>> {
+    let mut socket = open(connector, address).await?;
+    socket.write_all(&[AWAITED_QUESTION]).await?;
+    receive(&mut socket, HELLO_BYTES_MAX).await
+}
+
+pub async fn answer_awaited(socket: &mut MaybeTlsStream, it: Option<Awaited>) -> io::Result<()> {
+    // Closing with the question unread would reset the connection.
+    socket.read_u8().await?;
+    timeout(HANDSHAKE_TIMEOUT, send(socket, &it)).await?
 }
 
 pub async fn read_hello(socket: &mut MaybeTlsStream) -> io::Result<Hello> {

@@ -59,6 +59,7 @@ fn config(id: u32) -> NodeConfig {
         previous: None,
         last_flush: None,
         may_have_original: false,
+        is_single_node: false,
         disk,
         boot: None,
         shards: 1,
@@ -111,9 +112,7 @@ pub async fn native_listener(disk: DiskId) -> (Arc<NativeListener>, String) {
         map: None,
         routes: Vec::new(),
         max_version: ClusterVersion::LATEST,
-        expects: None,
-        former: None,
-        founded_on_order: false,
+        is_single_node: false,
     };
     let native_listener = Arc::new(NativeListener::new(info, Arc::default()));
     tokio::spawn(native_listener.clone().accept(listener));
@@ -335,7 +334,7 @@ async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
     let (_another, address) = native_listener(DiskId(9)).await;
     let sender = node(1, &address);
     let _outbox = send_heartbeat(&sender);
-    assert_eq!(next_link(&sender), LinkEvent::EmptyDisk);
+    assert_eq!(next_link(&sender), LinkEvent::Refused);
 }
 
 /// Node 2, which finds the process `at_address` when it dials node 1.
@@ -422,28 +421,6 @@ async fn nodes_of_two_versions_each_name_both() {
     let mut reply = [0; handshake::MAGIC.len()];
     older.read_exact(&mut reply).await.unwrap();
     assert_eq!(reply, handshake::MAGIC);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_that_node() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let sender = node(1, &listener.local_addr().unwrap().to_string());
-    let mut outbox = send_heartbeat(&sender);
-    for response in [HelloResponse::Empty { address: "another:1".into() }, HelloResponse::Starting]
-    {
-        let mut socket = loop {
-            outbox.put(NodeId(2), &heartbeat());
-            outbox.send();
-            let accepting = tokio::time::timeout(Duration::from_millis(10), listener.accept());
-            if let Ok(accepted) = accepting.await {
-                break MaybeTlsStream::plain(accepted.unwrap().0);
-            }
-        };
-        handshake::read_hello(&mut socket).await.unwrap();
-        handshake::respond(&mut socket, &response).await.unwrap();
-    }
-    // It dials again only once it has dealt with the first response.
-    assert_eq!(posted(&sender), (0, None));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -36,8 +36,6 @@ pub struct Node {
     pub id: NodeId,
     /// The address of the last peer to say that this node is retired.
     pub retired_by: watch::Sender<Option<String>>,
-    /// Another data directory has taken this node's place, and no map has yet given it back.
-    pub is_replaced: AtomicBool,
     /// The node has printed `ready`.
     pub was_ready: AtomicBool,
     /// Indexed by [`WorkerId`].
@@ -92,7 +90,6 @@ impl Node {
             id: config.id,
             max_version: ClusterVersion::LATEST,
             retired_by: watch::Sender::new(None),
-            is_replaced: false.into(),
             was_ready: false.into(),
             // They are leaked, so that each call in flight can refer to one without a reference
             // count.
@@ -237,7 +234,6 @@ impl Node {
         let partitions = (0..map.settings.partitions).map(|p| PartitionId(p).into());
         let mut groups = partitions.chain([GroupId::Control]);
         map.is_formed()
-            && !self.is_replaced.load(Relaxed)
             && groups.all(|g| !self.has_replica(&map, g) || self.view.leader(g).is_some())
     }
 }

@@ -1,27 +1,22 @@
 //! Bootstrap: decides from the seeds' responses which cluster a node belongs to. It does no IO. See
 //! `journal/identity.md`.
 //!
-//! - A cluster is founded only when *every* seed has said that it has none. A silent seed may hold
-//!   all the data, so an empty node waits for it rather than found a second cluster.
+//! - An empty directory cannot tell a first start from a lost disk or a late volume. So it founds a
+//!   cluster, or takes a member's place, only on an operator's [`Order`]. See
+//!   `journal/member-is-its-disk.md`.
+//! - Even then, a cluster is founded only when *every* seed has said that it has none, and no member
+//!   that has looked for a peer here answers. A silent seed may hold all the data.
 //! - Only the first seed founds the cluster, and only if all seeds agree on which seed is first.
-//! - An empty disk cannot tell a first start from a loss, so a few lost disks must never be enough
-//!   to found a second cluster. It takes [`EMPTY_NODES_MIN`] empty nodes, or all that are expected.
-//!   A node that could found a cluster alone takes no second member, and does not start as
-//!   one of several.
-//! - A member that a seed's machine remembers must answer too, as a seed must.
 //! - An empty directory may be a copy of another, with its disk ID. It then takes a new one, and never
 //!   the place of a member at another address.
 
-use std::collections::BTreeSet;
-
 use kore_control::{ClusterMap, ClusterMember};
+use kore_model::NodeId;
 use thiserror::Error;
 
 use crate::cluster::node_info::NodeInfo;
 use crate::error::IdentityMismatch;
-
-/// More disks than a cluster can lose, with three replicas or five.
-pub const EMPTY_NODES_MIN: usize = 3;
+use crate::peer::handshake::Order;
 
 /// What an empty node should do next.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,11 +25,12 @@ pub enum BootstrapStep<'a> {
     Found(Vec<ClusterMember>),
     /// Take this map, which already has this node's disk.
     Adopt(&'a ClusterMap),
-    /// Ask this cluster to admit the node.
+    /// Ask this cluster to admit the node, in the place of any member that has its address.
     Join(&'a ClusterMap),
     /// Take a new disk ID, because a directory at another address has this one.
     NewDiskId,
-    Wait(WaitReason),
+    /// With the cluster that it has found, if any.
+    Wait(WaitReason, Option<&'a ClusterMap>),
 }
 
 /// Why an empty node can neither found a cluster nor join one yet.
@@ -50,104 +46,102 @@ pub enum WaitReason {
     TwoClusters,
     #[error("the first seed, {0}, has yet to found the cluster")]
     Founder(String),
-    #[error("{0} has yet to be asked by the other nodes of a new cluster")]
-    TooFew(String),
-    #[error("the member at {0} says that a cluster exists, and is now silent")]
-    Invited(String),
     #[error(
-        "a seed's directory belonged to a cluster with a member at {0}, which is silent; start that \
-         member, or run `kore cluster init` if that cluster was deleted on purpose"
+        "this directory is empty, and no seed has a cluster. If a volume is only late, mount it. If \
+         this is the first start of a new cluster, run `kore cluster init`"
     )]
-    FormerMember(String),
+    NoOrderToFound,
+    #[error(
+        "this directory is empty, and node {0} has its address. If that node's volume is only late, \
+         mount it. If its disk is gone, run `kore cluster replace {0}`"
+    )]
+    NoOrderToReplace(NodeId),
+    #[error("the order is for {0}, and this node advertises another address")]
+    OtherAddress(String),
+    #[error(
+        "the cluster is a single node, and takes no other. To grow it, take a backup, and restore \
+         that on more nodes"
+    )]
+    SingleNode,
 }
 
-/// What an empty node has learned from others than its seeds.
-#[derive(Debug, Default)]
-pub struct Callers {
-    /// The addresses of the empty nodes that have this one as a seed. Disks would not do, since one
-    /// machine may lose several in turn.
-    pub empty: BTreeSet<String>,
-    /// The members of a cluster that expect this node, and what each has since answered.
-    pub inviters: Vec<(String, Option<NodeInfo>)>,
-    /// The members that the seeds' machines remember, and what each has answered.
-    pub former: Vec<(String, Option<NodeInfo>)>,
-}
-
-/// Decides an empty node's next step. `responses` has one entry for each of `me.seeds`, and
-/// `expected` is the number of nodes that a new cluster would wait for.
+/// Decides an empty node's next step. `responses` has one entry for each of `me.seeds`. `callers` are
+/// the answers of the nodes that have looked for a peer here.
 pub fn decide<'a>(
     me: &NodeInfo,
-    expected: usize,
     responses: &'a [Option<NodeInfo>],
-    callers: &'a Callers,
+    callers: &'a [Option<NodeInfo>],
+    order: Option<&Order>,
 ) -> BootstrapStep<'a> {
-    let others = callers.inviters.iter().chain(&callers.former).filter_map(|(_, it)| it.as_ref());
     if responses.iter().flatten().any(|it| it.disk == me.disk && it.address != me.address) {
         return BootstrapStep::NewDiskId;
     }
-    let step = choose_cluster(me, responses.iter().flatten());
-    if let Some(step) = step.or_else(|| choose_cluster(me, others)) {
-        return step;
-    }
-    if let Some((silent, _)) = callers.inviters.iter().find(|(_, response)| response.is_none()) {
-        return BootstrapStep::Wait(WaitReason::Invited(silent.clone()));
-    }
-    if let Some((silent, _)) = callers.former.iter().find(|(_, response)| response.is_none()) {
-        return BootstrapStep::Wait(WaitReason::FormerMember(silent.clone()));
-    }
+    // Stale DNS may lead the member of any cluster here.
+    let expects_us = |it: &&NodeInfo| it.map.iter().any(|map| map.node_at(&me.address).is_some());
+    let step = choose_cluster(me, responses.iter().flatten(), order)
+        .or_else(|| choose_cluster(me, callers.iter().flatten().filter(expects_us), order));
+    step.unwrap_or_else(|| match (founders(me, responses), order) {
+        (Ok(founders), Some(Order::Init)) => BootstrapStep::Found(founders),
+        (Ok(_), _) | (Err(WaitReason::Founder(_)), None) => {
+            BootstrapStep::Wait(WaitReason::NoOrderToFound, None)
+        }
+        (Err(reason), _) => BootstrapStep::Wait(reason, None),
+    })
+}
+
+/// The members of the cluster that this node could found, given that no seed has one.
+fn founders(
+    me: &NodeInfo,
+    responses: &[Option<NodeInfo>],
+) -> Result<Vec<ClusterMember>, WaitReason> {
     let mut founders: Vec<ClusterMember> = Vec::new();
     for (seed, response) in me.seeds.iter().zip(responses) {
-        let Some(response) = response else {
-            return BootstrapStep::Wait(WaitReason::Silent(seed.clone()));
-        };
+        let response = response.as_ref().ok_or_else(|| WaitReason::Silent(seed.clone()))?;
         if response.seeds != me.seeds {
-            return BootstrapStep::Wait(WaitReason::OtherSeeds(seed.clone()));
+            return Err(WaitReason::OtherSeeds(seed.clone()));
         }
         match founders.iter().find(|it| it.disk == response.disk) {
             None => founders.push(response.member()),
             // One node may be listed under two names.
             Some(same) if same.address == response.address => {}
-            Some(_) => return BootstrapStep::Wait(WaitReason::Copy(seed.clone())),
+            Some(_) => return Err(WaitReason::Copy(seed.clone())),
         }
     }
-    let seeds = founders.iter().map(|founder| &founder.address);
-    let empty = BTreeSet::from_iter(seeds.chain(&callers.empty).chain([&me.address])).len();
     match founders.first() {
-        Some(first) if first.disk != me.disk => {
-            BootstrapStep::Wait(WaitReason::Founder(me.seeds[0].clone()))
-        }
-        _ if empty < expected.min(EMPTY_NODES_MIN) => {
-            BootstrapStep::Wait(WaitReason::TooFew(me.address.clone()))
-        }
-        None => BootstrapStep::Found(vec![me.member()]),
-        Some(_) => BootstrapStep::Found(founders),
+        Some(first) if first.disk != me.disk => Err(WaitReason::Founder(me.seeds[0].clone())),
+        Some(_) => Ok(founders),
+        None => Ok(vec![me.member()]),
     }
 }
 
 /// The step to take if any of these nodes has a cluster.
 fn choose_cluster<'a>(
     me: &NodeInfo,
-    nodes: impl Iterator<Item = &'a NodeInfo> + Clone,
+    mut nodes: impl Iterator<Item = &'a NodeInfo> + Clone,
+    order: Option<&Order>,
 ) -> Option<BootstrapStep<'a>> {
-    let mut maps = nodes.filter_map(|node| node.map.as_ref());
+    let mut maps = nodes.clone().filter_map(|node| node.map.as_ref());
     let newest = maps.clone().max_by_key(|map| map.version)?;
+    let wait = |reason| BootstrapStep::Wait(reason, Some(newest));
     Some(if maps.any(|map| map.cluster != newest.cluster) {
-        BootstrapStep::Wait(WaitReason::TwoClusters)
+        wait(WaitReason::TwoClusters)
     } else if let Some(node) = newest.node_with_disk(me.disk) {
         let is_here = newest.members[&node].address == me.address;
         if is_here { BootstrapStep::Adopt(newest) } else { BootstrapStep::NewDiskId }
+    } else if nodes.any(|it| it.is_single_node) {
+        wait(WaitReason::SingleNode)
     } else {
-        BootstrapStep::Join(newest)
+        match (newest.node_at(&me.address), order) {
+            (None, _) => BootstrapStep::Join(newest),
+            (Some(_), Some(Order::Replace { address })) if *address == me.address => {
+                BootstrapStep::Join(newest)
+            }
+            (Some(_), Some(Order::Replace { address })) => {
+                wait(WaitReason::OtherAddress(address.clone()))
+            }
+            (Some(member), _) => wait(WaitReason::NoOrderToReplace(member)),
+        }
     })
-}
-
-/// Whether this node's flags would let it found a cluster with no other node. `responses` has one
-/// entry for each of its seeds.
-pub fn founds_alone(node: &NodeInfo, responses: &[Option<NodeInfo>]) -> bool {
-    // One node may be listed under two names.
-    let mut seeds = node.seeds.iter().zip(responses);
-    node.expects.is_some_and(|expected| expected <= 1)
-        && seeds.all(|(seed, it)| *it.as_ref().map_or(seed, |it| &it.address) == node.address)
 }
 
 /// Checks that a node which has an identity may start. Silent seeds do not stop it, and nor does a
@@ -165,18 +159,13 @@ pub fn check(
         }
     }
     let map = newest(ours, responses);
-    match map.members.iter().find(|(_, member)| member.disk == me.disk) {
-        Some((&node, member)) if member.is_retired() && !map.is_replaced(node) => {
-            Err(IdentityMismatch::Retired)
-        }
-        // At an earlier cluster version, a replaced node can come back only at its old address.
-        Some((&node, member))
-            if member.is_retired() && member.address != me.address && !map.may_rejoin(node) =>
-        {
-            Err(IdentityMismatch::OtherAddress(member.address.clone()))
-        }
-        _ => Ok(()),
+    // Earlier releases let a replaced node come back, and a seed that is still replaying its log shows
+    // an old map. So such a node stops only once it has its own latest map to compare.
+    let is_removed = |node| map.is_retired(node) && !map.is_replaced(node);
+    if map.node_with_disk(me.disk).is_some_and(is_removed) {
+        return Err(IdentityMismatch::Retired);
     }
+    Ok(())
 }
 
 /// The newest map of our own cluster.
@@ -195,16 +184,12 @@ mod tests {
         ClusterId, ClusterSettings, ClusterVersion, DiskId, MetadataChange, MetadataProposal,
         NodeState,
     };
-    use kore_model::NodeId;
 
     use super::*;
 
-    static NO_CALLERS: Callers =
-        Callers { empty: BTreeSet::new(), inviters: Vec::new(), former: Vec::new() };
-
-    /// As by default, it expects as many nodes as it has seeds.
+    /// The operator has run `kore cluster init`.
     fn decide<'a>(me: &NodeInfo, responses: &'a [Option<NodeInfo>]) -> BootstrapStep<'a> {
-        super::decide(me, me.seeds.len(), responses, &NO_CALLERS)
+        super::decide(me, responses, &[], Some(&Order::Init))
     }
 
     /// The empty node with this disk, at seed `a`, `b` or `c`.
@@ -218,9 +203,7 @@ mod tests {
             map: None,
             routes: Vec::new(),
             max_version: ClusterVersion::LATEST,
-            expects: Some(3),
-            former: None,
-            founded_on_order: false,
+            is_single_node: false,
         }
     }
 
@@ -245,7 +228,7 @@ mod tests {
         assert_eq!(decide(&empty(1, "a"), &all_empty()), BootstrapStep::Found(founders()));
         assert_eq!(
             decide(&empty(2, "b"), &all_empty()),
-            BootstrapStep::Wait(WaitReason::Founder("a".into()))
+            BootstrapStep::Wait(WaitReason::Founder("a".into()), None)
         );
         let responses = [member(1, "a", &cluster(7)), None, None];
         assert_eq!(decide(&empty(2, "b"), &responses), BootstrapStep::Adopt(&cluster(7)));
@@ -255,7 +238,7 @@ mod tests {
     fn a_copy_of_an_empty_directory_takes_the_place_of_no_other_node() {
         let copies = [empty(1, "a"), empty(2, "b"), empty(2, "c")].map(Some);
         assert_eq!(decide(&empty(2, "b"), &copies), BootstrapStep::NewDiskId);
-        let wait = BootstrapStep::Wait(WaitReason::Copy("c".into()));
+        let wait = BootstrapStep::Wait(WaitReason::Copy("c".into()), None);
         assert_eq!(decide(&empty(1, "a"), &copies), wait);
         let original_is_down = [member(1, "a", &cluster(7)), None, None];
         assert_eq!(decide(&empty(2, "d"), &original_is_down), BootstrapStep::NewDiskId);
@@ -271,63 +254,48 @@ mod tests {
     fn an_emptied_first_seed_never_founds_a_second_cluster() {
         let me = empty(9, "a");
         let mut responses = [Some(me.clone()), Some(empty(8, "b")), None];
-        assert_eq!(decide(&me, &responses), BootstrapStep::Wait(WaitReason::Silent("c".into())));
+        assert_eq!(
+            decide(&me, &responses),
+            BootstrapStep::Wait(WaitReason::Silent("c".into()), None)
+        );
         responses[2] = member(3, "c", &cluster(7));
-        assert_eq!(decide(&me, &responses), BootstrapStep::Join(&cluster(7)));
+        let wait = WaitReason::NoOrderToReplace(NodeId(1));
+        assert_eq!(decide(&me, &responses), BootstrapStep::Wait(wait, Some(&cluster(7))));
     }
 
     #[test]
-    fn a_lone_seed_that_expects_other_nodes_founds_nothing_until_they_ask() {
-        let me = NodeInfo { seeds: vec!["a".into()], ..empty(1, "a") };
-        let (responses, mut callers) = ([Some(me.clone())], Callers::default());
-        for address in ["a", "b", "b", "c"] {
-            let step = super::decide(&me, 5, &responses, &callers);
-            assert_eq!(step, BootstrapStep::Wait(WaitReason::TooFew("a".into())));
-            callers.empty.insert(address.into());
+    fn empty_seeds_found_nothing_without_the_order() {
+        let (seeds, replace) = (all_empty(), Order::Replace { address: "a".into() });
+        for order in [None, Some(&replace)] {
+            let step = super::decide(&empty(1, "a"), &seeds, &[], order);
+            assert_eq!(step, BootstrapStep::Wait(WaitReason::NoOrderToFound, None));
         }
-        let step = super::decide(&me, 5, &responses, &callers);
-        assert_eq!(step, BootstrapStep::Found(vec![me.member()]));
     }
 
     #[test]
-    fn a_node_founds_alone_if_it_expects_no_other_and_has_no_other_seed() {
-        // The node is at `a`, and `alias` leads to it too.
-        let is_alone = |seeds: &[&str], expects| {
-            let seeds = Vec::from_iter(seeds.iter().map(|it| it.to_string()));
-            let answer = |seed: &String| (seed == "alias").then(|| empty(1, "a"));
-            let responses = Vec::from_iter(seeds.iter().map(answer));
-            founds_alone(&NodeInfo { seeds, expects, ..empty(1, "a") }, &responses)
+    fn an_empty_directory_replaces_a_member_only_on_an_order_for_its_own_address() {
+        let (map, seeds) = (cluster(7), [member(1, "a", &cluster(7)), None, None]);
+        let step = |me, address: Option<&str>| {
+            let order = address.map(|it| Order::Replace { address: it.into() });
+            super::decide(&empty(9, me), &seeds, &[], order.as_ref())
         };
-        for seeds in [&[][..], &["a"], &["alias", "a"]] {
-            assert!(
-                is_alone(seeds, Some(1)) && !is_alone(seeds, Some(2)) && !is_alone(seeds, None)
-            );
-        }
-        for seeds in [&["b"][..], &["a", "b"], &["alias", "b"]] {
-            assert!(!is_alone(seeds, Some(1)));
-        }
+        let wait = |reason| BootstrapStep::Wait(reason, Some(&map));
+        assert_eq!(step("b", None), wait(WaitReason::NoOrderToReplace(NodeId(2))));
+        assert_eq!(step("b", Some("c")), wait(WaitReason::OtherAddress("c".into())));
+        assert_eq!(step("b", Some("b")), BootstrapStep::Join(&map));
+        assert_eq!(step("d", None), BootstrapStep::Join(&map));
     }
 
     #[test]
-    fn a_remembered_member_must_answer_before_the_seeds_found_a_cluster() {
+    fn emptied_seeds_disobey_the_order_to_found_while_a_member_expects_them() {
         let (me, seeds) = (empty(9, "a"), [empty(9, "a"), empty(8, "b"), empty(7, "c")].map(Some));
-        let mut callers = Callers { former: vec![("d".into(), None)], ..Callers::default() };
-        let step = super::decide(&me, 3, &seeds, &callers);
-        assert_eq!(step, BootstrapStep::Wait(WaitReason::FormerMember("d".into())));
-        callers.former[0].1 = member(4, "d", &cluster(7));
-        assert_eq!(super::decide(&me, 3, &seeds, &callers), BootstrapStep::Join(&cluster(7)));
-        callers.former[0].1 = Some(empty(6, "d"));
-        assert!(matches!(super::decide(&me, 3, &seeds, &callers), BootstrapStep::Found(_)));
-    }
+        let (mut map, order) = (cluster(7), Some(&Order::Init));
+        let wait = BootstrapStep::Wait(WaitReason::NoOrderToReplace(NodeId(1)), Some(&map));
+        assert_eq!(super::decide(&me, &seeds, &[member(4, "d", &map)], order), wait);
 
-    #[test]
-    fn emptied_seeds_that_were_invited_found_nothing() {
-        let (me, seeds) = (empty(9, "a"), [empty(9, "a"), empty(8, "b"), empty(7, "c")].map(Some));
-        let mut callers = Callers { inviters: vec![("d".into(), None)], ..Callers::default() };
-        let step = super::decide(&me, 3, &seeds, &callers);
-        assert_eq!(step, BootstrapStep::Wait(WaitReason::Invited("d".into())));
-        callers.inviters[0].1 = member(4, "d", &cluster(7));
-        assert_eq!(super::decide(&me, 3, &seeds, &callers), BootstrapStep::Join(&cluster(7)));
+        map.members.get_mut(&NodeId(1)).unwrap().address = "elsewhere".into();
+        let strangers = [member(4, "d", &map), None];
+        assert!(matches!(super::decide(&me, &seeds, &strangers, order), BootstrapStep::Found(_)));
     }
 
     #[test]
@@ -336,7 +304,7 @@ mod tests {
         responses[1].as_mut().unwrap().seeds.reverse();
         assert_eq!(
             decide(&empty(1, "a"), &responses),
-            BootstrapStep::Wait(WaitReason::OtherSeeds("b".into()))
+            BootstrapStep::Wait(WaitReason::OtherSeeds("b".into()), None)
         );
     }
 
@@ -345,7 +313,7 @@ mod tests {
         let responses = [member(1, "a", &cluster(7)), member(2, "b", &cluster(8)), None];
         assert_eq!(
             decide(&empty(9, "c"), &responses),
-            BootstrapStep::Wait(WaitReason::TwoClusters)
+            BootstrapStep::Wait(WaitReason::TwoClusters, Some(&cluster(8)))
         );
     }
 
@@ -361,23 +329,13 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_was_replaced_may_start() {
+    fn a_disk_that_a_seed_shows_as_replaced_may_replay_its_log() {
         let mut newer = cluster(7);
         let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
         let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
         newer.apply(MetadataProposal { token: 1, change }).unwrap();
         let responses = [member(1, "a", &newer), None, None];
         assert_eq!(check(&empty(3, "c"), &cluster(7), &responses), Ok(()));
-    }
-
-    #[test]
-    fn a_disk_that_was_replaced_starts_only_at_its_old_address_before_version_3() {
-        let mut newer = cluster(7).founded_at(ClusterVersion(2));
-        let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
-        let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
-        newer.apply(MetadataProposal { token: 1, change }).unwrap();
-        let moved = check(&empty(3, "z"), &cluster(7), &[member(1, "a", &newer), None, None]);
-        assert_eq!(moved, Err(IdentityMismatch::OtherAddress("c".into())));
     }
 
     #[test]

@@ -78,9 +78,8 @@ pub struct ServeArgs {
     /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
-    /// With an empty directory, wait for a cluster, and found one only on `kore cluster init`.
-    /// Set it in production, so that seeds that have lost their disks found no second cluster
-    #[arg(long)]
+    /// Has no effect: a node founds a cluster only on `kore cluster init`
+    #[arg(long, hide = true)]
     pub join_only: bool,
     /// Nodes that may fail together; a partition's replicas are kept in different ones. Fixed when
     /// the node joins
@@ -165,6 +164,12 @@ pub struct ServeArgs {
     /// Where a secured node logs admins' acts and refusals [default: `audit` in the data directory]
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
     pub audit_dir: Option<PathBuf>,
+    /// Whether a cluster of one node stays so. It then serves by itself after a reboot, and grows
+    /// only by backup and restore. With `false` it takes more nodes, but needs `kore cluster
+    /// trust-disk` after a reboot until it has some. It may be turned on later, and never off
+    /// [default: true for a new cluster of one]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub single_node: Option<bool>,
     /// How many partitions the cluster has, for ever [default: 512]
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub partitions: Option<u32>,
@@ -210,7 +215,7 @@ pub struct ServerConfig {
     pub audit_dir: PathBuf,
     pub open_probes: bool,
     pub seeds: Vec<String>,
-    pub join_only: bool,
+    pub single_node: Option<bool>,
     pub rack: String,
     pub data_dir: PathBuf,
     pub runtime_dir: PathBuf,
@@ -260,6 +265,10 @@ impl ServeArgs {
                 .unwrap_or(defaults.replace_after),
         };
         settings.check().map_err(Error::Settings)?;
+        let single_node = self.single_node.or(file.single_node);
+        if single_node == Some(true) && settings.nodes > 1 {
+            return Err(Error::NotSingleNode { members: settings.nodes as usize });
+        }
         let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
         let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
@@ -304,7 +313,7 @@ impl ServeArgs {
                 }),
             audit_dir: self.audit_dir.or(file.audit_dir).unwrap_or_else(|| data_dir.join("audit")),
             seeds,
-            join_only: self.join_only || file.join_only,
+            single_node,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,
             runtime_dir: self

@@ -29,11 +29,16 @@ pub struct ClusterMembership {
     pub map: ClusterMap,
     /// The directory may hold anything of this cluster version, so no older release may open it.
     pub min_version: ClusterVersion,
+    /// See [`kore_node::NodeConfig::is_single_node`]. Earlier releases did not record it, and
+    /// their clusters of one may have grown since.
+    #[serde(default)]
+    pub is_single_node: bool,
 }
 
 impl ClusterMembership {
     pub fn new(node: NodeId, map: ClusterMap) -> Self {
-        Self { node, min_version: map.target_cluster_version, map }
+        let is_single_node = map.members.len() == 1 && map.is_formed();
+        Self { node, min_version: map.target_cluster_version, is_single_node, map }
     }
 }
 

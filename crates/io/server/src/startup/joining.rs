@@ -1,7 +1,6 @@
 //! The IO of bootstrap: it asks the seeds, and does what [`super::bootstrap`] decides. It also
 //! keeps the node's entry in the cluster map right afterwards.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -12,13 +11,13 @@ use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::bootstrap::{self, BootstrapStep, Callers};
+use super::bootstrap::{self, BootstrapStep};
 use super::planner;
-use crate::cluster::node_info::NodeInfo;
+use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
 use crate::error::IdentityMismatch;
 use crate::listener::native::NativeListener;
 use crate::peer::Peers;
-use crate::peer::handshake::{self, Hello, HelloResponse, Inviter};
+use crate::peer::handshake::{self, Hello, HelloResponse};
 use crate::security::Security;
 use crate::shared::node::Node;
 use crate::{Error, halt};
@@ -36,11 +35,6 @@ const RETIREMENT_PERIOD: Duration = Duration::from_secs(2);
 const LOG_PERIOD: Duration = Duration::from_secs(3);
 /// The most that one frozen seed can add to a restart.
 const VERIFY_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long an empty node listens for the members of an existing cluster before it founds one.
-const INVITATION_WAIT: Duration = Duration::from_secs(1);
-const INVITATION_PERIOD: Duration = Duration::from_millis(250);
-/// So many fit in a hello.
-const SEEDS_SENT_MAX: usize = 32;
 
 /// The growing, random pauses between a node's requests to the seeds or the control group.
 #[derive(Default)]
@@ -57,66 +51,57 @@ impl Backoff {
 }
 
 /// Founds or joins a cluster, however long that takes, and returns a map that has this node's disk.
-/// With `--join-only` it founds one only on the operator's order. It gives up if `check` fails.
+/// It gives up if `check` fails.
 pub async fn find_cluster(
     listener: &NativeListener,
     settings: ClusterSettings,
     check: impl Fn() -> Result<(), Error>,
 ) -> Result<ClusterMap, Error> {
-    let (security, me, began) = (&*listener.security, &listener.node_info(), Instant::now());
+    let (security, me) = (&*listener.security, &listener.node_info());
     let (mut backoff, mut last_logged) = (Backoff::default(), Instant::now());
     let is_seed = me.seeds.contains(&me.address);
     let expected = if is_seed { 0 } else { settings.nodes as usize };
     loop {
-        let hello = Hello::FindCluster(me.address.clone());
+        let hello = Hello::GetNodeInfo;
         let responses = ask_all(security, &me.seeds, &hello, handshake::HANDSHAKE_TIMEOUT).await;
-        let has_listened = began.elapsed() >= INVITATION_WAIT;
-        let is_ordered = listener.callers.is_ordered_to_found();
-        let mut callers = Callers { empty: listener.callers.empty(), ..Callers::default() };
+        let mut callers = Vec::new();
         if responses.iter().flatten().all(|seed| seed.map.is_none()) {
-            let inviters = listener.callers.inviters();
-            let answers = ask_all(security, &inviters, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
-            callers.inviters = inviters.into_iter().zip(answers).collect();
-            callers.former = ask_former_members(security, &responses).await;
-            callers.former.retain(|(_, answer)| answer.is_some() || !is_ordered);
-            let others = callers.inviters.iter().chain(&callers.former);
-            check_versions(me, others.filter_map(|(_, it)| it.as_ref()?.map.as_ref()))?;
+            callers = ask_all(security, &listener.callers.members(), &hello, VERIFY_TIMEOUT).await;
         }
-        check_versions(me, responses.iter().flatten().filter_map(|it| it.map.as_ref()))?;
         check()?;
-        let why = match bootstrap::decide(me, settings.nodes as usize, &responses, &callers) {
-            BootstrapStep::Found(_) if me.expects.is_none() && !is_ordered => {
-                "no seed has one, and --join-only forbids founding it; if this is the first start \
-                 of a new cluster, run `kore cluster init`"
-                    .into()
-            }
-            BootstrapStep::Found(_) if !has_listened => {
-                sleep(INVITATION_WAIT.saturating_sub(began.elapsed())).await;
-                continue;
-            }
+        let order = listener.callers.order();
+        let (why, found) = match bootstrap::decide(me, &responses, &callers, order.as_ref()) {
             BootstrapStep::Found(founders) => {
-                listener.callers.set_founded_on_order(is_ordered);
                 let versions = responses.iter().flatten().map(|seed| seed.max_version);
                 let map = ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
                 return Ok(map.founded_at(versions.fold(me.max_version, Ord::min)));
             }
             BootstrapStep::NewDiskId => return Err(Error::CopiedWhileEmpty),
-            BootstrapStep::Adopt(map) => {
-                let was_ordered = responses.iter().flatten().any(|seed| seed.founded_on_order);
-                listener.callers.set_founded_on_order(was_ordered);
-                return Ok(map.clone());
+            BootstrapStep::Adopt(map) => return check_version(me, map).map(|()| map.clone()),
+            BootstrapStep::Join(map) => {
+                check_version(me, map)?;
+                match request_admission(me, map, security).await {
+                    Ok(map) => return check_version(me, &map).map(|()| map),
+                    Err(why) => (why, Some(map)),
+                }
             }
-            BootstrapStep::Join(map) => match request_admission(me, map, security).await {
-                Ok(map) => return check_versions(me, [&map]).map(|()| map),
-                Err(why) => why,
-            },
-            BootstrapStep::Wait(reason) => reason.to_string(),
+            BootstrapStep::Wait(reason, found) => (reason.to_string(), found),
         };
-        if is_ordered {
-            listener.callers.note_not_founded(&why);
-        }
-        if last_logged.elapsed() > LOG_PERIOD {
-            info!("waiting to join a cluster: {why}");
+        found.into_iter().try_for_each(|map| check_version(me, map))?;
+        let awaited = match found.map(|map| map.node_at(&me.address)) {
+            None => Awaited::Init,
+            Some(Some(_)) => Awaited::Replace,
+            Some(None) => Awaited::Admission,
+        };
+        let waiting = Waiting { awaited, cluster: found.map(|it| it.cluster), why: why.clone() };
+        if listener.callers.set_waiting(waiting) || last_logged.elapsed() > LOG_PERIOD {
+            match awaited {
+                Awaited::Init => {
+                    info!("waiting to join a cluster, or for `kore cluster init`: {why}")
+                }
+                Awaited::Replace => warn!("waiting for `kore cluster replace`: {why}"),
+                Awaited::Admission => info!("waiting to join a cluster: {why}"),
+            }
             last_logged = Instant::now();
         }
         let maps = responses.iter().flatten().filter_map(|it| it.map.as_ref());
@@ -124,51 +109,8 @@ pub async fn find_cluster(
     }
 }
 
-/// Asks the members that the seeds' machines remember. An address that has since gone to another
-/// cluster counts as having none.
-async fn ask_former_members(
-    security: &Security,
-    seeds: &[Option<NodeInfo>],
-) -> Vec<(String, Option<NodeInfo>)> {
-    let former = Vec::from_iter(seeds.iter().flatten().filter_map(|seed| seed.former.as_ref()));
-    let members = BTreeSet::from_iter(former.iter().flat_map(|it| it.members.clone()));
-    let members = Vec::from_iter(members);
-    let mut answers = ask_all(security, &members, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
-    for answer in answers.iter_mut().flatten() {
-        answer.map.take_if(|map| former.iter().all(|it| it.cluster != map.cluster));
-    }
-    members.into_iter().zip(answers).collect()
-}
-
-/// Whether the node's flags would let the loss of its disk alone found a second cluster.
-pub async fn founds_alone(security: &Security, node: &NodeInfo) -> bool {
-    node.expects.is_some_and(|expected| expected <= 1) && {
-        let responses = ask_all(security, &node.seeds, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
-        bootstrap::founds_alone(node, &responses)
-    }
-}
-
-/// Fails if the cluster's only member has flags that do not allow it a second.
-async fn check_growth(security: &Security, map: &ClusterMap) -> Result<(), String> {
-    let [(_, only)] = Vec::from_iter(map.nodes())[..] else { return Ok(()) };
-    let (address, hello) = (std::slice::from_ref(&only.address), Hello::GetNodeInfo);
-    match &ask_all(security, address, &hello, handshake::HANDSHAKE_TIMEOUT).await[..] {
-        [Some(only)] if !founds_alone(security, only).await => Ok(()),
-        [Some(_)] => Err(format!(
-            "{} would found a second cluster if it lost its disk; restart it with --join-only, or \
-             with --seeds that name three nodes",
-            only.address
-        )),
-        _ => Err(format!("the cluster's only member, {}, is silent", only.address)),
-    }
-}
-
-fn check_versions<'a>(
-    me: &NodeInfo,
-    maps: impl IntoIterator<Item = &'a ClusterMap>,
-) -> Result<(), Error> {
-    let check = |map: &ClusterMap| Error::check_version(map.target_cluster_version, me.max_version);
-    maps.into_iter().try_for_each(check)
+fn check_version(me: &NodeInfo, map: &ClusterMap) -> Result<(), Error> {
+    Error::check_version(map.target_cluster_version, me.max_version)
 }
 
 /// Asks the seeds whether this node is retired, until it has been ready. If all the peers that its
@@ -195,44 +137,25 @@ pub async fn ask_if_retired(node: Arc<Node>, me: NodeInfo) {
     }
 }
 
-/// Acts whenever a peer says that this node is retired. If the node was removed, the process stops.
-/// If another directory was admitted at its address, as when its volume was mounted late, the node
-/// asks for its place back.
-pub async fn handle_retirement(node: Arc<Node>, me: NodeInfo) {
+/// Stops the process once a peer has said that this node is retired, and the newest map agrees.
+pub async fn stop_when_retired(node: Arc<Node>) {
     let mut informants = node.retired_by.subscribe();
     informants.mark_changed();
-    // We keep the newest map that we have been shown, because peers send none to a retired node.
-    let (mut map, mut last_logged) = (ClusterMap::clone(&node.view.map()), Instant::now());
-    while node.is_replaced.load(Relaxed) || informants.changed().await.is_ok() {
+    while informants.changed().await.is_ok() {
         let Some(informant) = informants.borrow_and_update().clone() else { continue };
+        let map = node.view.map();
         let voters = map.control.holders().map(|voter| map.members[&voter].address.clone());
         let addresses: Vec<_> = voters.chain([informant]).collect();
         let responses =
             ask_all(&node.security, &addresses, &Hello::GetNodeInfo, VERIFY_TIMEOUT).await;
-        map = bootstrap::newest(&map, &responses).clone();
         let ours = node.view.map();
-        if ours.version > map.version {
-            map = ClusterMap::clone(&ours);
-        }
-        if map.is_replaced(node.id) {
-            node.is_replaced.store(true, Relaxed);
-            match request_admission(&me, &map, &node.security).await {
-                Ok(_) => info!("took this node's place back in the cluster"),
-                Err(why) if last_logged.elapsed() > LOG_PERIOD => {
-                    warn!("waiting to take this node's place back: {why}");
-                    warn!(
-                        "if several volumes were mounted together and nothing is served, start all \
-                         but one of those nodes on the directories that the volumes hide"
-                    );
-                    last_logged = Instant::now();
-                }
-                Err(_) => {}
-            }
-        } else if map.is_retired(node.id) {
-            halt(Error::IdentityMismatch(IdentityMismatch::Retired));
-        } else if node.is_replaced.load(Relaxed) {
-            let caught_up = timeout(BACKOFF_MAX, node.view.map_after(map.version - 1)).await;
-            node.is_replaced.store(caught_up.is_err(), Relaxed);
+        let map = bootstrap::newest(&ours, &responses);
+        if map.is_retired(node.id) {
+            let new = map.node_at(&map.members[&node.id].address);
+            halt(Error::IdentityMismatch(match new.filter(|_| map.is_replaced(node.id)) {
+                Some(new) => IdentityMismatch::Replaced { new },
+                None => IdentityMismatch::Retired,
+            }));
         }
         sleep(BACKOFF_MAX / 2).await;
     }
@@ -246,12 +169,8 @@ async fn request_admission(
     security: &Security,
 ) -> Result<ClusterMap, String> {
     let client = security.client().timeout(REPORTS_TIMEOUT).with_map(Arc::new(map.clone()));
-    let reports =
-        planner::collect_reports(&client, map, map.nodes_to_poll(&me.address, me.disk)).await;
+    let reports = planner::collect_reports(&client, map, map.nodes_to_poll(&me.address)).await;
     let change = map.admission(me.member(), &reports).map_err(|why| why.to_string())?;
-    if matches!(change, MetadataChange::Join { .. }) {
-        check_growth(security, map).await?;
-    }
     let responses =
         propose(security, map, MetadataProposal { token: rand::random(), change }).await;
     let newest = bootstrap::newest(map, &responses);
@@ -318,35 +237,6 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
             propose(security, &addresses.correct(map), proposal).await;
         }
         sleep(backoff.next(node.view.map().ring.len()).max(BACKOFF_MAX)).await;
-    }
-}
-
-/// Invites the successors of seeds that have been removed, for ever. No member dials their addresses
-/// otherwise, and if all the seeds were lost, their successors would found a cluster.
-pub async fn invite_removed_seeds(node: Arc<Node>, me: NodeInfo) {
-    // A seed may be another name for a member's address.
-    let (mut disks, began) = (BTreeMap::new(), Instant::now());
-    loop {
-        let map = node.view.map();
-        let is_member = |seed: &String| {
-            map.node_at(seed).is_some()
-                || disks.get(seed).is_some_and(|disk| map.nodes().any(|(_, it)| it.disk == *disk))
-        };
-        let invites =
-            map.control.is_held_by(node.id) && map.members.values().any(|it| it.is_retired());
-        let seeds = Vec::from_iter(me.seeds.iter().filter(|it| invites && !is_member(it)).cloned());
-        if seeds.is_empty() {
-            node.view.map_after(map.version).await;
-            continue;
-        }
-        let hello = Hello::InviteSeed {
-            from: Inviter::new(&me.address, map.cluster, began.elapsed()),
-            seeds: me.seeds.iter().take(SEEDS_SENT_MAX).cloned().collect(),
-        };
-        let invited = ask_all(&node.security, &seeds, &hello, VERIFY_TIMEOUT);
-        let (answers, ()) = tokio::join!(invited, sleep(INVITATION_PERIOD));
-        disks
-            .extend(seeds.into_iter().zip(answers).filter_map(|(seed, it)| Some((seed, it?.disk))));
     }
 }
 

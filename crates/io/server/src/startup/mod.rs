@@ -6,12 +6,10 @@
 pub mod bootstrap;
 mod compaction_marks;
 pub mod flags;
-pub mod former_cluster;
-pub mod founding;
 pub mod frozen_identity;
 pub mod identity;
-pub mod init;
 pub mod joining;
+pub mod orders;
 pub mod outage_log;
 pub mod planner;
 pub mod shutdown;
@@ -19,6 +17,7 @@ pub mod threads;
 pub mod version;
 
 use std::io::Write;
+use std::net::ToSocketAddrs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -35,8 +34,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use self::flags::{ServeArgs, ServerConfig};
-use self::former_cluster::FormerClusterFile;
-use self::founding::Founding;
 use self::identity::{ClusterMembership, Identity};
 use crate::Error;
 use crate::api::{Api, HttpGateway};
@@ -47,7 +44,7 @@ use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
 use crate::os::threads::Runtimes;
-use crate::os::{clock, generation, machine, machine_id, mounts, sockets};
+use crate::os::{clock, generation, machine, machine_id, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss, probe};
 use crate::security::Security;
@@ -134,14 +131,15 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let bound = tcp_listener.local_addr().map_err(cannot_listen)?;
     let address = options.address(bound)?;
     security.check_exposure(bound)?;
+    // The Kafka port opens last, which may be after a long wait for an operator's order.
+    let mut kafka = options.kafka_listen.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten();
+    kafka.try_for_each(|address| security.check_exposure(address))?;
     security.check_data_directory(&*disk)?;
 
     let saved = Identity::load(&*disk)?;
     // An identity found on disk may be an old copy, even one that has yet to join.
-    let is_new = saved.is_none();
+    let mut is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
-    let is_member = identity.membership.is_some();
-    let former = FormerClusterFile::new(options, &address);
     let info = NodeInfo {
         disk: identity.disk,
         address: address.clone(),
@@ -150,9 +148,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         map: None,
         routes: Vec::new(),
         max_version: options.max_version,
-        expects: (!options.join_only).then_some(options.settings.nodes),
-        former: if is_member { None } else { former.read() },
-        founded_on_order: false,
+        is_single_node: false,
     };
     let listener = Arc::new(NativeListener::new(info, security.clone()));
     let http = runtimes.http.block_on(HttpGateway::start(
@@ -161,10 +157,15 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         listener.descriptors,
         security.clone(),
     ))?;
-    let (ClusterMembership { node: id, map, min_version }, wal) = match identity.membership {
-        Some(membership) => {
+    let was_single_node = identity.membership.as_ref().map(|it| it.is_single_node);
+    let (membership, wal) = match identity.membership {
+        Some(mut membership) => {
             Error::check_version(membership.min_version, options.max_version)?;
-            listener.set_saved_map(membership.map.clone());
+            if membership.is_single_node && options.single_node == Some(false) {
+                return Err(Error::SingleNodeForGood);
+            }
+            membership.is_single_node |= options.single_node == Some(true);
+            listener.set_saved_map(membership.map.clone(), membership.is_single_node);
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
             let checked = runtimes.peers.block_on(joining::verify_identity(
                 &security,
@@ -176,25 +177,18 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
         None => {
-            if let Some(volume) = mounts::missing_volume(&options.data_dir) {
-                return Err(Error::NotMounted(volume));
-            }
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
             let membership = runtimes.peers.block_on(join(&listener, &directory, options))?;
+            // A lone founder has just drawn the cluster's ID, so no process has been there before it.
+            is_new |= membership.map.members.len() == 1;
             Wal::claim(&*disk, membership.map.cluster.0)?;
             (membership, wal)
         }
     };
+    let ClusterMembership { node: id, map, min_version, is_single_node } = membership.clone();
     info!(node = %id, cluster = %map.cluster, %address, "starting");
-    if let Some(founding) = Founding::load(&*disk, map.cluster).filter(|_| !options.join_only) {
-        founding.check()?;
-        runtimes.peers.spawn(founding.watch(listener.clone(), disk.clone()));
-    }
-    if id > map.last_founder {
-        former.note_directory(map.cluster, &address);
-    }
 
     let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
     let generation = generation::read();
@@ -205,6 +199,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let config = NodeConfig {
         last_flush: record.as_ref().and_then(FlushRecordFile::read),
         may_have_original: has_moved || has_running_copy,
+        is_single_node,
         ..node_config(options, id, &fence, disk_state(&wal, is_new))
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
@@ -241,13 +236,16 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
     let members = threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
     info!(took = ?began.elapsed(), "replayed the log");
-    let me = listener.node_info();
-    if members > 1 && runtimes.peers.block_on(joining::founds_alone(&node.security, &me)) {
-        // A node that has just been admitted must take over first, or the cluster is a copy short.
-        match is_member {
-            true => return Err(Error::TooFewSeeds { members }),
-            false => warn!("before its next start: {}", Error::TooFewSeeds { members }),
+    match (was_single_node, is_single_node) {
+        (Some(false), true) if members > 1 => return Err(Error::NotSingleNode { members }),
+        (Some(false), true) => {
+            Identity { disk: identity.disk, membership: Some(membership) }.save(&*disk)?
         }
+        (Some(false), false) if members == 1 && options.single_node.is_none() => warn!(
+            "this cluster has one node and may grow, so after a reboot it needs `kore cluster \
+             trust-disk`. If it is to stay one node, start it once with --single-node"
+        ),
+        _ => {}
     }
 
     // Bind the Kafka port only now. Otherwise its clients would wait for the replay, when other
@@ -294,11 +292,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     let versions = NodeVersions { min: min_version, max: options.max_version };
     runtimes.peers.spawn(version::follow(node.clone(), disk, versions));
-    runtimes.peers.spawn(joining::invite_removed_seeds(node.clone(), listener.node_info()));
-    runtimes.peers.spawn(former.follow(node.clone()));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));
-    runtimes.peers.spawn(joining::handle_retirement(node.clone(), listener.node_info()));
+    runtimes.peers.spawn(joining::stop_when_retired(node.clone()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
     Ok(node)
 }
@@ -350,6 +346,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
         previous: fence.previous(id),
         last_flush: None,
         may_have_original: false,
+        is_single_node: false,
         disk,
         boot: clock::boot(),
         shards: options.shards,
@@ -419,12 +416,10 @@ async fn join(
         found => found?,
     };
     let node = map.node_with_disk(listener.disk()).expect("it was found or joined with this disk");
-    if node <= map.last_founder && !options.join_only && !listener.callers.is_founded_on_order() {
-        Founding::now(map.cluster, listener.node_info().address).save(disk)?;
-    }
-    let membership = ClusterMembership::new(node, map);
+    let mut membership = ClusterMembership::new(node, map);
+    membership.is_single_node &= options.single_node != Some(false);
     Identity { disk: listener.disk(), membership: Some(membership.clone()) }.save(disk)?;
-    listener.set_saved_map(membership.map.clone());
+    listener.set_saved_map(membership.map.clone(), membership.is_single_node);
     Ok(membership)
 }
 

@@ -42,6 +42,7 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let traps = Traps::default();
     let proxy = tokio::spawn(proxy(listener, cluster.address(0).into(), traps.clone()));
     cluster.restart(0)?;
+    cluster.init()?;
     cluster.wait_ready()?;
     let access = Access { servers: vec![address], login: None };
     let admin = Client::builder().timeout(TIMEOUT).connect(&access.servers).await?;

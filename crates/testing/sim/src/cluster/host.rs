@@ -48,6 +48,8 @@ pub struct Host {
     pub generation: u64,
     pub(super) has_gone_back: bool,
     pub(super) unmounted: Option<Volume>,
+    /// Whether the operator takes that volume for lost, and runs `kore cluster replace`.
+    pub is_taken_for_lost: bool,
     /// How many rounds of heartbeats its system workers have sent, all told.
     pub heartbeats: u64,
     /// How many of those it had sent when it first knew cluster time.
@@ -91,6 +93,7 @@ impl Host {
             generation: 0,
             has_gone_back: false,
             unmounted: None,
+            is_taken_for_lost: false,
             heartbeats: 0,
             heartbeats_without_time: None,
             power_cuts: 0,
@@ -205,13 +208,16 @@ impl Cluster {
         self.start(host);
     }
 
-    /// Empties and sets aside each host whose node has been removed.
+    /// Empties and sets aside each host whose node has been removed. One whose node was replaced is
+    /// started again, empty, since its volume had hidden the replacement's directory.
     pub fn clear_away_retired(&mut self) {
         for host in (0..self.hosts.len()).map(HostId) {
-            let is_removed = |node| self.map.is_retired(node) && !self.map.is_replaced(node);
-            if self[host].node().is_some_and(is_removed) {
+            if let Some(node) = self[host].node().filter(|&node| self.map.is_retired(node)) {
                 self.wipe_disk(host);
-                self.take_out_of_service(host);
+                match self.map.is_replaced(node) && host != self.clone_host() {
+                    true => self.start(host),
+                    false => self.take_out_of_service(host),
+                }
             }
         }
     }

@@ -1,5 +1,8 @@
 //! How a host with an empty disk joins the cluster, and how volumes are wiped, unmounted and
 //! mounted.
+//!
+//! The operator runs `kore cluster replace` as soon as a disk is wiped, and for a late volume only
+//! by [mistake](super::Host::is_taken_for_lost).
 
 use std::mem::{replace, take};
 use std::time::Duration;
@@ -11,7 +14,7 @@ use kore_storage::MemoryDisk;
 use tracing::info;
 
 use super::host::HostState;
-use super::{Cluster, Due, HostId, Process};
+use super::{Cluster, Due, HostId};
 
 const RETRY_PERIOD: Duration = Duration::from_millis(150);
 /// In a larger cluster, only the control group's nodes are asked for admission.
@@ -44,6 +47,7 @@ impl Cluster {
     pub fn mount(&mut self, host: HostId) {
         if let Some(volume) = self[host].unmounted.take() {
             info!("{host}'s volume is mounted");
+            self[host].is_taken_for_lost = false;
             self.put_volume(host, volume);
         }
     }
@@ -110,30 +114,22 @@ impl Cluster {
         self.schedule.after(RETRY_PERIOD, Due::Join(host, incarnation));
     }
 
-    /// A process whose node has been replaced asks, now and then, for its place back.
-    pub(super) fn reclaim(&mut self, host: HostId) {
-        let node = self.running(host).node;
-        if self.map.is_replaced(node)
-            && host != self.clone_host()
-            && self.rng.percent(10)
-            && let Some(map) = self.newest_map_in_reach(host).filter(|map| map.is_replaced(node))
-        {
-            self.seek_admission(host, &map);
-        }
-    }
-
-    /// Whether the process has been replaced, or the peer tells it so. The map that gave it its place
-    /// back may have been lost in a power cut, before any node but the leader had it.
-    pub(super) fn is_told_it_is_replaced(&self, process: &Process, peer: HostId) -> bool {
-        let says_so = |peer: &Process| {
-            peer.map.is_replaced(process.node) && peer.map.version >= process.map.version
+    /// The members whose disks have been wiped, and which have yet to be replaced.
+    pub(crate) fn lost_disks(&self) -> Vec<NodeId> {
+        let is_lost = |node: NodeId, member: &ClusterMember| {
+            let host = &self[self.host_of(node)];
+            host.disk_id != member.disk && !host.has_unmounted_volume()
         };
-        self.map.is_replaced(process.node) || self[peer].process().is_some_and(says_so)
+        self.map.nodes().filter(|&(node, it)| is_lost(node, it)).map(|(node, _)| node).collect()
     }
 
     fn seek_admission(&mut self, host: HostId, map: &ClusterMap) {
         let me = ClusterMember::new(self[host].disk_id, host.to_string(), self.shape.rack(host));
-        let nodes = map.nodes_to_poll(&me.address, me.disk).into_iter();
+        let is_ordered = self[host].is_taken_for_lost || !self[host].has_unmounted_volume();
+        if !is_ordered && map.node_at(&me.address).is_some() {
+            return info!("{host} waits for its volume");
+        }
+        let nodes = map.nodes_to_poll(&me.address).into_iter();
         let reports: ReplicaReports =
             nodes.filter_map(|node| Some((node, self.ask(host, node)?))).collect();
         match map.admission(me, &reports) {

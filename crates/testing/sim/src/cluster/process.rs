@@ -283,6 +283,7 @@ impl Cluster {
         self[host].location = Some(location);
         let config = NodeConfig {
             may_have_original: location.has_moved,
+            is_single_node: self.shape.is_single_node(),
             id: node,
             incarnation,
             previous: self[host].epochs.previous(node),
@@ -364,6 +365,16 @@ impl Cluster {
         if self.shape.churns {
             self.schedule.after(self.shape.tick, Due::Plan(host, config.incarnation));
         }
+        // A random run on one node that may grow would otherwise stand still after its first reboot.
+        if self.shape.churns
+            && self.shape.settings.nodes == 1
+            && self.map.control.holders().eq([node])
+        {
+            let has_rebooted = config.last_flush.is_none() && config.disk != DiskState::New;
+            if has_rebooted && !self.has_lost_writes {
+                self.trust_disk(host);
+            }
+        }
     }
 
     pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
@@ -380,7 +391,6 @@ impl Cluster {
         let (next, workers) = (Due::Tick(host, process.incarnation), process.workers());
         if !process.is_paused {
             workers.for_each(|worker| self.post(host, worker, Input::Tick));
-            self.reclaim(host);
         }
         if self.shape.migrates_partitions && self.rng.percent(20) {
             let shards = 1..self.running(host).threads.len();

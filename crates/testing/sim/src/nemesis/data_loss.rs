@@ -239,7 +239,7 @@ impl Loss {
             // Otherwise the group's membership may be known only to hosts that are down.
             && (map.members.values().all(|it| !it.is_retired())
                 || map.groups().all(|(group, _)| !cluster.leaders(group).is_empty()))
-            && !map.is_replaced(node)
+            && !map.is_retired(node)
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 // `log_ends` leaves out the hosts that were down at the time.

@@ -7,7 +7,8 @@ use super::Nemesis;
 use crate::{Cluster, Endpoint, HostId};
 
 impl Nemesis {
-    /// One host, or two at once, boots with an empty directory and has its volume mounted later.
+    /// One host, or two at once, boots with an empty directory and has its volume mounted later. The
+    /// operator may take a single one for lost.
     pub(super) fn boot_without_volume(
         &mut self,
         cluster: &mut Cluster,
@@ -16,7 +17,9 @@ impl Nemesis {
     ) {
         // If replicas moved meanwhile, one group could come to depend on both empty directories.
         let other = Some(self.victim(cluster)).filter(|_| !cluster.shape().churns);
-        for host in self.data_loss.unmount(cluster, victim, other) {
+        let hosts = self.data_loss.unmount(cluster, victim, other);
+        for &host in &hosts {
+            cluster[host].is_taken_for_lost = hosts.len() == 1 && self.rng.percent(50);
             self.keep_down(host, span / 20);
             let mounted_after = span.mul_f64(self.rng.within(0.1..2.0));
             self.then(mounted_after, move |nemesis, cluster| {

@@ -1,4 +1,5 @@
-//! Checks liveness: once every fault is over, the cluster recovers fully with no operator.
+//! Checks liveness: once every fault is over, the cluster recovers fully. It gets an
+//! [operator](super::operator) only where the guarantees call for one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,9 +40,10 @@ impl World {
         self.history.judge()
     }
 
-    /// Ends every fault, and requires a full recovery with no operator.
+    /// Ends every fault, and requires a full recovery.
     pub fn recover(&mut self) -> Judgement {
         self.heal();
+        self.end_waits_for_an_operator()?;
         self.poll("the calls under way finish", |world| {
             world.check_deadlines()?;
             require!(world.open_calls() == 0, "some are open");

@@ -493,6 +493,7 @@ fn crash_after_summaries(was_restoring: bool, changes: usize) -> Judgement<bool>
             }
         }
         story.world.cluster.start(leader);
+        story.world.end_waits_for_an_operator()?;
     }
     story.run_until("B has the rows and events that are left", |story| {
         let held = story.replica(b);

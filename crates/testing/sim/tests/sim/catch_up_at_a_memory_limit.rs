@@ -167,6 +167,8 @@ fn a_survivor_that_was_replacing_its_state_has_the_old_one_or_the_new() -> Judge
 
         story.world.cluster.cut_power(b);
         story.world.cluster.start(b);
+        // It is now the control group's only voter.
+        story.world.end_waits_for_an_operator()?;
         let first = story.world.call(Request::Get(story.key(0)), 6 * CALL_TIMEOUT)?;
         let is_old = matches!(first, Response::Row(Some(row)) if row.value == value(0));
         story.writes = if is_old { ROWS } else { 2 * ROWS };

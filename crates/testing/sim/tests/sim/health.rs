@@ -253,19 +253,22 @@ fn a_recovered_cluster_is_not_healthy_until_it_has_its_replicas_again() -> Judge
     Ok(())
 }
 
-/// It waits for two seconds, in case its disk is from before the cluster grew.
+/// It waits, in case its disk is from before the cluster grew.
 #[test]
-fn a_cluster_of_one_that_has_rebooted_is_not_advised_to_recover() -> Judgement {
-    let mut world = World::new(Shape::plain(1, 1), 0)?;
+fn a_lone_voter_that_has_rebooted_is_named_and_is_not_advised_to_recover() -> Judgement {
+    let mut world = World::new(Shape { spares: 2, ..Shape::plain(1, 1) }, 0)?;
     put(&mut world)?;
     world.cluster.cut_power(A);
     world.cluster.start(A);
     world.run_for(SECOND)?;
-    let expected = ProblemCause::CatchingUp { node: NodeId(1) };
-    assert_eq!(causes(&mut world), [expected.clone(), ProblemCause::NoRedundancy]);
+    let node = NodeId(1);
+    let waits = ProblemCause::LoneVoter { node, address: A.to_string() };
+    let expected = [waits, ProblemCause::CatchingUp { node }, ProblemCause::NoRedundancy];
+    assert_eq!(causes(&mut world), expected);
     let status = status(&mut world, A);
     let logged = own_problems(world.cluster.map(), &status).into_iter().map(|it| it.cause);
-    assert_eq!(Vec::from_iter(logged), [expected]);
+    assert_eq!(Vec::from_iter(logged), expected[..2]);
+    world.cluster.trust_disk(A);
     recovers(&mut world)
 }
 

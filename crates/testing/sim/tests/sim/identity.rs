@@ -39,13 +39,14 @@ fn members(world: &World) -> Vec<u32> {
     world.cluster.map().nodes().map(|(node, _)| node.0).collect()
 }
 
-/// The control group has five voters, so it could admit both.
+/// The control group has five voters, so it could obey both of the operator's mistaken orders.
 #[test]
 fn two_nodes_that_boot_without_their_volumes_retire_nobody() -> Judgement {
     let mut world = World::new(Shape::plain(5, 1), 0)?;
     commit(&mut world, "before")?;
     for host in [A, B] {
         world.cluster.unmount(host);
+        world.cluster[host].is_taken_for_lost = true;
         world.cluster.start(host);
     }
     world.run_for(A_WHILE)?;
@@ -53,22 +54,44 @@ fn two_nodes_that_boot_without_their_volumes_retire_nobody() -> Judgement {
     world.recover_and_judge()
 }
 
-/// The replacement votes when it vanishes, and B restarts after a power cut, so must not wait for
-/// it.
+/// Two replacements in turn would have been a majority, which the volumes would then have hidden.
 #[test]
-fn a_disk_that_was_replaced_takes_its_place_back() -> Judgement {
+fn two_volumes_that_are_late_in_turn_may_be_mounted_together() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "before")?;
+    for host in [A, B] {
+        world.cluster.unmount(host);
+        world.cluster.start(host);
+        world.run_for(A_WHILE)?;
+    }
+    assert_eq!(members(&world), [1, 2, 3]);
+    for host in [A, B] {
+        world.cluster.mount(host);
+        world.cluster.start(host);
+    }
+    commit(&mut world, "after")?;
+    world.recover_and_judge()
+}
+
+/// The replacement votes when the volume hides it, and B then restarts after a power cut.
+#[test]
+fn a_mistaken_replacement_loses_nothing_and_the_old_disk_stays_retired() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     commit(&mut world, "before")?;
     world.cluster.unmount(A);
+    world.cluster[A].is_taken_for_lost = true;
     world.cluster.start(A);
     world.run_for(A_WHILE)?;
     assert_eq!(members(&world), [2, 3, 4]);
     commit(&mut world, "meanwhile")?;
 
+    world.cluster.mount(A);
+    world.cluster.start(A);
+    world.run_for(A_WHILE)?;
+    assert_eq!(members(&world), [2, 3, 4]);
     world.cluster.cut_power(B);
     world.recover_and_judge()?;
-    assert_eq!(world.cluster[A].node(), Some(NodeId(1)));
-    assert_eq!(members(&world), [1, 2, 3]);
+    assert_eq!(members(&world), [2, 3, 5]);
     Ok(())
 }
 
@@ -481,30 +504,12 @@ fn a_second_copy_does_not_go_on_once_the_peer_of_the_first_has_died() -> Judgeme
     world.recover_and_judge()
 }
 
-/// The newcomer gets nothing, so C is still a voter when its volume is mounted. A's disk is then the
-/// only one that is lost.
 #[test]
-fn a_leaving_voter_that_takes_its_place_back_keeps_its_replica() -> Judgement {
-    let mut world = with_a_newcomer_that_gets_nothing(ClusterVersion::LATEST)?;
-    start_move(&mut world, [1, 2, 4])?;
-    world.cluster.unmount(C);
-    world.cluster.start(C);
-    world.expect("C is replaced", |world| world.cluster[C].node() == Some(NodeId(5)))?;
-    world.cluster.mount(C);
-    world.cluster.start(C);
-    world.expect("C is back", |world| members(world) == [1, 2, 3, 4])?;
-    world.run_for(A_WHILE)?;
-    assert!(!world.cluster.map().partitions[0].replicas.contains(&NodeId(3)));
-
-    world.cluster.wipe_disk(A);
-    world.recover_and_judge()
-}
-
-#[test]
-fn a_voter_that_takes_its_place_back_keeps_its_replica_below_cluster_version_3() -> Judgement {
+fn a_leaving_voter_is_not_replaced_below_cluster_version_3() -> Judgement {
     let mut world = with_a_newcomer_that_gets_nothing(ClusterVersion(2))?;
     start_move(&mut world, [1, 2, 4])?;
     world.cluster.unmount(C);
+    world.cluster[C].is_taken_for_lost = true;
     world.cluster.start(C);
     world.run_for(A_WHILE)?;
     world.cluster.mount(C);

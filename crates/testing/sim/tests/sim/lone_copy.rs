@@ -105,11 +105,44 @@ fn a_lone_replica_that_waits_for_wiped_control_voters_serves_once_they_are_given
 }
 
 #[test]
-fn a_copy_from_when_the_control_group_had_one_voter_too_waits_for_a_moment() -> Judgement {
+fn a_lone_control_voters_copy_does_not_lead_however_long_it_is_cut_off() -> Judgement {
     for seed in 0..SEEDS {
         let world = an_old_copy(one_voter(seed)?, &[GroupId::Control, P0], reboot)?;
-        it_catches_up(world, Duration::from_secs(1))?;
+        it_catches_up(world, 3 * A_WHILE)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_lone_control_voter_that_could_have_grown_serves_once_it_is_trusted_or_recovered() -> Judgement
+{
+    for is_trusted in [false, true] {
+        let mut world = World::new(Shape { spares: 2, ..Shape::plain(1, 1) }, 0)?;
+        commit(&mut world, "paid")?;
+        reboot(&mut world);
+        world.cluster.start(A);
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(world.cluster.leaders(P0), []);
+        if is_trusted {
+            world.cluster.trust_disk(A);
+        } else {
+            recover(&mut world, &[].into())?;
+        }
+        assert_eq!(status(&mut world)?, "paid");
+    }
+    Ok(())
+}
+
+/// The planner makes the second node a voter too, since a lone one would wait.
+#[test]
+fn a_cluster_of_two_nodes_with_one_seed_serves_by_itself_after_a_power_cut() -> Judgement {
+    let mut world = World::new(Shape { initial_nodes: 1, churns: true, ..Shape::plain(2, 1) }, 0)?;
+    commit(&mut world, "paid")?;
+    world.run_for(3 * A_WHILE)?;
+    [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+    [A, B].into_iter().for_each(|host| world.cluster.start(host));
+    assert_eq!(status(&mut world)?, "paid");
+    assert_ne!(world.cluster.leaders(GroupId::Control), []);
     Ok(())
 }
 
@@ -124,22 +157,12 @@ fn the_flush_record_shows_that_copy_to_be_old_if_the_machine_has_not_rebooted() 
 }
 
 #[test]
-#[should_panic(expected = "known issue 426")]
-fn a_lone_replicas_copy_does_not_lead_while_it_is_cut_off_after_a_reboot() {
-    let mut world = an_old_copy(one_voter(0).unwrap(), &[GroupId::Control, P0], reboot).unwrap();
-    world.cluster.isolate(A);
-    world.cluster.start(A);
-    world.run_for(A_WHILE).unwrap();
-    assert!(!world.cluster.leaders(P0).contains(&A), "known issue 426");
-}
-
-#[test]
 fn a_cluster_of_one_node_serves_by_itself_after_a_reboot() -> Judgement {
     let mut world = World::new(Shape::plain(1, 1), 0)?;
     commit(&mut world, "paid")?;
     reboot(&mut world);
     world.cluster.start(A);
-    world.run_for(Duration::from_secs(3))?;
+    world.run_for(Duration::from_secs(1))?;
     assert_eq!(world.cluster.leaders(P0), [A]);
     assert_eq!(status(&mut world)?, "paid");
     Ok(())

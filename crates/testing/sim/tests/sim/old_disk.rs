@@ -504,7 +504,7 @@ fn a_copy_from_before_a_trusted_process() -> Judgement<World> {
     Ok(world)
 }
 
-/// The record of the stop requires C, and the next process passes C over because its volume is late.
+/// The record of the stop requires C, and the next process is trusted while C's volume is late.
 #[test]
 fn a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_mounted() -> Judgement {
     let mut world = an_order_that_is_pending()?;
@@ -517,10 +517,10 @@ fn a_copy_from_a_clean_stop_does_not_go_on_with_a_volume_that_has_just_been_moun
     world.cluster.network.heal();
     world.cluster.start(C);
     boot(&mut world, A)?;
+    world.cluster.trust_disk(A);
     let takes_part =
         |it: &mut World| it.cluster.status(A).iter().all(|it| it.waiting_for.is_empty());
     world.expect("A takes part", takes_part)?;
-    // It has had no time to replace its member.
     world.cluster.cut_power(C);
     commit(&mut world, "paid")?;
 
@@ -564,17 +564,19 @@ fn a_disk_that_is_known_to_be_old_counts_as_having_lost_data() -> Judgement {
 
 /// Only A has lost anything, and B's volume has the write.
 #[test]
-#[should_panic(expected = "known issue 520")]
-fn an_unrecognised_old_disk_beside_a_late_volume_loses_no_write() {
-    let mut world = an_old_copy_beside_a_late_volume(cut_off).unwrap();
-    let response = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap();
-    let is_stale = matches!(response, Response::Row(Some(row)) if row.value == "pending");
-    assert!(!is_stale, "known issue 520");
+fn an_unrecognised_old_disk_beside_a_late_volume_loses_no_write() -> Judgement {
+    let mut world = an_old_copy_beside_a_late_volume(cut_off)?;
+    nothing_is_answered(&mut world)?;
+    world.cluster.mount(B);
+    world.cluster.start(B);
+    assert_eq!(status(&mut world)?, "paid");
+    world.recover_and_judge()
 }
 
 #[test]
-fn an_unrecognised_old_disk_loses_nothing_that_the_third_replica_has() -> Judgement {
+fn a_trusted_old_disk_beside_a_late_volume_loses_nothing_that_the_third_replica_has() -> Judgement {
     let mut world = an_old_copy_beside_a_late_volume(|_| ())?;
+    world.cluster.trust_disk(A);
     assert_eq!(status(&mut world)?, "paid");
     Ok(())
 }
@@ -585,7 +587,6 @@ fn an_old_copy_beside_a_late_volume(set_c_aside: fn(&mut World)) -> Judgement<Wo
     let copy = world.cluster.copy_disk(A);
     commit(&mut world, "paid")?;
     world.run_for(A_MOMENT)?;
-    world.accept_loss();
     [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
     world.cluster.put_back(A, &copy);
     world.cluster.unmount(B);
@@ -597,11 +598,30 @@ fn an_old_copy_beside_a_late_volume(set_c_aside: fn(&mut World)) -> Judgement<Wo
 
 /// To A and C, this is just like an old copy beside a late volume.
 #[test]
-fn a_power_cut_that_leaves_one_disk_empty_needs_no_operator() -> Judgement {
+fn a_power_cut_that_leaves_one_disk_empty_waits_until_the_others_are_trusted() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
     world.cluster.wipe_disk(B);
     [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+    nothing_is_answered(&mut world)?;
+    assert_eq!(replica(&mut world, A).waiting_for, [NodeId(2)]);
+    [A, C].into_iter().for_each(|host| world.cluster.trust_disk(host));
+    assert_eq!(status(&mut world)?, "pending");
+    world.expect("B is replaced", |world| world.cluster[B].node() == Some(NodeId(4)))?;
+    world.recover_and_judge()
+}
+
+#[test]
+fn a_power_cut_after_which_the_volumes_come_late_needs_no_operator() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+    [B, C].into_iter().for_each(|host| world.cluster.unmount(host));
+    [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+    for host in [B, C] {
+        world.run_for(30 * A_MOMENT)?;
+        world.cluster.mount(host);
+        world.cluster.start(host);
+    }
     assert_eq!(status(&mut world)?, "pending");
     world.recover_and_judge()
 }

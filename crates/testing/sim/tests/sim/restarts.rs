@@ -243,6 +243,7 @@ fn a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it() {
             !replica(world, A).recovery.incoming_voters.is_empty()
         })?;
         world.cluster.unmount(B);
+        world.cluster[B].is_taken_for_lost = true;
         world.cluster.start(B);
         world.run_for(A_WHILE)?;
         world.cluster.mount(B);
@@ -266,6 +267,7 @@ fn a_learner_that_is_promoted_while_its_volume_is_late_is_not_retired() {
         let mut world = a_learner_that_is_replaced(seed, |world| {
             world.cluster.cut_power(B);
             world.cluster.unmount(B);
+            world.cluster[B].is_taken_for_lost = true;
         })?;
         assert!(!world.cluster.map().is_retired(node(B)));
         world.cluster.mount(B);
@@ -511,6 +513,7 @@ fn a_founder_that_returns_does_not_lead_an_empty_log_while_a_volume_is_late() {
 
         start_move(&mut world, &[A])?;
         world.cluster.unmount(B);
+        world.cluster[B].is_taken_for_lost = true;
         world.cluster.start(B);
         world.run_for(A_WHILE)?;
         world.cluster.mount(B);
@@ -526,6 +529,7 @@ fn a_founder_that_returns_does_not_lead_a_part_of_the_log_while_a_volume_is_late
         start_moving_back(&mut world)?;
         world.cluster.cut_power(A);
         world.cluster.unmount(B);
+        world.cluster[B].is_taken_for_lost = true;
         [A, B].into_iter().for_each(|host| world.cluster.start(host));
         world.run_for(A_WHILE)?;
         world.cluster.mount(B);
@@ -681,11 +685,13 @@ fn a_lone_replica_that_starts_to_move(seed: u64) -> Judgement<World> {
     Ok(world)
 }
 
-/// A has the only replica of both groups. So it has nobody to ask whether its disk is old.
+/// A has the only replica of both groups, and all disks are trusted. So nothing asks whether its disk
+/// is old.
 fn a_lone_voter(seed: u64) -> Judgement<World> {
     let mut shape = Shape::plain(3, 1);
     shape.settings.replicas = 1;
     let mut world = an_order_that_is_pending(shape, seed)?;
+    alter(&mut world, MetadataChange::TrustDisks(true))?;
     let (group, after) = (GroupId::Control, world.cluster.map().control.moves);
     let change = PlacementChange { group, after, to: vec![node(A)] };
     alter(&mut world, MetadataChange::StartMoves(vec![change]))?;

@@ -22,6 +22,8 @@ pub fn only_b_knows(mut world: World) -> Judgement {
     nothing_is_answered(&mut world)?;
 
     world.cluster.start(B);
+    // B has rebooted, so it waits for A's disk if that is lost.
+    world.end_waits_for_an_operator()?;
     assert_eq!(status(&mut world)?, "paid");
     world.recover_and_judge()
 }

@@ -244,12 +244,14 @@ fn no_snapshot_is_taken_from_a_replica_that_has_diverged() -> Judgement {
     world.converge()
 }
 
-/// A lone voter has no peer to show it that its disk is old, and so needs no operator's word.
+/// A lone voter has no peer to show it that its disk is old, so it goes on where disks are always trusted.
 #[test]
 fn a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice() -> Judgement {
     for hears_b in [false, true] {
         let mut world = world_of(Shape { initial_nodes: 1, ..Shape::plain(2, 1) }, 0)?;
         assert_eq!(world.cluster.map().control.holders().count(), 1);
+        world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
+        world.run_for(A_MOMENT)?;
         let copy = world.cluster.copy_disk(A);
         (0..3).try_for_each(|table| create(&mut world, &format!("earlier-{table}")))?;
         world.run_for(A_MOMENT)?;

@@ -22,6 +22,8 @@ const POLL: Duration = Duration::from_millis(250);
 const POLL_PER_NODE: Duration = Duration::from_millis(2);
 /// How many problems of one kind a summary shows.
 const ALIKE_SHOWN: usize = 3;
+/// Each takes a socket, and a thousand would pass the usual limit on open files.
+const EMPTY_ASKED_MAX: usize = 256;
 
 /// Prints the status once the cluster is healthy or `wait` is over, and fails unless it is healthy.
 pub async fn show(
@@ -47,6 +49,7 @@ pub async fn show(
                         let found = gaps::find(&client, &status.map, &groups.partitions).await;
                         health.gaps = found.unwrap_or_default();
                     }
+                    health.explain_empty_directories(connection).await;
                     break health;
                 }
                 tokio::time::sleep(POLL_PER_NODE * health.nodes.len() as u32).await;
@@ -119,6 +122,26 @@ impl Health {
             problems: health.problems,
             gaps: Gaps::default(),
             is_summary: status.map.is_large() && !all,
+        }
+    }
+
+    /// Asks at the addresses of the nodes that did not answer whether an empty directory waits there.
+    async fn explain_empty_directories(&mut self, connection: &Connection) {
+        let silent = self.nodes.iter().filter(|it| it.replicas.is_none()).take(EMPTY_ASKED_MAX);
+        let addresses = Vec::from_iter(silent.map(|it| it.address.clone()));
+        let empty = BTreeMap::from_iter(connection.empty_nodes(&addresses).await);
+        for row in self.nodes.iter_mut().filter(|it| empty.contains_key(&it.address)) {
+            row.state = "empty";
+            for problem in &mut self.problems {
+                if let ProblemCause::Unreachable { node, why, .. } = &mut problem.cause
+                    && *node == row.node
+                {
+                    *why = format!(
+                        "an empty directory runs at its address.\n  If its volume is only late, \
+                         mount that. If its disk is gone, run `kore cluster replace {node}`"
+                    );
+                }
+            }
         }
     }
 

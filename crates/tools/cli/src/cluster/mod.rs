@@ -3,14 +3,13 @@
 mod clocks;
 mod forget;
 mod health;
-mod init;
 mod members;
+mod orders;
 mod recover;
 mod recovery_report;
 mod trust;
 mod version;
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use kore_client::{Client, ClusterStatus};
@@ -23,15 +22,23 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// Found a new cluster on empty nodes that run with --join-only
+    /// Found a new cluster on empty nodes, which wait for this
     #[command(after_help = format!(
         "Warning: {}\n\nExample:\n  kore cluster init --servers 10.0.0.1:7420 --certs certs/10.0.0.1",
-        init::WARNING
+        orders::INIT_WARNING
     ))]
-    Init {
-        /// Any node's directory from `kore certs`, if the nodes are secured. They have no users yet
-        #[arg(long, value_name = "DIR")]
-        certs: Option<PathBuf>,
+    Init(orders::Credentials),
+    /// Give a member's place to the empty directory that runs at its address
+    ///
+    /// The member is retired for good, so use it only if its disk is gone. It waits until every group
+    /// of that member has a majority without it.
+    #[command(after_help = "Examples:\n  kore cluster replace 2\n  \
+        kore cluster replace 10.0.0.2:7420 --certs certs/10.0.0.2")]
+    Replace {
+        /// Its number or its address, as `kore cluster status` gives them
+        node: String,
+        #[command(flatten)]
+        credentials: orders::Credentials,
     },
     /// Show the nodes, and what is unhealthy and why
     ///
@@ -116,7 +123,10 @@ pub enum Verb {
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
-            Self::Init { certs } => init::run(certs.as_deref(), connection, output).await,
+            Self::Init(credentials) => credentials.init(connection, output).await,
+            Self::Replace { node, credentials } => {
+                credentials.replace(node, connection, output).await
+            }
             Self::Status { wait, all } => {
                 health::show(connection, wait.unwrap_or_default(), all, output).await
             }

@@ -4,6 +4,7 @@ use std::fmt;
 
 use futures::future::join_all;
 use kore_client::{ClusterStatus, Error, MemberStatus};
+use kore_health::is_lone_voter_in_doubt;
 use serde::Serialize;
 
 use crate::confirm::confirm;
@@ -110,7 +111,9 @@ fn waiting_nodes(cluster: &ClusterStatus) -> Vec<&MemberStatus> {
     let mut waiting = Vec::new();
     for member @ MemberStatus { node, address, status, .. } in &cluster.members {
         let replicas = status.iter().flat_map(|status| &status.replicas);
-        let replicas: Vec<_> = replicas.filter(|it| !it.waiting_for.is_empty()).collect();
+        let is_alone = |it| is_lone_voter_in_doubt(&cluster.map, *node, it);
+        let replicas =
+            Vec::from_iter(replicas.filter(|it| !it.waiting_for.is_empty() || is_alone(it)));
         if !replicas.is_empty() {
             note(format!("Node {node} at {address} waits, in {} of its groups.", replicas.len()));
             waiting.push(member);

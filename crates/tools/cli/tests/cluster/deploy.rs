@@ -89,6 +89,9 @@ async fn the_compose_files_nodes_form_a_cluster() {
     for name in &names {
         deployment.start(strings(&compose["services"][name.as_str()]["command"]), &names);
     }
+    let init = strings(&compose["services"]["init"]["command"]);
+    let init = init.map(|it| it.replace(&names[0], &deployment.hosts[0]));
+    finish(Command::new(BINARY).args(init)).text();
     deployment.assert_it_serves().await;
 }
 

@@ -178,22 +178,13 @@ fn a_misplaced_directory_is_refused_and_unharmed() {
 }
 
 #[tokio::test]
-async fn an_empty_disk_joins_and_the_one_it_replaced_may_come_back() {
+async fn a_node_that_replaces_another_serves_its_old_events() {
     let mut kore = Kore::start(3).await;
     for n in 0..20 {
         kore.client.append(STREAM, Event::new(n.to_string(), "e")).await.unwrap();
     }
-    let old = kore.nodes.dir().join("old");
-    kore.nodes.kill(0);
-    std::fs::rename(kore.nodes.data_dir(0), &old).unwrap();
+    kore.nodes.wipe(0).unwrap();
     kore.nodes.restart(0).unwrap();
     kore.nodes.wait_ready().unwrap();
     read(&mut subscribe(&mut kore.plain(0).await).await, 20).await;
-
-    kore.client.append(STREAM, Event::new("meanwhile", "e")).await.unwrap();
-    kore.nodes.wipe(0).unwrap();
-    std::fs::rename(&old, kore.nodes.data_dir(0)).unwrap();
-    kore.nodes.restart(0).unwrap();
-    kore.nodes.wait_ready().unwrap();
-    read(&mut subscribe(&mut kore.plain(0).await).await, 21).await;
 }

@@ -32,8 +32,17 @@ fn unmount(nodes: &mut Cluster, node: usize) {
     fs::rename(nodes.data_dir(node), volume(nodes, node)).unwrap();
 }
 
+/// Starts the node with an empty directory, which the operator takes for a new disk.
+async fn replace_by_mistake(kore: &mut Kore, node: usize) {
+    unmount(&mut kore.nodes, node);
+    kore.nodes.restart(node).unwrap();
+    kore.nodes.replace(node).unwrap();
+    kore.settle().await;
+}
+
 fn mount_and_restart(nodes: &mut Cluster, node: usize) {
-    nodes.wipe(node).unwrap();
+    nodes.kill(node);
+    _ = fs::remove_dir_all(nodes.data_dir(node));
     fs::rename(volume(nodes, node), nodes.data_dir(node)).unwrap();
     nodes.restart(node).unwrap();
 }
@@ -43,12 +52,13 @@ async fn members(kore: &Kore) -> Vec<u32> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_nodes_that_boot_without_their_volumes_retire_nobody() {
+async fn no_order_replaces_two_members_that_are_a_majority() {
     let mut kore = Kore::start(5).await;
     let load = Load::start(&kore).await;
     load.advance().await;
     (0..2).for_each(|node| unmount(&mut kore.nodes, node));
     (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    (0..2).for_each(|node| kore.nodes.replace(node).unwrap());
     until("both have been admitted or refused", async || {
         let is_refused = |node| log(&kore.nodes, node).contains("would have no majority");
         (0..2).all(is_refused) || members(&kore).await != [1, 2, 3, 4, 5]
@@ -63,19 +73,24 @@ async fn two_nodes_that_boot_without_their_volumes_retire_nobody() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_that_was_replaced_takes_its_place_back() {
+async fn an_empty_directory_says_that_it_waits_and_replaces_its_member_on_the_operators_order() {
     let mut kore = Kore::start(3).await;
     let load = Load::start(&kore).await;
     load.advance().await;
+    kore.run("cluster replace 1").text();
     unmount(&mut kore.nodes, 0);
+    kore.run("cluster replace 1 --timeout 1s").failed(4, &["Nothing was sent", "empty directory"]);
     kore.nodes.restart(0).unwrap();
+    let advice = "run `kore cluster replace 1`";
+    until("its log says so", async || log(&kore.nodes, 0).matches(advice).count() >= 2).await;
+    until("the status does", async || kore.run("cluster status").stdout.contains(advice)).await;
+    assert_eq!(members(&kore).await, [1, 2, 3]);
+
+    let replaced = kore.run("cluster replace 1 --json").json();
+    assert_eq!((&replaced["node"], &replaced["existed"]), (&4.into(), &false.into()));
     kore.settle().await;
     assert_eq!(members(&kore).await, [2, 3, 4]);
-    load.advance().await;
-
-    mount_and_restart(&mut kore.nodes, 0);
-    kore.settle().await;
-    assert_eq!(members(&kore).await, [1, 2, 3]);
+    kore.run("cluster replace 1").failed(4, &["replaced already"]);
     kore.nodes.kill(1);
     load.advance().await;
     kore.nodes.restart(1).unwrap();
@@ -83,12 +98,10 @@ async fn a_disk_that_was_replaced_takes_its_place_back() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_replaced_disk_takes_its_place_back_though_all_its_peers_have_moved() {
+async fn a_replaced_disk_stops_and_says_why_though_all_its_peers_have_moved() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
-    unmount(&mut kore.nodes, 2);
-    kore.nodes.restart(2).unwrap();
-    kore.settle().await;
+    replace_by_mistake(&mut kore, 2).await;
     for node in [0, 1] {
         kore.nodes.stop(node);
         kore.nodes.change_address(node).unwrap();
@@ -97,9 +110,10 @@ async fn a_replaced_disk_takes_its_place_back_though_all_its_peers_have_moved() 
     }
 
     mount_and_restart(&mut kore.nodes, 2);
-    block_in_place(|| kore.nodes.wait_ready()).unwrap();
+    assert_eq!(block_in_place(|| kore.nodes.await_end(2)).and_then(|end| end.code()), Some(1));
+    assert!(log(&kore.nodes, 2).contains("node 4 has replaced its node"));
     kore.client = kore.stranger().await;
-    until("it is a member again", async || members(&kore).await == [1, 2, 3]).await;
+    assert_eq!(members(&kore).await, [1, 2, 4]);
     assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
 }
 
@@ -167,9 +181,7 @@ async fn empty_nodes_start_again_on_their_volumes_when_those_come() {
 async fn a_replacement_writes_nothing_to_a_volume_that_is_mounted_over_it() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
-    unmount(&mut kore.nodes, 0);
-    kore.nodes.restart(0).unwrap();
-    kore.settle().await;
+    replace_by_mistake(&mut kore, 0).await;
     let before = mount_over(&kore.nodes, 0);
 
     // It notes its peer's new process, and then starts files for the events.
@@ -184,50 +196,6 @@ async fn a_replacement_writes_nothing_to_a_volume_that_is_mounted_over_it() {
     })
     .await;
     assert!(files(&kore.nodes.data_dir(0)) == before, "the volume has changed");
-
-    kore.nodes.restart(0).unwrap();
-    kore.settle().await;
-    assert_eq!(members(&kore).await, [1, 2, 3]);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_status_leads_out_of_two_volumes_that_hide_a_majority() {
-    let mut kore = Kore::start(3).await;
-    for node in [1, 2] {
-        unmount(&mut kore.nodes, node);
-        kore.nodes.restart(node).unwrap();
-        kore.settle().await;
-    }
-    kore.nodes.freeze(0);
-    kore.stranger().await.put(key("k"), "only the replacements have it").await.unwrap();
-    kore.nodes.kill_all();
-    let hidden = |nodes: &Cluster, node| nodes.data_dir(node).with_extension("hidden");
-    for node in [1, 2] {
-        fs::rename(kore.nodes.data_dir(node), hidden(&kore.nodes, node)).unwrap();
-        mount_and_restart(&mut kore.nodes, node);
-    }
-    kore.nodes.restart(0).unwrap();
-    let mut status = String::new();
-    until("the status names the hidden nodes", async || {
-        status = kore.run("cluster status --timeout 5s").stdout;
-        status.contains("wait for nodes 4, 5") && status.matches("had replaced").count() == 2
-    })
-    .await;
-    assert!(status.contains("unmount") && !status.contains("recover"), "{status}");
-
-    for node in [1, 2] {
-        unmount(&mut kore.nodes, node);
-        fs::rename(hidden(&kore.nodes, node), kore.nodes.data_dir(node)).unwrap();
-        kore.nodes.restart(node).unwrap();
-    }
-    for node in [1, 2] {
-        kore.run("cluster status --wait 60s").text();
-        mount_and_restart(&mut kore.nodes, node);
-        block_in_place(|| kore.nodes.wait_ready()).unwrap();
-    }
-    kore.client = kore.stranger().await;
-    assert_eq!(members(&kore).await, [1, 2, 3]);
-    assert!(kore.value(&key("k")).await.is_some());
 }
 
 /// Runs the test again in a mount namespace of its own. Returns false in that second run.
@@ -274,6 +242,7 @@ async fn replace_volume(replace: fn(&Path)) {
     run(Command::new("umount").arg("--lazy").arg(&dir));
     replace(&dir);
     kore.nodes.restart(1).unwrap();
+    kore.nodes.replace(1).unwrap();
     until("the empty disk has been admitted", async || members(&kore).await == [1, 3, 4]).await;
     kore.settle().await;
     kore.nodes.kill(0);
@@ -304,26 +273,24 @@ async fn a_new_volume_that_is_part_of_a_file_system_replaces_a_failed_one() {
     }
 }
 
-/// The two replacements were a majority, and the original directories take the place of theirs. No
-/// mount is involved, so nothing tells this from two lost disks.
+/// Had each empty directory replaced its member, the volumes would hide a majority.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 31")]
 async fn two_late_volumes_may_be_mounted_together() {
     let mut kore = Kore::start(3).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
     for node in [1, 2] {
         unmount(&mut kore.nodes, node);
         kore.nodes.restart(node).unwrap();
-        kore.settle().await;
+        until("it has waited for a while, or been admitted", async || {
+            let log = log(&kore.nodes, node);
+            log.matches("waiting for").count() >= 2 || log.matches("INFO ready").count() == 2
+        })
+        .await;
     }
     [1, 2].into_iter().for_each(|node| kore.nodes.kill(node));
     [1, 2].into_iter().for_each(|node| mount_and_restart(&mut kore.nodes, node));
-    until("both have been admitted or refused", async || {
-        let has_asked = |node| log(&kore.nodes, node).contains("this node's place back");
-        [1, 2].into_iter().all(has_asked)
-    })
-    .await;
-    let put = kore.client.with_timeout(Duration::from_secs(5)).put(key("k"), "v").await;
-    assert!(put.is_ok(), "known issue 31: {put:?}");
+    assert_eq!(kore.value(&key("k")).await.unwrap(), "kept");
+    assert_eq!(members(&kore).await, [1, 2, 3]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -348,18 +315,6 @@ async fn a_rolling_replacement_may_go_on_as_soon_as_a_node_is_ready() {
         assert!(kore.value(&key(n)).await.is_some());
         assert_eq!(kore.replay(n % Kore::PARTITIONS).await.len(), 4);
     }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn seeds_that_may_only_join_found_nothing_when_all_boot_without_their_volumes() {
-    let mut kore = Kore::start(1).await;
-    kore.client.put(key("k"), "kept").await.unwrap();
-    kore.nodes.options_mut().flags.push("--join-only".into());
-    unmount(&mut kore.nodes, 0);
-    kore.nodes.restart(0).unwrap();
-    until("it says why it waits", async || log(&kore.nodes, 0).contains("--join-only")).await;
-    mount_and_restart(&mut kore.nodes, 0);
-    assert!(kore.value(&key("k")).await.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -403,7 +358,7 @@ async fn a_clone_that_is_not_at_its_nodes_address_stops_and_the_original_goes_on
     kore.nodes.restart(0).unwrap();
     kore.settle().await;
 
-    let flags = vec![format!("--advertise={}", kore.nodes.address(0)), "--join-only".into()];
+    let flags = vec![format!("--advertise={}", kore.nodes.address(0))];
     let options = Options { flags, dir: Some(dir.path().into()), ..Kore::options(1) };
     let mut clone = Cluster::launch(options).unwrap();
     assert_eq!(block_in_place(|| clone.await_end(0)).and_then(|end| end.code()), Some(1));
@@ -426,6 +381,7 @@ async fn copies_of_an_empty_directory_become_nodes_of_their_own() {
     };
     (1..3).for_each(|node| copy(nodes.data_dir(node)));
     (0..3).for_each(|node| nodes.restart(node).unwrap());
+    nodes.init().unwrap();
     block_in_place(|| nodes.wait_ready()).unwrap();
     let client = Client::builder().timeout(TEST_TIMEOUT).connect(nodes.addresses()).await.unwrap();
     assert_eq!(client.describe().await.unwrap().nodes().count(), 3);
@@ -462,30 +418,10 @@ async fn voters_that_all_move_find_each_other_through_a_seed() {
 
     kore.nodes.kill_all();
     let seed = format!("--seeds={}", kore.nodes.address(0));
-    kore.nodes.options_mut().flags.extend([seed, "--join-only".into()]);
+    kore.nodes.options_mut().flags.push(seed);
     (1..4).for_each(|node| kore.nodes.change_address(node).unwrap());
     (0..4).for_each(|node| kore.nodes.restart(node).unwrap());
     block_in_place(|| kore.nodes.wait_ready()).unwrap();
     kore.run("cluster status --wait 60s").text();
     assert!(kore.run(&format!("table get {TABLE} k")).text().contains("kept"));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_has_moved_joins_again_though_a_newcomer_took_its_old_address() {
-    let mut kore = Kore::start(3).await;
-    let load = Load::start(&kore).await;
-    load.advance().await;
-    unmount(&mut kore.nodes, 0);
-    kore.nodes.restart(0).unwrap();
-    kore.settle().await;
-    assert_eq!(members(&kore).await, [2, 3, 4]);
-
-    let moved = kore.nodes.dir().join("node4");
-    fs::rename(volume(&kore.nodes, 0), &moved).unwrap();
-    let node = kore.nodes.add().unwrap();
-    assert_eq!(kore.nodes.data_dir(node), moved);
-    until("it is a member again", async || members(&kore).await == [1, 2, 3, 4]).await;
-    kore.settle().await;
-    load.advance().await;
-    load.audit(&kore).await;
 }

@@ -26,6 +26,7 @@ mod docs;
 mod edge;
 mod fast_gets;
 mod follower_reads;
+mod founding;
 mod framed;
 mod generators;
 mod greed;

@@ -65,8 +65,6 @@ pub fn readiness(api: Option<&Arc<Api>>) -> Result<(), &'static str> {
         Err("it is stopping")
     } else if !node.view.map().is_formed() {
         Err("too few nodes have joined")
-    } else if node.is_replaced.load(Relaxed) {
-        Err("another directory has taken its place")
     } else if !node.was_ready.load(Relaxed) && node.view.map().is_replacement(node.id) {
         Err("it replaces another node, and has yet to catch up")
     } else if leaderless > led + followed {

@@ -234,14 +234,8 @@ impl<'a> SampleIndex<'a> {
             let problems = self.health.problems.iter().filter(|it| by(&it.cause));
             problems.flat_map(|it| &it.groups.partitions).collect()
         };
-        let stopped = affected(|it| {
-            matches!(
-                it,
-                ProblemCause::NoMajority { .. }
-                    | ProblemCause::HiddenMajority { .. }
-                    | ProblemCause::NoLeader
-            )
-        });
+        let stopped =
+            affected(|it| matches!(it, ProblemCause::NoMajority { .. } | ProblemCause::NoLeader));
         let short = affected(|it| {
             matches!(it, ProblemCause::NotFollowing { .. } | ProblemCause::UnderReplicated)
         });

@@ -54,6 +54,11 @@ final class LocalCluster {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start());
       }
+      String seed = "--servers=" + servers.get(0);
+      var init = command(System.getenv("KORE_BIN"), "cluster", "init", seed, "--timeout=60s");
+      if (init.start().onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("`kore cluster init` failed");
+      }
       return servers;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

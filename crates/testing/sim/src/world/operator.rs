@@ -1,0 +1,74 @@
+//! The two waits after a restart that only an operator ends, with `kore cluster trust-disk`:
+//!
+//! - A replica waits for a member whose disk is lost, and that member cannot be replaced without it.
+//!   If a move makes the replica wait even then, the operator gives the member up with `recover`.
+//! - The control group's only voter cannot rule out that the group has grown.
+//!
+//! The history is still judged in full afterwards. No other wait gets any help.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kore_control::GroupId;
+use kore_node::LocalReplicaStatus;
+use tracing::info;
+
+use super::World;
+use crate::oracle::Judgement;
+use crate::{HostId, lost_majority};
+
+/// How long the operator gives the cluster to get by without a command.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(100);
+/// A host may be in both waits, one after the other.
+const ROUNDS: usize = 2;
+
+impl World {
+    /// Every fault must be over, so that a trusted replica hears all the disks that are left.
+    pub fn end_waits_for_an_operator(&mut self) -> Judgement {
+        if self.cluster.map().control.holders().count() == 1 {
+            // A process that has only just started reports no replicas.
+            self.run_for(POLL)?;
+        }
+        for _ in 0..ROUNDS {
+            self.wait_unaided()?;
+            for host in self.cluster.hosts() {
+                if self.waits_for_an_operator(host) {
+                    info!("the operator trusts the disk of {host}");
+                    self.cluster.trust_moved_disk(host);
+                }
+            }
+        }
+        self.wait_unaided()?;
+        let lost = BTreeSet::from_iter(self.cluster.lost_disks());
+        if !lost.is_empty() && self.cluster.hosts().any(|host| self.waits_for_an_operator(host)) {
+            info!("the operator gives up {lost:?}");
+            lost_majority::recover(self, &lost)?;
+        }
+        Ok(())
+    }
+
+    fn wait_unaided(&mut self) -> Judgement {
+        let deadline = self.now() + TIMEOUT;
+        while self.may_need_an_operator() && self.now() < deadline {
+            self.run_for(POLL)?;
+        }
+        Ok(())
+    }
+
+    fn may_need_an_operator(&mut self) -> bool {
+        !self.cluster.lost_disks().is_empty()
+            || self.cluster.hosts().any(|host| self.waits_for_an_operator(host))
+    }
+
+    fn waits_for_an_operator(&mut self, host: HostId) -> bool {
+        let (lost, node) = (self.cluster.lost_disks(), self.cluster[host].node());
+        let may_grow = !self.cluster.shape().is_single_node();
+        let waits = |replica: &LocalReplicaStatus| {
+            let is_alone = replica.group == GroupId::Control && replica.voters == node.as_slice();
+            replica.waiting_for.iter().any(|it| lost.contains(it))
+                || (may_grow && is_alone && replica.on_probation && replica.waiting_for.is_empty())
+        };
+        self.cluster.status(host).iter().any(waits)
+    }
+}
