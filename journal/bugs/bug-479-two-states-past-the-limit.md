@@ -11,3 +11,5 @@
 A replica also passes its limits if its partition has no majority without it. That is no bug: [the guarantees](../../docs/guarantees.md#what-is-not-promised) say why.
 
 **Test.** `a_follower_keeps_to_its_memory_limit_while_it_replaces_a_state`, in `sim/tests/sim/catch_up_at_a_memory_limit.rs`, is expected to fail. It first shows that the follower does unload on a machine of that size.
+
+**Fixed since.** While the old state can be unloaded, the new one must fit beside it below the limit, and the old one is unloaded if it does not.

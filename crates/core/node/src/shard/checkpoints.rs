@@ -95,15 +95,6 @@ impl PartitionReplica {
         cx.state.memory.with_more_in_machine(freed)
     }
 
-    /// The bytes that the transfer may still load. However far the node is past its limit, it may load
-    /// as much as will then cease to count against that.
-    pub fn room_for_transfer(&self, memory: &MemoryBudget) -> usize {
-        let ours = self.applier.partition.memory_bytes();
-        let unused = ours.saturating_sub(self.transfer.as_ref().map_or(0, |it| it.loaded_bytes()));
-        let replaced = if self.applier.partition.is_unloaded() { unused } else { ours };
-        self.raft.room_in(memory, replaced).max(memory.within_machine(unused))
-    }
-
     fn exceeds_by_a_tenth(&self, bytes: usize, cx: &Context) -> bool {
         let ours = self.applier.partition.bytes();
         bytes + cx.state.config.slice_bytes.max(ours / 10) < ours

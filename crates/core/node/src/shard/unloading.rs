@@ -1,4 +1,5 @@
-//! Unloads the old state of a restoring replica, if its machine cannot hold the new one beside it.
+//! Unloads the old state of a restoring replica, if its memory limit or its machine cannot hold the
+//! new one beside it.
 //!
 //! - Only memory changes. The checkpoint file stays until the new state has replaced it, so a crash
 //!   finds what it would have found anyway, and peers can still fetch the old state.
@@ -12,6 +13,7 @@ use kore_partition::{CheckpointLoader, rare};
 
 use super::partition_replica::PartitionReplica;
 use crate::context::Context;
+use crate::memory::MemoryBudget;
 use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
 /// A pass through our own checkpoint file. One read is under way, from `cursor`.
@@ -93,10 +95,28 @@ impl PartitionReplica {
             && self.checkpoints.is_at_rest()
     }
 
-    /// Whether the transfer lacks memory in the machine. Unloading makes no room below the limit.
+    /// The bytes that the transfer may still load. While our state could be unloaded, the new one must
+    /// fit beside it.
+    pub fn room_for_transfer(&self, memory: &MemoryBudget) -> usize {
+        match self.may_unload() {
+            true => self.raft.room_in(memory, 0),
+            false => self.room_to_replace(memory, self.applier.partition.is_unloaded()),
+        }
+    }
+
+    /// However far the node is past its limit, a transfer may load as much as will then cease to count
+    /// against that. An unloaded state counts only as far as its successor has yet to be loaded.
+    fn room_to_replace(&self, memory: &MemoryBudget, is_unloaded: bool) -> usize {
+        let ours = self.applier.partition.memory_bytes();
+        let unused = ours.saturating_sub(self.transfer.as_ref().map_or(0, |it| it.loaded_bytes()));
+        let replaced = if is_unloaded { unused } else { ours };
+        self.raft.room_in(memory, replaced).max(memory.within_machine(unused))
+    }
+
+    /// Whether the transfer lacks memory, and would have more without our state.
     fn needs_unloading(&self, cx: &Context) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory())
-            && self.room_for_transfer(&self.memory_once_unloaded(cx))
+            && self.room_to_replace(&self.memory_once_unloaded(cx), false)
                 > self.room_for_transfer(&cx.state.memory)
     }
 

@@ -120,10 +120,9 @@ fn a_follower_replaces_a_state_that_its_machine_cannot_hold_twice() -> Judgement
 
 /// The limit holds the table once and a half, so B keeps to it only if it unloads its old state.
 #[test]
-#[should_panic(expected = "known issue 479")]
 fn a_follower_keeps_to_its_memory_limit_while_it_replaces_a_state() {
     assert!(unloads_its_old_state(false).unwrap());
-    assert!(unloads_its_old_state(true).unwrap(), "known issue 479: B held both states");
+    assert!(unloads_its_old_state(true).unwrap(), "B held both states");
 }
 
 fn unloads_its_old_state(is_machine_large: bool) -> Judgement<bool> {
