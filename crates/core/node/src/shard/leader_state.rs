@@ -276,8 +276,9 @@ impl LeaderState {
     fn follow_drops(&mut self, partition: &Partition, cx: &mut Context) {
         let map = &cx.state.map;
         let agrees = self.numbering.agrees(partition, map);
+        let is_dropped = std::cell::LazyCell::new(|| dropped_in(map));
         let dropped = (partition.collections())
-            .filter(|&it| partition.has_dropped(it) || (agrees && is_dropped(it, map)));
+            .filter(|&it| partition.has_dropped(it) || (agrees && is_dropped(it)));
         // Drop even a collection that has no data here, so that it never gets any.
         let (mut logged, unlogged): (Vec<_>, Vec<_>) =
             map.pending_drops().partition(|&it| partition.has_dropped(it));
@@ -471,12 +472,12 @@ fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
     matches!(lifetime, Some(IdLifetime::Generated { created }) if created > horizon)
 }
 
-/// Whether the map shows the collection as dropped. An ID above the map's last is not dropped but
+/// Tells whether the map shows a collection as dropped. An ID above the map's last is not dropped but
 /// new, and our map is behind.
-fn is_dropped(collection: Collection, map: &ClusterMap) -> bool {
-    let is_named = match collection {
-        Collection::Table(id) => map.catalog.tables.values().any(|table| *table == id),
-        Collection::Stream(id) => map.catalog.streams.values().any(|it| it.id == id),
-    };
-    collection.number() <= map.last_name_id && !is_named
+fn dropped_in(map: &ClusterMap) -> impl Fn(Collection) -> bool + use<> {
+    let tables = map.catalog.tables.values().copied().map(Collection::Table);
+    let streams = map.catalog.streams.values().map(|it| Collection::Stream(it.id));
+    let (named, last): (hashbrown::HashSet<_>, _) =
+        (tables.chain(streams).collect(), map.last_name_id);
+    move |collection| collection.number() <= last && !named.contains(&collection)
 }
