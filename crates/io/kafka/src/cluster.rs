@@ -12,8 +12,11 @@ use kafka_protocol::messages::{
     DescribeLogDirsRequest, ListPartitionReassignmentsRequest, TopicName,
 };
 use kore_control::{ClusterMap, Right};
+use tokio::io::AsyncWrite;
 
+use crate::error::CloseReason;
 use crate::leaders::Leaders;
+use crate::listing::ListingWriter;
 use crate::metadata::broker_id;
 use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
@@ -46,16 +49,18 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Reports the size of each of this node's replicas.
-    pub(crate) fn describe_log_dirs(
+    pub(crate) async fn describe_log_dirs(
         &self,
         request: DescribeLogDirsRequest,
-    ) -> DescribeLogDirsResponse {
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
         let (map, response) = (self.backend.map(), DescribeLogDirsResponse::default());
         if let Err(code) = self.authorize_cluster(Right::Read) {
-            return response.with_error_code(code.code());
+            return out.send_whole(&response.with_error_code(code.code())).await;
         }
         let asked =
             request.topics.as_ref().map(|it| it.iter().map(|it| (&it.topic, &it.partitions)));
+        let selection = selection(asked);
         let replica = |it: TopicPartition| {
             it.is_held_by(self.backend.id(), &map).then(|| {
                 let partition = DescribeLogDirsPartition::default();
@@ -63,7 +68,7 @@ impl<H: BrokerBackend> Broker<H> {
                 partition.with_partition_size(self.backend.stored_bytes(&it) as i64)
             })
         };
-        let topics = self.select(&map, selection(asked), replica).into_iter();
+        let topics = self.select(&map, &selection, replica);
         let topics = topics.map(|(name, all)| {
             DescribeLogDirsTopic::default().with_name(name).with_partitions(all)
         });
@@ -73,17 +78,20 @@ impl<H: BrokerBackend> Broker<H> {
         let dir = dir
             .with_total_bytes(signed(limit))
             .with_usable_bytes(signed(limit.saturating_sub(used)));
-        response.with_results(vec![dir.with_topics(topics.collect())])
+        out.send(topics, |it| response.clone().with_results(vec![dir.clone().with_topics(it)]))
+            .await
     }
 
     /// Lists the partitions whose replicas the planner is moving.
-    pub(crate) fn list_partition_reassignments(
+    pub(crate) async fn list_partition_reassignments(
         &self,
         request: ListPartitionReassignmentsRequest,
-    ) -> ListPartitionReassignmentsResponse {
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
         let map = self.backend.map();
         let asked =
             request.topics.as_ref().map(|it| it.iter().map(|it| (&it.name, &it.partition_indexes)));
+        let selection = selection(asked);
         let moving = |it: TopicPartition| {
             let placement = map.placement(it.raft_partition.into())?;
             let leaving = placement.leaving.iter().copied().map(broker_id);
@@ -94,24 +102,27 @@ impl<H: BrokerBackend> Broker<H> {
                     .with_removing_replicas(leaving.collect())
             })
         };
-        let topics = self.select(&map, selection(asked), moving).into_iter();
+        let topics = self.select(&map, &selection, moving);
         let topics = topics.map(|(name, all)| {
             OngoingTopicReassignment::default().with_name(name).with_partitions(all)
         });
         let response = ListPartitionReassignmentsResponse::default().with_error_message(None);
-        response.with_topics(topics.collect())
+        out.send(topics, |it| response.clone().with_topics(it)).await
     }
 
     /// Describes the selected partitions of the topics that the user may see, and leaves out a topic
     /// of which there is nothing to say.
-    fn select<T>(
+    fn select<'a, T>(
         &self,
-        map: &ClusterMap,
-        selection: Selection,
-        describe: impl Fn(TopicPartition) -> Option<T>,
-    ) -> Vec<(TopicName, Vec<T>)> {
-        let topic = |topic: Topic| {
-            let asked = match &selection {
+        map: &'a ClusterMap,
+        selection: &'a Selection,
+        describe: impl Fn(TopicPartition) -> Option<T> + Clone,
+    ) -> impl Iterator<Item = (TopicName, Vec<T>)> + Clone {
+        let visible: Vec<_> = Topic::all(map).filter(|it| self.may_describe(it.name)).collect();
+        let count = visible.len();
+        let topic = move |at: usize| {
+            let topic = visible[at];
+            let asked = match selection {
                 Some(selection) => Some(selection.get(topic.name.as_str())?),
                 None => None,
             };
@@ -122,7 +133,7 @@ impl<H: BrokerBackend> Broker<H> {
                 topic.topic_partitions().filter(is_asked).filter_map(&describe).collect();
             (!all.is_empty()).then(|| (text(topic.name), all))
         };
-        Topic::all(map).filter(|it| self.may_describe(it.name)).filter_map(topic).collect()
+        (0..count).filter_map(topic)
     }
 }
 

@@ -19,6 +19,7 @@ use tracing::{debug, warn};
 use crate::error::CloseReason;
 use crate::fetch::FetchSession;
 use crate::frame::RequestFrames;
+use crate::listing::ListingWriter;
 use crate::produce::{ProduceOrder, UnknownOffset};
 use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
@@ -133,6 +134,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             return Err(CloseReason::Abandoned);
         }
         let (broker, head) = (&self.broker, &head);
+        let listing = ListingWriter { head, socket: &mut self.outgoing, claim: &mut self.unsent };
         let response = match body {
             RequestBody::Produce(it) => return self.produce(head.clone(), it, claim).await,
             RequestBody::ApiVersions(unknown_offset) => {
@@ -147,9 +149,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::ListOffsets(it) => {
                 EncodedResponse::new(head, &broker.list_offsets(it).await)
             }
-            RequestBody::Metadata(it) => {
-                EncodedResponse::new(head, &broker.metadata(head, it).await)
-            }
+            RequestBody::Metadata(it) => return broker.metadata(it, listing).await,
             RequestBody::CreateTopics(it) => {
                 EncodedResponse::new(head, &broker.create_topics(it).await)
             }
@@ -174,11 +174,9 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::DescribeCluster(it) => {
                 EncodedResponse::new(head, &broker.describe_cluster(it))
             }
-            RequestBody::DescribeLogDirs(it) => {
-                EncodedResponse::new(head, &broker.describe_log_dirs(it))
-            }
+            RequestBody::DescribeLogDirs(it) => return broker.describe_log_dirs(it, listing).await,
             RequestBody::ListPartitionReassignments(it) => {
-                EncodedResponse::new(head, &broker.list_partition_reassignments(it))
+                return broker.list_partition_reassignments(it, listing).await;
             }
             RequestBody::DescribeAcls(it) => {
                 EncodedResponse::new(head, &cluster::describe_acls(it))

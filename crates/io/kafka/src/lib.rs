@@ -24,6 +24,7 @@ mod frame;
 mod groups;
 mod leaders;
 mod list_offsets;
+mod listing;
 mod metadata;
 mod produce;
 mod request;

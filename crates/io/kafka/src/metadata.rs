@@ -12,19 +12,21 @@ use kafka_protocol::messages::metadata_response::*;
 use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
 use kore_control::{ClusterMap, ClusterMember, Permission, Right};
 use kore_model::NodeId;
+use tokio::io::AsyncWrite;
 
+use crate::error::CloseReason;
 use crate::leaders::{Leaders, live_replicas};
-use crate::request::RequestHead;
+use crate::listing::ListingWriter;
 use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn metadata(
         &self,
-        head: &RequestHead,
         request: MetadataRequest,
-    ) -> MetadataResponse {
-        let asked = request.topics.filter(|topics| head.version > 0 || !topics.is_empty());
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
+        let asked = request.topics.filter(|topics| out.head.version > 0 || !topics.is_empty());
         let mut map = self.backend.map();
         let mut is_sure =
             asked.as_ref().is_some_and(|it| it.iter().all(|it| find(&map, it).is_ok()));
@@ -56,17 +58,20 @@ impl<H: BrokerBackend> Broker<H> {
             }),
         }
         let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
-        let topic_partitions = known.iter().flat_map(|topic| topic.topic_partitions());
-        let raft_partitions: BTreeSet<_> =
-            topic_partitions.map(|topic_partition| topic_partition.raft_partition).collect();
+        let mut raft_partitions = BTreeSet::new();
+        for topic in &known {
+            if raft_partitions.len() < map.partitions.len() {
+                raft_partitions.extend(topic.topic_partitions().map(|it| it.raft_partition));
+            }
+        }
         let leaders = self.leaders(&map, raft_partitions).await;
-        topics.extend(known.into_iter().map(|topic| describe(&map, topic, &leaders)));
+        let described = (0..known.len()).map(|at| describe(&map, known[at], &leaders));
 
-        MetadataResponse::default()
+        let response = MetadataResponse::default()
             .with_brokers(self.brokers(&map, &leaders))
             .with_cluster_id(Some(text(map.cluster)))
-            .with_controller_id(broker_id(self.backend.id()))
-            .with_topics(topics)
+            .with_controller_id(broker_id(self.backend.id()));
+        out.send(topics.into_iter().chain(described), |it| response.clone().with_topics(it)).await
     }
 
     /// Tools wait for every broker that is listed, so one that has fallen silent is not, unless it

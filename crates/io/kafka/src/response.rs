@@ -64,23 +64,43 @@ impl EncodedResponse {
         let len: usize = self.parts.iter().map(Bytes::len).sum();
         let length = (len as u32).to_be_bytes();
         let parts = self.parts.iter().map(|part| &part[..]);
-        let mut slices: Vec<_> = [&length[..]].into_iter().chain(parts).map(IoSlice::new).collect();
-        let write = async {
-            let mut rest = &mut slices[..];
-            while !rest.is_empty() {
-                // Only what the kernel does not take at once counts against the budget.
-                let written = match socket.write_vectored(rest).now_or_never() {
-                    Some(written) => written?,
-                    None => {
-                        claim.set(len)?;
-                        socket.write_vectored(rest).await?
-                    }
-                };
-                IoSlice::advance_slices(&mut rest, written);
-            }
-            claim.clear();
-            Ok(())
-        };
-        timeout(TRANSFER_TIMEOUT, write).await.map_err(|_| CloseReason::Stalled)?
+        send_parts([&length[..]].into_iter().chain(parts), socket, claim).await
     }
+}
+
+/// Sends all of the parts, or fails if the client stalls.
+pub async fn send_parts<'a>(
+    parts: impl IntoIterator<Item = &'a [u8]>,
+    socket: &mut (impl AsyncWrite + Unpin),
+    claim: &mut MemoryClaim,
+) -> Result<(), CloseReason> {
+    let mut slices: Vec<_> = parts.into_iter().map(IoSlice::new).collect();
+    let len = slices.iter().map(|slice| slice.len()).sum();
+    let write = async {
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            // Only what the kernel does not take at once counts against the budget.
+            let written = match socket.write_vectored(rest).now_or_never() {
+                Some(written) => written?,
+                None => {
+                    claim.set(len)?;
+                    socket.write_vectored(rest).await?
+                }
+            };
+            IoSlice::advance_slices(&mut rest, written);
+        }
+        claim.clear();
+        Ok(())
+    };
+    timeout(TRANSFER_TIMEOUT, write).await.map_err(|_| CloseReason::Stalled)?
+}
+
+/// Writes the length of an array or a string in the compact encoding: a varint of the length plus one.
+pub fn put_compact_length(out: &mut BytesMut, length: usize) {
+    let mut rest = length + 1;
+    while rest >= 0x80 {
+        out.put_u8(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.put_u8(rest as u8);
 }

@@ -11,7 +11,7 @@ use uuid::Uuid;
 use crate::error::CloseReason;
 use crate::metadata::broker_id;
 use crate::request::RequestHead;
-use crate::response::EncodedResponse;
+use crate::response::{EncodedResponse, put_compact_length};
 use crate::topic_partition::Topic;
 
 /// The first version of Fetch that has each feature.
@@ -136,18 +136,12 @@ impl Writer {
         self.no_tags();
     }
 
-    /// Writes the length of an array or a string: a 32-bit number, or in the compact encoding a
-    /// varint of the length plus one.
+    /// Writes the length of an array or a string.
     fn length(&mut self, length: usize) {
-        let (out, mut rest) = (&mut self.response.buffer, length + 1);
-        if self.version < COMPACT_ENCODING_SINCE {
-            return out.put_u32(length as u32);
+        match self.version {
+            COMPACT_ENCODING_SINCE.. => put_compact_length(&mut self.response.buffer, length),
+            _ => self.response.buffer.put_u32(length as u32),
         }
-        while rest >= 0x80 {
-            out.put_u8(rest as u8 | 0x80);
-            rest >>= 7;
-        }
-        out.put_u8(rest as u8);
     }
 
     fn no_tags(&mut self) {
