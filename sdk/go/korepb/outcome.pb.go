@@ -1597,6 +1597,9 @@ type NotAttempted_Unavailable struct {
 	// Not empty if the request waited only because one of its keys may have expired in a stop of all
 	// machines whose length is unknown. It says so, and what an operator can do, for people.
 	ClocksInDoubt string `protobuf:"bytes,2,opt,name=clocks_in_doubt,json=clocksInDoubt,proto3" json:"clocks_in_doubt,omitempty"`
+	// Not empty if a read failed because the replicas that were asked lack the events at its offset.
+	// It says so, and what an operator can do, for people. Another replica may still have them.
+	EventsMissing string `protobuf:"bytes,3,opt,name=events_missing,json=eventsMissing,proto3" json:"events_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1644,13 @@ func (x *NotAttempted_Unavailable) GetPartition() uint32 {
 func (x *NotAttempted_Unavailable) GetClocksInDoubt() string {
 	if x != nil {
 		return x.ClocksInDoubt
+	}
+	return ""
+}
+
+func (x *NotAttempted_Unavailable) GetEventsMissing() string {
+	if x != nil {
+		return x.EventsMissing
 	}
 	return ""
 }
@@ -2072,7 +2082,7 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\vOffsetMoved\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\x04R\x05foundB\b\n" +
-	"\x06reason\"\xb8\x06\n" +
+	"\x06reason\"\xe0\x06\n" +
 	"\fNotAttempted\x12@\n" +
 	"\n" +
 	"not_leader\x18\x01 \x01(\v2\x1f.kore.v1.NotAttempted.NotLeaderH\x00R\tnotLeader\x120\n" +
@@ -2090,10 +2100,11 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"_partitionB\t\n" +
 	"\a_leader\x1a,\n" +
 	"\x04Busy\x12$\n" +
-	"\x0eretry_after_ms\x18\x01 \x01(\x04R\fretryAfterMs\x1af\n" +
+	"\x0eretry_after_ms\x18\x01 \x01(\x04R\fretryAfterMs\x1a\x8d\x01\n" +
 	"\vUnavailable\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12&\n" +
-	"\x0fclocks_in_doubt\x18\x02 \x01(\tR\rclocksInDoubtB\f\n" +
+	"\x0fclocks_in_doubt\x18\x02 \x01(\tR\rclocksInDoubt\x12%\n" +
+	"\x0eevents_missing\x18\x03 \x01(\tR\reventsMissingB\f\n" +
 	"\n" +
 	"_partition\x1a\x99\x01\n" +
 	"\tNearLimit\x12\x12\n" +

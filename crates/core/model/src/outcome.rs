@@ -172,6 +172,12 @@ pub enum NotAttempted {
          long; an operator can check them and run `kore cluster accept-clocks`"
     )]
     ClocksInDoubt { partition: PartitionId },
+    /// Clients get it as [`Self::Unavailable`], with this text.
+    #[error(
+        "no replica that answered has the events at this offset; if none is down or catching up, \
+         they are lost, and `kore stream gaps` names them"
+    )]
+    EventsMissing { partition: PartitionId },
 }
 
 /// A resource of which a node has a limited amount.

@@ -23,8 +23,9 @@ impl Client {
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
         self.stream_with(&fetch.stream, fetch.from.partition).await?;
         let partition = raft_partition(&self.map(), &fetch)?;
-        let page = timeout(self.timeout.saturating_add(fetch.wait), self.fetch_anywhere(&fetch));
-        page.await.map_err(|_| NotAttempted::Unavailable { partition: Some(partition) })?
+        let mut failure = NotAttempted::Unavailable { partition: Some(partition) };
+        let page = self.fetch_anywhere(&fetch, &mut failure);
+        timeout(self.timeout.saturating_add(fetch.wait), page).await.map_err(|_| failure)?
     }
 
     /// Fetches from one node's own replica, with no retry. Returns `None` if the node cannot be
@@ -37,7 +38,12 @@ impl Client {
         self.driver.fetch(node, Fetch { decoded: false, direct: true, ..fetch }).await
     }
 
-    async fn fetch_anywhere(&self, fetch: &Fetch) -> Result<Page, Error> {
+    /// Keeps in `failure` what to tell the caller if the time runs out.
+    async fn fetch_anywhere(
+        &self,
+        fetch: &Fetch,
+        failure: &mut NotAttempted,
+    ) -> Result<Page, Error> {
         let mut attempt_timeout = ATTEMPT_TIMEOUT;
         loop {
             let group = raft_partition(&self.map(), fetch)?.into();
@@ -52,6 +58,9 @@ impl Client {
                         Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. },
                     )))) => {}
                     Ok(Some(Err(NotAttempted::Invalid(invalid)))) => return Err(invalid.into()),
+                    Ok(Some(Err(missing @ NotAttempted::EventsMissing { .. }))) => {
+                        *failure = missing
+                    }
                     Ok(Some(Err(_retryable))) => {}
                     Ok(None) | Err(_) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
                 }

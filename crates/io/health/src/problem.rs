@@ -222,7 +222,10 @@ impl Display for Problem {
             }
             ProblemCause::DiskFull { node } => {
                 write!(f, "Node {node}'s disk is full, so it refuses new data.\n  ")?;
-                write!(f, "Make room on it, or drop data.")
+                write!(
+                    f,
+                    "Make room on it, or drop data. It may lack inodes and not bytes: see `df -i`."
+                )
             }
             ProblemCause::CutOff { node, peers } => {
                 write!(f, "Node {node} has lost contact with {}.\n  ", nodes(peers))?;

@@ -22,6 +22,8 @@ pub enum CloseReason {
     MemoryExhausted,
     #[error("the client stalled in the middle of a message")]
     Stalled,
+    #[error("the response would be over 2 GiB; ask for fewer topics")]
+    ResponseTooLarge,
     #[error("a produce request with acks=0 failed")]
     UnackedProduceFailed,
     #[error("the client closed it before a change had begun, so that was dropped")]
@@ -83,9 +85,9 @@ impl From<Code> for KafkaError {
 impl From<NotAttempted> for KafkaError {
     fn from(reason: NotAttempted) -> Self {
         let code = match &reason {
-            NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => {
-                Code::NotLeaderOrFollower
-            }
+            NotAttempted::NotLeader { .. }
+            | NotAttempted::Unavailable { .. }
+            | NotAttempted::EventsMissing { .. } => Code::NotLeaderOrFollower,
             NotAttempted::Busy { .. }
             | NotAttempted::Contended
             | NotAttempted::ClocksInDoubt { .. } => Code::NotEnoughReplicas,

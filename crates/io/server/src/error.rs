@@ -30,6 +30,11 @@ pub enum Error {
          `kore certs`), or --insecure to serve all of it to anyone with no token"
     )]
     SecuredData,
+    #[error(
+        "--{flag} is {given}, but this cluster was founded with {actual}, and that cannot change; \
+         give --{flag} {actual}, or leave it out"
+    )]
+    FixedSetting { flag: &'static str, given: String, actual: String },
     #[error("--certs turns security on and --insecure does without; give only one")]
     SecuredAndInsecure,
     #[error(transparent)]

@@ -25,13 +25,21 @@ impl From<NotAttempted> for pb::NotAttempted {
             NotAttempted::Unavailable { partition } => {
                 Reason::Unavailable(not_attempted::Unavailable {
                     partition: partition.map(|partition| partition.0),
-                    clocks_in_doubt: String::new(),
+                    ..Default::default()
                 })
             }
             NotAttempted::ClocksInDoubt { partition } => {
                 Reason::Unavailable(not_attempted::Unavailable {
                     partition: Some(partition.0),
                     clocks_in_doubt: value.to_string(),
+                    ..Default::default()
+                })
+            }
+            NotAttempted::EventsMissing { partition } => {
+                Reason::Unavailable(not_attempted::Unavailable {
+                    partition: Some(partition.0),
+                    events_missing: value.to_string(),
+                    ..Default::default()
                 })
             }
             NotAttempted::DiskFull => Reason::DiskFull(Unit {}),
@@ -65,14 +73,15 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
                 Self::Busy { retry_after: Duration::from_millis(busy.retry_after_ms) }
             }
             Reason::Contended(_) => Self::Contended,
-            Reason::Unavailable(not_attempted::Unavailable { partition, clocks_in_doubt }) => {
-                match partition.map(PartitionId) {
-                    Some(partition) if !clocks_in_doubt.is_empty() => {
-                        Self::ClocksInDoubt { partition }
-                    }
-                    partition => Self::Unavailable { partition },
-                }
-            }
+            Reason::Unavailable(not_attempted::Unavailable {
+                partition,
+                clocks_in_doubt,
+                events_missing,
+            }) => match partition.map(PartitionId) {
+                Some(partition) if !clocks_in_doubt.is_empty() => Self::ClocksInDoubt { partition },
+                Some(partition) if !events_missing.is_empty() => Self::EventsMissing { partition },
+                partition => Self::Unavailable { partition },
+            },
             Reason::DiskFull(_) => Self::DiskFull,
             Reason::NearLimit(near) => Self::NearLimit {
                 node: NodeId(near.node),

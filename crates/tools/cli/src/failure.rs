@@ -125,6 +125,9 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
         NotAttempted::ClocksInDoubt { .. } => {
             "See `kore cluster status`. Other keys are served meanwhile."
         }
+        NotAttempted::EventsMissing { .. } => {
+            "See `kore cluster status` and `kore stream gaps --help`."
+        }
         NotAttempted::DiskFull => "Make room on the nodes' disks, and try again.",
         NotAttempted::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
         NotAttempted::Invalid(invalid) => match invalid {

@@ -382,7 +382,9 @@ impl Cluster {
         } else if !self.hosts[node].name().parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
             command.arg("--insecure");
         }
-        command.args(self.options.common_flags());
+        // A cluster that is resumed or restored keeps its own partitions.
+        let is_founded = (0..self.nodes()).any(|it| self.data_dir(it).join("checkpoints").exists());
+        command.args(self.options.common_flags(is_founded));
         command.args(self.options.own_flags.get(node).into_iter().flatten());
         command
     }

@@ -91,8 +91,9 @@ impl Options {
     }
 
     /// The flags that all the nodes have in common.
-    pub(crate) fn common_flags(&self) -> Vec<String> {
-        let mut flags = vec![format!("--partitions={}", self.partitions)];
+    pub(crate) fn common_flags(&self, is_founded: bool) -> Vec<String> {
+        let partitions = (!is_founded).then(|| format!("--partitions={}", self.partitions));
+        let mut flags = Vec::from_iter(partitions);
         flags.extend(self.shards.map(|shards| format!("--shards={shards}")));
         for (name, span) in [
             ("fsync-delay", self.fsync_delay),

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use kore_node::WorkerId;
 use kore_storage::{Error, EventStore, WalPreallocator};
 use parking_lot::Mutex;
-use rustix::fs::statvfs;
+use rustix::fs::{StatVfs, statvfs};
 
+use super::gauges::ResourceGauges;
 use super::space::{DiskSpace, SpaceShortage};
 use crate::halt;
 use crate::shared::batching_delay;
@@ -20,6 +21,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// The pause on an idle node. The spare segment outlasts it even if full load starts at once.
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
+const RELEASE_PAUSE: Duration = Duration::from_secs(1);
 /// The log counts as busy while a segment fills in less than this, and then more spares are kept.
 /// At full load a segment lasts a fifth of a second, and making one takes four syncs of a busy
 /// disk.
@@ -28,6 +30,8 @@ const SPARES_WHEN_BUSY: u32 = 4;
 /// Writes are refused once the disk has less free space than this, or than a twentieth of its size
 /// if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// The same for inodes. Each segment of the log or of a stream, and each draft, takes one.
+const RESERVE_INODES: u64 = 1024;
 
 /// For each worker, the log position before which it needs nothing. One lock covers them all,
 /// because a migrating partition takes its need from one worker to another.
@@ -75,9 +79,15 @@ pub fn maintain_wal(
     }
 }
 
-/// Writes events from memory to their segment files when they are due, for ever.
-pub fn flush_events(events: &EventStore, space: &DiskSpace) {
+/// Writes events from memory to their segment files when they are due, or when the node is near its
+/// memory limit, for ever.
+pub fn flush_events(events: &EventStore, space: &DiskSpace, gauges: &ResourceGauges) {
+    let mut next_release = Instant::now();
     loop {
+        if gauges.read().memory.is_near && Instant::now() >= next_release {
+            is_disk_full_or_halt(events.release_memory());
+            next_release = Instant::now() + RELEASE_PAUSE;
+        }
         let is_full = is_disk_full_or_halt(events.flush_if_due());
         space.report(SpaceShortage::Events, is_full);
         sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
@@ -102,27 +112,46 @@ pub fn is_disk_full_or_halt<T>(result: Result<T, Error>) -> bool {
 pub struct FreeSpace {
     pub bytes: u64,
     pub reserve: u64,
+    /// Whether the free inodes have fallen into their own reserve.
+    pub lacks_inodes: bool,
 }
 
 impl FreeSpace {
     /// If the file system gives no figures, we learn that it is full only when a write fails.
     pub fn of(dir: &Path) -> Self {
         let disk = statvfs(dir).ok().filter(|disk| disk.f_blocks > 0);
-        disk.map_or(Self { bytes: u64::MAX, reserve: 0 }, |disk| {
-            let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-            let reserve = RESERVE_BYTES.min(bytes(disk.f_blocks) / 20);
-            Self { bytes: bytes(disk.f_bavail), reserve }
-        })
+        disk.map_or(Self { bytes: u64::MAX, reserve: 0, lacks_inodes: false }, Self::from)
     }
 
     fn is_in_reserve(self) -> bool {
-        self.bytes < self.reserve
+        self.bytes < self.reserve || self.lacks_inodes
+    }
+}
+
+impl From<StatVfs> for FreeSpace {
+    fn from(disk: StatVfs) -> Self {
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        let reserve = RESERVE_BYTES.min(bytes(disk.f_blocks) / 20);
+        // A file system that makes inodes as it needs them reports a total of zero.
+        let lacks_inodes = disk.f_favail < RESERVE_INODES.min(disk.f_files.div_ceil(20));
+        Self { bytes: bytes(disk.f_bavail), reserve, lacks_inodes }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_system_with_room_but_hardly_any_inodes_is_in_its_reserve() {
+        let is_in_reserve = |f_files, f_favail| {
+            let (f_blocks, f_bavail, disk) = (1 << 20, 1 << 19, statvfs("/").unwrap());
+            FreeSpace::from(StatVfs { f_blocks, f_bavail, f_files, f_favail, ..disk })
+                .is_in_reserve()
+        };
+        assert!(is_in_reserve(500, 0) && is_in_reserve(1 << 20, 1000));
+        assert!(!is_in_reserve(500, 100) && !is_in_reserve(1 << 20, 2000) && !is_in_reserve(0, 0));
+    }
 
     #[test]
     fn the_log_is_kept_for_the_worker_that_needs_most_of_it() {

@@ -131,7 +131,7 @@ mod tests {
     use super::*;
 
     fn free(bytes: u64) -> FreeSpace {
-        FreeSpace { bytes, reserve: 50 }
+        FreeSpace { bytes, reserve: 50, lacks_inodes: false }
     }
 
     #[test]
@@ -176,7 +176,7 @@ mod tests {
         let (disk, reserve, without_waste, largest) = (900, 45, 734, 54);
         let mut state =
             LedgerState { largest: [(WorkerId(1), largest)].into(), ..LedgerState::default() };
-        let free = |bytes| FreeSpace { bytes, reserve };
+        let free = |bytes| FreeSpace { bytes, reserve, lacks_inodes: false };
         let is_near = |used| state.assess(used, 67_000, free(disk - used), 17).is_near;
         assert!(!is_near(without_waste));
         assert!(is_near(disk - reserve));

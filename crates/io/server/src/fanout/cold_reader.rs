@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use kore_budget::ClientMemory;
 use kore_model::{Offset, StreamId, StreamPartition};
 use kore_storage::EventLookup;
 use kore_wire::Page;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
-use super::cold_cache::ColdCache;
+use super::cold_cache::{self, ColdCache};
 use crate::shared::batching_delay;
 
 const READS_AT_ONCE: usize = 2;
@@ -35,8 +36,20 @@ pub struct ColdReader {
 }
 
 impl ColdReader {
-    pub fn new() -> Self {
-        Self { permits: Arc::new(Semaphore::new(READS_AT_ONCE)), cache: Arc::default() }
+    pub fn new(memory: &ClientMemory) -> Self {
+        let cache = ColdCache::new(memory.pool_bytes(0, cold_cache::BYTES_MAX));
+        Self { permits: Arc::new(Semaphore::new(READS_AT_ONCE)), cache: Arc::new(cache.into()) }
+    }
+
+    /// Runs for ever, and frees the expired pages even if nobody reads.
+    pub fn expire_pages(&self) -> impl Future<Output = ()> + use<> {
+        let cache = self.cache.clone();
+        async move {
+            loop {
+                tokio::time::sleep(cold_cache::LIFETIME).await;
+                cache.lock().evict(Instant::now());
+            }
+        }
     }
 
     /// Runs a read whose result is not cached, such as a search for a timestamp.
@@ -100,7 +113,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_page_from_before_a_truncation_is_not_served_after_it() {
-        let (reader, partition) = (ColdReader::new(), StreamPartition(0));
+        let (reader, partition) =
+            (ColdReader::new(&ClientMemory::new(1 << 30)), StreamPartition(0));
         let read = async |truncations, next| {
             let (first, next, batches) = (Offset(0), Offset(next), vec![0; 1 << 20].into());
             let stored = Page { partition, first, next, end: next, batches };

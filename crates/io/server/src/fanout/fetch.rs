@@ -77,7 +77,9 @@ impl Fanout {
             watcher.take_mark(0);
             let page = match cursor.next_page(self, fetch.max_bytes as usize).await {
                 Ok(Some(page)) => page,
-                Ok(None) if !may_ask_peers => return Err(unavailable),
+                Ok(None) if !may_ask_peers => {
+                    return Err(NotAttempted::EventsMissing { partition: cursor.raft_partition });
+                }
                 Err(dropped) if fetch.epoch.is_some() => return Err(dropped),
                 _ => return self.read_lacking(&cursor, fetch.max_bytes as usize).await,
             };

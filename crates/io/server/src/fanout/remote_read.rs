@@ -105,7 +105,7 @@ impl Fanout {
         }
         Err(match dropped.filter(|_| has_all_answers) {
             Some((first, asked)) => Invalid::OffsetDropped { asked, first }.into(),
-            None => NotAttempted::Unavailable { partition: Some(cursor.raft_partition) },
+            None => NotAttempted::EventsMissing { partition: cursor.raft_partition },
         })
     }
 

@@ -11,6 +11,7 @@ use kore_control::{ClusterSettings, ClusterVersion};
 use kore_kafka::BrokerConfig;
 use serde::Deserialize;
 
+use super::settings::GivenSettings;
 use crate::Error;
 use crate::api::HttpSettings;
 use crate::disk::flusher::FlusherSettings;
@@ -30,7 +31,8 @@ const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 const HOT_PARTITION_RATE: u32 = 4000;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const SECURITY: &str = "Security";
-const BOOTSTRAP: &str = "When a cluster is founded (ignored afterwards)";
+const BOOTSTRAP: &str =
+    "When a cluster is founded (afterwards, repeat the value or leave the flag out)";
 
 /// Every flag is also a key of the config file. Where both are given, the flag wins.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
@@ -238,6 +240,7 @@ pub struct ServerConfig {
     pub network_delay: Duration,
     pub fast_gets: FastGets,
     pub settings: ClusterSettings,
+    pub given_settings: GivenSettings,
     pub max_version: ClusterVersion,
 }
 
@@ -254,15 +257,18 @@ impl ServeArgs {
             return Err(Error::SecuredAndInsecure);
         }
         let defaults = ClusterSettings::default();
+        let given = GivenSettings {
+            partitions: self.partitions.or(file.partitions),
+            replicas: self.replicas.or(file.replicas),
+            id_window: self.id_window.or(file.id_window),
+            replace_after: self.replace_after.or(file.replace_after),
+        };
         let settings = ClusterSettings {
-            partitions: self.partitions.or(file.partitions).unwrap_or(defaults.partitions),
-            replicas: self.replicas.or(file.replicas).unwrap_or(defaults.replicas),
+            partitions: given.partitions.unwrap_or(defaults.partitions),
+            replicas: given.replicas.unwrap_or(defaults.replicas),
             nodes: self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1),
-            id_window: self.id_window.or(file.id_window).unwrap_or(defaults.id_window),
-            replace_after: self
-                .replace_after
-                .or(file.replace_after)
-                .unwrap_or(defaults.replace_after),
+            id_window: given.id_window.unwrap_or(defaults.id_window),
+            replace_after: given.replace_after.unwrap_or(defaults.replace_after),
         };
         settings.check().map_err(Error::Settings)?;
         let single_node = self.single_node.or(file.single_node);
@@ -344,6 +350,7 @@ impl ServeArgs {
             network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
             fast_gets: self.fast_gets.or(file.fast_gets).unwrap_or_default(),
             settings,
+            given_settings: given,
         })
     }
 

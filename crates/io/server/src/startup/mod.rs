@@ -12,6 +12,7 @@ pub mod joining;
 pub mod orders;
 pub mod outage_log;
 pub mod planner;
+pub mod settings;
 pub mod shutdown;
 pub mod threads;
 pub mod version;
@@ -188,6 +189,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         }
     };
     let ClusterMembership { node: id, map, min_version, is_single_node } = membership.clone();
+    options.given_settings.check(map.settings)?;
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
     let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
@@ -203,7 +205,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         ..node_config(options, id, &fence, disk_state(&wal, is_new))
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
-    let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
+    let events = EventStore::open(disk.clone(), EventStoreConfig::within(options.memory_limit))?;
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
     events.await_replay();
@@ -284,6 +286,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
 
     runtimes.clients.spawn(fanout.notifier.clone().run(node.load.clone()));
     runtimes.clients.spawn(fanout.notifier.clone().sweep_tail_caches(node.load.clone()));
+    runtimes.clients.spawn(fanout.cold_reader.expire_pages());
     runtimes.clients.spawn(planner::run(node.clone()));
     runtimes.clients.spawn(compaction_marks::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));

@@ -57,8 +57,8 @@ pub fn start(
     let log = wal.reader();
     spawn_background("wal-scrub", move || wal_scrub::run(&log))?;
     spawn_background("event-flush", {
-        let (node, space) = (node.clone(), space.clone());
-        move || maintenance::flush_events(&node.events, &space)
+        let (node, space, gauges) = (node.clone(), space.clone(), api.gauges.clone());
+        move || maintenance::flush_events(&node.events, &space, &gauges)
     })?;
 
     let disks = DiskHandles {

@@ -75,6 +75,14 @@ impl Default for EventStoreConfig {
     }
 }
 
+impl EventStoreConfig {
+    /// The sizes for a node with this memory limit.
+    pub fn within(memory_limit: u64) -> Self {
+        let usual = Self::default();
+        Self { memory_bytes: usual.memory_bytes.min((memory_limit / 16) as usize), ..usual }
+    }
+}
+
 /// The record batches that one read returned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FetchedEvents {
@@ -237,6 +245,21 @@ impl EventStore {
         });
         disk.set_backlogged(false);
         flushed
+    }
+
+    /// Writes all events to their segments and frees their memory, unless they take little. A flush
+    /// is otherwise due only when more events come, and a node that is short of memory refuses those.
+    pub fn release_memory(&self) -> Result<()> {
+        let _flush_lock = self.flush_lock.lock();
+        if self.held_bytes() <= self.directory.config.memory_bytes / 32 {
+            return Ok(());
+        }
+        self.delete_removed()?;
+        self.all_logs().iter().try_for_each(|log| {
+            let written = log.write_tail();
+            log.evict();
+            written
+        })
     }
 
     /// Makes durable every event that has been appended to this stream partition.

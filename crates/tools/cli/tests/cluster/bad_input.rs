@@ -229,3 +229,20 @@ async fn a_frame_that_is_not_a_message_is_an_error() {
     }
     assert_untouched(&kore).await;
 }
+
+#[tokio::test]
+async fn a_node_refuses_a_founding_setting_that_its_cluster_does_not_have() {
+    let mut kore = Kore::start(1).await;
+    for (flag, refusal) in [
+        ("--partitions=1024", "--partitions is 1024, but this cluster was founded with 5"),
+        ("--replace-after=1h", "--replace-after is 1h, but this cluster was founded with 5m"),
+    ] {
+        kore.nodes.options_mut().flags = vec![flag.into()];
+        kore.nodes.restart(0).unwrap();
+        let failure = kore.nodes.wait_ready().unwrap_err().to_string();
+        assert!(failure.contains(refusal), "{failure}");
+    }
+    kore.nodes.options_mut().flags = vec!["--partitions=5".into()];
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+}

@@ -404,6 +404,12 @@ async fn events_that_no_replica_has_are_named_and_can_be_passed() {
         serde_json::json!([{ "stream": STREAM, "partition": 0, "from": 0, "before": 5 }])
     );
 
+    until("a fetch says that the events are missing", async || {
+        let fetch = kore.run(&format!("stream fetch {STREAM} --partition 0 --timeout 1s"));
+        fetch.code == 4 && fetch.stderr.contains("no replica that answered has the events")
+    })
+    .await;
+
     kore.run(&format!("stream trim {STREAM} --partition 0 --before 5 --yes")).text();
     until("the gap is gone", async || gaps(&kore) == serde_json::json!([])).await;
     assert_eq!(first_kept(&kore, STREAM).await, 5);

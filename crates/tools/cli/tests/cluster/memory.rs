@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt, stream};
-use kafka_protocol::messages::JoinGroupRequest;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::{DescribeLogDirsRequest, JoinGroupRequest, MetadataRequest};
 use kore_local::Options;
 use kore_local::stalled::{Transport, half_sent_request};
-use kore_model::{Batch, Event, NotAttempted, Offset, Request, Response, limits};
+use kore_model::{Batch, Event, NotAttempted, Offset, Request, Response, Retention, limits};
 use kore_wire::{Call, CallResponse, Fetch, Start, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -18,7 +18,7 @@ use tonic::{Code, Streaming};
 use tonic_prost::ProstCodec;
 
 use crate::kafka::wire::{Wire, batch, events, text};
-use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, soon};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, soon, until};
 
 const LIMIT: u64 = 512 << 20;
 
@@ -202,4 +202,48 @@ pub fn join_request(group: String, bytes: usize) -> JoinGroupRequest {
         .with_session_timeout_ms(Duration::from_secs(1800).as_millis() as i32)
         .with_protocol_type(text("consumer"))
         .with_protocols(vec![protocol.with_metadata(vec![7; bytes].into())])
+}
+
+/// The response has a million partitions, and would take over 200 MiB before it is encoded.
+#[tokio::test]
+async fn listings_of_thousands_of_kafka_topics_are_whole_and_take_little_memory() {
+    const STREAMS: usize = 2000;
+    let flags = vec![format!("--memory-limit={LIMIT}")];
+    let kore = Kore::start_with(Options { flags, partitions: 512, ..Kore::options(1) }).await;
+    let create = |n| kore.client.create_stream(format!("s{n}"), None, Retention::default());
+    stream::iter(1..STREAMS)
+        .map(create)
+        .buffer_unordered(16)
+        .for_each(async |it| it.unwrap())
+        .await;
+    let list = async |version| {
+        let request = MetadataRequest::default().with_topics(None);
+        let topics = Wire::to(&kore, 0).await.call(version, &request).await.topics;
+        (topics.len(), topics.iter().all(|topic| topic.partitions.len() == 512))
+    };
+    assert_eq!(join_all([4, 12].map(list)).await, [(STREAMS, true); 2]);
+    let request = DescribeLogDirsRequest::default().with_topics(None);
+    let dirs = Wire::to(&kore, 0).await.call(2, &request).await.results;
+    assert_eq!(dirs[0].topics.len(), STREAMS);
+    let peak = kore.client.node_status(kore.nodes.address(0)).await.unwrap().peak_rss_bytes;
+    assert!(peak < LIMIT / 2, "the node grew to {} MiB", peak >> 20);
+}
+
+/// The caches of written events and of pages read from disk are trimmed only by more traffic, which
+/// a node near its limit refuses.
+#[tokio::test]
+async fn a_small_node_with_no_rows_is_clear_of_its_limit_after_a_burst_of_events() {
+    let flags = vec!["--memory-limit=160MiB".into(), "--log-size=32MiB".into()];
+    let kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
+    let impatient = kore.client.with_timeout(Duration::from_secs(1));
+    for _ in 0..150 {
+        let event = kore.event_on(0, "x".repeat(1_000_000));
+        _ = impatient.commit_outcome(Batch::new().append(STREAM, event)).await;
+    }
+    kore.replay(0).await;
+    until("the node is clear of its limit", async || {
+        !kore.client.node_status(kore.nodes.address(0)).await.unwrap().memory.is_near
+    })
+    .await;
+    committed(kore.client.commit_outcome(Batch::new().put(key("small"), "1")).await);
 }

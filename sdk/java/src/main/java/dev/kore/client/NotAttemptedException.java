@@ -45,7 +45,7 @@ public final class NotAttemptedException extends KoreException {
     if (!refusal.hasInvalid()) {
       return new NotAttemptedException(
           Reason.of(refusal.getReasonCase()),
-          refusal.getUnavailable().getClocksInDoubt(),
+          refusal.getUnavailable().getClocksInDoubt() + refusal.getUnavailable().getEventsMissing(),
           true,
           Duration.ofMillis(refusal.getBusy().getRetryAfterMs()));
     }
