@@ -129,7 +129,7 @@ On a bare ext4 file system, the same steps leave an empty file if only the direc
 **Runs 2737, 2743 and 3721 met a loss that they cause on purpose.** Just after `trust-disk` on an old disk, a drop was told that its table was unknown, or a creation that it existed.
 Twelve short runs, 3801 to 3806 at `00db6aa8` and 3811 to 3816 at `85c4f230`, used a copy of the check that has many more names and notes when each was made.
 Nine of them failed in those ways. All 71 such drops were of names that were made while the surviving replica was away, which the
-[guarantees](../../docs/guarantees.md#trusting-a-disk-that-did-forget) say can be lost. All 123 drops of earlier names succeeded, though they ended after the loss.
+[guarantees](../../docs/restarts.md#trusting-a-disk-that-did-forget) say can be lost. All 123 drops of earlier names succeeded, though they ended after the loss.
 Eight creations were also refused, each after a drop in those same seconds, and a few gets missed a table. So the rule is wrong for that mode.
 The three long runs kept no such notes, and are explained only by their likeness to these. The `trust-disk` runs from 3807 on noted every change of a name. Only 3871 met such a loss, of a table that was made 0.8 s before the disk went back, while the surviving replica was away.
 
