@@ -33,8 +33,8 @@ pub struct Cluster {
     init: Option<Process>,
     /// By node, each `kore cluster replace` that may.
     replacements: BTreeMap<usize, Process>,
-    /// The nodes that have been wiped, and have not been ready since.
-    wiped: BTreeSet<usize>,
+    /// The nodes whose disks have been given up, and that have not been ready since.
+    lost_disks: BTreeSet<usize>,
     hosts: Vec<Host>,
     options: Options,
     dir: PathBuf,
@@ -94,7 +94,7 @@ impl Cluster {
             processes: hosts.iter().map(|_| None).collect(),
             init: None,
             replacements: BTreeMap::new(),
-            wiped: BTreeSet::new(),
+            lost_disks: BTreeSet::new(),
             hosts,
             options,
             dir,
@@ -233,7 +233,7 @@ impl Cluster {
     pub fn kill(&mut self, node: usize) {
         self.replacements.remove(&node);
         if self.processes[node].take().is_some_and(|it| it.is_ready()) {
-            self.wiped.remove(&node);
+            self.lost_disks.remove(&node);
         }
     }
 
@@ -269,12 +269,17 @@ impl Cluster {
         self.signal(node, Signal::CONT);
     }
 
-    /// Kills the node and deletes its data. [`Self::restart`] then runs [`Self::replace`] too, as the
-    /// operator would.
-    pub fn wipe(&mut self, node: usize) -> Result<(), Error> {
+    /// Kills the node, whose directory the caller then empties. Until the node has been ready again,
+    /// [`Self::restart`] runs [`Self::replace`] too, as the operator would.
+    pub fn give_up_disk(&mut self, node: usize) {
         self.kill(node);
         self.init = None;
-        self.wiped.insert(node);
+        self.lost_disks.insert(node);
+    }
+
+    /// Like [`Self::give_up_disk`], and deletes the node's data.
+    pub fn wipe(&mut self, node: usize) -> Result<(), Error> {
+        self.give_up_disk(node);
         let dir = self.data_dir(node);
         match fs::remove_dir_all(&dir) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
@@ -295,7 +300,7 @@ impl Cluster {
         command.stderr(log.map_err(Error::io("open", path))?);
         let cannot_run = Error::io("run", command.get_program().to_owned());
         self.processes[node] = Some(Process::spawn(command).map_err(cannot_run)?);
-        if self.wiped.contains(&node) { self.replace(node) } else { Ok(()) }
+        if self.lost_disks.contains(&node) { self.replace(node) } else { Ok(()) }
     }
 
     /// Waits until each node that has not been killed has, in its present run, seen a leader for

@@ -19,7 +19,14 @@ impl Lab {
         self.kill(node)?;
         say!(self, "  unmount the volume of node{}", node + 1);
         disk::copy(&self.sh, &self.cluster.data_dir(node), &self.volume(node))?;
-        self.empty_disk(node)
+        self.may_have_moved = self.nodes() > self.replicas[0].len();
+        disk::empty(&self.sh, &self.cluster.data_dir(node))
+    }
+
+    /// The operator takes the node's late volume for a lost disk.
+    pub fn replace_by_mistake(&mut self, node: usize) -> Result<()> {
+        say!(self, "  kore cluster replace node{}", node + 1);
+        Ok(self.cluster.replace(node)?)
     }
 
     pub fn mount(&mut self, node: usize) -> Result<()> {

@@ -311,6 +311,7 @@ impl Lab {
     pub fn empty_disk(&mut self, node: usize) -> Result<()> {
         self.kill(node)?;
         say!(self, "  empty the disk of node{}", node + 1);
+        self.cluster.give_up_disk(node);
         self.may_have_moved = self.nodes() > self.replicas[0].len();
         disk::empty(&self.sh, &self.cluster.data_dir(node))
     }

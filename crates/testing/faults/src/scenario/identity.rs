@@ -11,27 +11,33 @@ use crate::lab::Lab;
 /// Long enough for an election on each side of a cut, and for writes after it.
 const SPLIT: Duration = Duration::from_secs(4);
 
-/// Two replicas of a partition boot with no volume, and must retire nobody. Then one does so alone,
-/// and is replaced, and its real disk must be taken back.
+/// Two replicas of a partition boot with no volume, and not even the operator's order may retire them.
+/// Then they do so in turn, with no order, and their volumes are mounted together.
 pub async fn boot_without_volumes(lab: &mut Lab, [a, b]: [usize; 2]) -> Result<()> {
     let library = lab.load.clients.libraries[0].clone();
     let before = library.describe().await?.ring.clone();
-    [a, b].into_iter().try_for_each(|node| lab.unmount(node))?;
-    [a, b].into_iter().try_for_each(|node| lab.revive(node))?;
-    pause(lab, 2000, 3000).await?;
-    // If the control group is down too, there may be no answer, but nor can the members change.
-    let now = library.describe().await.unwrap_or_else(|_| library.map()).ring.clone();
-    ensure!(now == before, "the members were {before:?}, and are now {now:?}");
-    [a, b].into_iter().try_for_each(|node| lab.mount(node))?;
-    [a, b].into_iter().try_for_each(|node| lab.revive(node))?;
-    lab.expect_service().await?;
-
-    lab.unmount(a)?;
-    lab.revive(a)?;
-    lab.expect_ready()?;
-    lab.mount(a)?;
-    lab.revive(a)?;
-    lab.expect_ready()
+    for is_ordered in [true, false] {
+        if is_ordered {
+            [a, b].into_iter().try_for_each(|node| lab.unmount(node))?;
+            [a, b].into_iter().try_for_each(|node| lab.revive(node))?;
+            [a, b].into_iter().try_for_each(|node| lab.replace_by_mistake(node))?;
+            pause(lab, 2000, 3000).await?;
+        } else {
+            for node in [a, b] {
+                lab.unmount(node)?;
+                lab.revive(node)?;
+                pause(lab, 2000, 3000).await?;
+            }
+        }
+        // If the control group is down too, there may be no answer, but nor can the members change.
+        let now = library.describe().await.unwrap_or_else(|_| library.map()).ring.clone();
+        ensure!(now == before, "the members were {before:?}, and are now {now:?}");
+        [a, b].into_iter().try_for_each(|node| lab.mount(node))?;
+        [a, b].into_iter().try_for_each(|node| lab.revive(node))?;
+        lab.expect_service().await?;
+        lab.expect_ready()?;
+    }
+    Ok(())
 }
 
 /// A is cut off and cloned, and its address is given to the clone. Then B finds the original again

@@ -85,7 +85,7 @@ pub enum Scenario {
     OldDiskWithWrongClock,
     /// After the audit: set the old-disk trap, trust A's disk, bring B back, and compare replicas
     TrustDisk,
-    /// Boot two nodes before their volumes are mounted, and then one
+    /// Boot two nodes before their volumes are mounted, together and then in turn
     NoVolume,
     /// Run two copies of one node, each with another replica beside it
     ClonedNode,
