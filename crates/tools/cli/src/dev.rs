@@ -67,7 +67,13 @@ impl Args {
             flags: vec!["--trust-clock".into()],
             ..Options::new(std::env::current_exe()?)
         };
-        let mut cluster = Cluster::launch(options)?;
+        let mut cluster = Cluster::prepare(options)?;
+        if cluster.nodes() == 1 {
+            // A directory of an earlier release has yet to record that.
+            cluster.options_mut().flags.push("--single-node".into());
+        }
+        (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
+        cluster.init()?;
         wait_ready(&mut cluster)?;
         // Signals are caught only from here on, so that Ctrl-C can end a start that hangs.
         let mut interrupt = signal(SignalKind::interrupt())?;
