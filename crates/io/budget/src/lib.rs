@@ -9,11 +9,13 @@
 
 mod accounts;
 mod claim;
+mod log_limit;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use claim::{BudgetExceeded, Evictor, MemoryBudget, MemoryClaim};
+pub use log_limit::LogLimit;
 
 /// A request that has begun to arrive must advance by [`PROGRESS_BYTES`] in this time.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{ProduceRequest, SaslAuthenticateResponse, SaslHandshakeResponse};
-use kore_budget::{Evictor, MemoryClaim};
+use kore_budget::{Evictor, LogLimit, MemoryClaim};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
@@ -90,7 +90,12 @@ impl<H: BrokerBackend> Broker<H> {
             Err(CloseReason::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
                 debug!(%caller, %error, "lost a Kafka connection");
             }
-            Err(why) => warn!(%caller, %why, "closed a Kafka connection"),
+            Err(why) => {
+                static LIMIT: LogLimit = LogLimit::new();
+                if let Some(skipped) = LIMIT.admit() {
+                    warn!(%caller, %why, skipped, "closed a Kafka connection");
+                }
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kore_budget::LogLimit;
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, NotAttempted, Offset, PartitionId, StreamId, StreamPartition};
 use kore_storage::{Error, EventLookup, FetchedEvents, Hole, ReadMiss};
@@ -159,7 +160,10 @@ impl ReadCursor {
 /// Treats a failed read as a hole, because another replica may have the events.
 fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
     read.unwrap_or_else(|error| {
-        warn!(%error, "cannot read events");
+        static LIMIT: LogLimit = LogLimit::new();
+        if let Some(skipped) = LIMIT.admit() {
+            warn!(%error, skipped, "cannot read events");
+        }
         Err(ReadMiss::Missing)
     })
 }

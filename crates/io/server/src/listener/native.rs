@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use kore_budget::LogLimit;
 use kore_control::{ClusterMap, DiskId};
 use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
@@ -95,7 +96,10 @@ impl NativeListener {
             tokio::spawn(async move {
                 match native.serve_connection(socket, caller).await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                        warn!(%caller, %error, "closed a connection");
+                        static LIMIT: LogLimit = LogLimit::new();
+                        if let Some(skipped) = LIMIT.admit() {
+                            warn!(%caller, %error, skipped, "closed a connection");
+                        }
                     }
                     Err(error) => debug!(%caller, %error, "lost a connection"),
                     Ok(()) => {}

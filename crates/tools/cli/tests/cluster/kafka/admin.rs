@@ -471,3 +471,18 @@ async fn a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_del
     let is_kept = kore.client.streams().await.unwrap().contains_key("refunds");
     assert_eq!((result(deleted), is_kept, is_true), (Err(Code::UnknownTopicId), true, true));
 }
+
+#[tokio::test]
+async fn a_client_that_is_disconnected_again_and_again_does_not_flood_the_log() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let kore = Kore::start(1).await;
+    for _ in 0..200 {
+        let mut socket = Wire::to(&kore, 0).await.socket;
+        socket.write_i32(-1).await.unwrap();
+        assert!(socket.read_u8().await.is_err());
+    }
+    let log = std::fs::read_to_string(kore.nodes.log_file(0)).unwrap();
+    let lines = log.matches("closed a Kafka connection").count();
+    assert!((1..100).contains(&lines), "{lines}");
+}
