@@ -34,6 +34,10 @@ const CONCURRENT_CHANGES: usize = 16;
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 const PLACES_REPLICAS: &str = "the cluster chooses where replicas go";
 
+/// A tool that reads one of these would take an ordinary, empty topic for a cluster with no groups.
+const KAFKAS_OWN_TOPICS: [&str; 3] =
+    ["__consumer_offsets", "__transaction_state", "__share_group_state"];
+
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
         let (deadline, validate_only) = (deadline(request.timeout_ms), request.validate_only);
@@ -76,6 +80,10 @@ impl<H: BrokerBackend> Broker<H> {
         validate_only: bool,
         deadline: Instant,
     ) -> Result<(u32, TopicConfigs), KafkaError> {
+        if KAFKAS_OWN_TOPICS.contains(&topic.name.as_str()) {
+            let why = "Kore keeps no such topic; ask a group's coordinator for its offsets";
+            return Err(KafkaError::new(Code::InvalidTopicException, why));
+        }
         self.authorize(Right::Admin, &topic.name)?;
         limits::check_name(&topic.name)
             .map_err(|why| KafkaError::new(Code::InvalidTopicException, why))?;

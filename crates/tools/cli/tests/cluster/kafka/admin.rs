@@ -486,3 +486,15 @@ async fn a_client_that_is_disconnected_again_and_again_does_not_flood_the_log() 
     let lines = log.matches("closed a Kafka connection").count();
     assert!((1..100).contains(&lines), "{lines}");
 }
+
+#[tokio::test]
+async fn asking_for_kafkas_topic_of_offsets_makes_no_empty_one() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    until("it is refused", async || {
+        let answer = wire.call(12, &about(&["__consumer_offsets"])).await;
+        result(answer.topics[0].error_code) == Err(Code::InvalidTopicException)
+    })
+    .await;
+    assert!(!kore.client.streams().await.unwrap().contains_key("__consumer_offsets"));
+}
