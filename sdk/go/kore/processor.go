@@ -13,7 +13,7 @@ import (
 
 const (
 	eventBytesMax      = 1 << 20
-	eventHeadersMax    = 128
+	eventHeadersMax    = 4096
 	deadLetterRunesMax = 1000
 )
 

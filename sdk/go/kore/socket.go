@@ -21,7 +21,7 @@ const (
 
 	messageBytesMax = 16 << 20
 	// elementsMax is the most parts and headers that a node decodes. More close the connection.
-	elementsMax = 204_800
+	elementsMax = 270_336
 	// tokenBytesMax is several times the length of any token.
 	tokenBytesMax = 1 << 10
 

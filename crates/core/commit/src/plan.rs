@@ -26,7 +26,7 @@ use crate::coordinator::BATCH_BYTES_MAX;
 /// its lock takes longer to acquire and release for each other batch that shares it. So only a few
 /// wide batches may run at once.
 pub(crate) const PART_BYTES: usize = 256;
-const HEADER_BYTES: usize = 64;
+const HEADER_BYTES: usize = 32;
 /// Enough to encode a typical part or sub-batch header, not counting keys and values.
 const FRAMING_BYTES: usize = 32;
 /// The largest batch for a remote coordinator. Home limits such batches only by number, so each

@@ -15,7 +15,8 @@ pub const KEY_BYTES: usize = 4 << 10;
 pub const VALUE_BYTES: usize = 1 << 20;
 /// The largest event, including its key and headers.
 pub const EVENT_BYTES: usize = 1 << 20;
-pub const EVENT_HEADERS: usize = 128;
+/// Spring's retry topics add three headers to a record at each attempt.
+pub const EVENT_HEADERS: usize = 4096;
 /// The total size of a batch's keys, values and events.
 pub const BATCH_BYTES: usize = 4 << 20;
 /// The total number of a batch's conditions, reads, writes, events and committed offsets.
@@ -24,8 +25,9 @@ pub const BATCH_PARTS: usize = 4096;
 /// take one lock. A Kafka producer sends such a record batch, and its events must get consecutive
 /// offsets.
 pub const SINGLE_PARTITION_EVENTS: usize = 16 * BATCH_PARTS;
-/// The total number of headers in a batch's events.
-pub const BATCH_HEADERS: usize = 16 * BATCH_PARTS;
+/// The total number of headers in a batch's events. librdkafka fills a megabyte by default, and does
+/// not split a record batch that is refused. This allows for headers of eight bytes.
+pub const BATCH_HEADERS: usize = 32 * BATCH_PARTS;
 /// The total size of the values that a batch reads.
 pub const READ_BYTES: usize = 4 << 20;
 /// A final outcome is stored for as long as its request ID. So a batch that has an ID may read only

@@ -21,7 +21,7 @@ from ._values import Record, to_seconds
 AsyncHandler: TypeAlias = Callable[[list[Record]], Awaitable[Batch | None] | Batch | None]
 
 _EVENT_BYTES_MAX = 1 << 20
-_EVENT_HEADERS_MAX = 128
+_EVENT_HEADERS_MAX = 4096
 # A poll that has only passed removed events ends after this, so that their offsets are committed.
 _POLL_SECONDS_MAX = 1.0
 _FAULTS_OF_AN_EVENT = (Reason.TOO_LARGE, Reason.MALFORMED, Reason.UNKNOWN_PARTITION, Reason.ID_REUSED)

@@ -20,7 +20,7 @@ from .v1.group_pb2 import GroupRequest, GroupResponse
 from .v1.stream_pb2 import StreamPartitionRef
 
 # The most parts and headers that a node decodes. More would close the connection.
-_ELEMENTS_MAX = 204_800
+_ELEMENTS_MAX = 270_336
 
 
 class Requests(Caller):

@@ -20,8 +20,9 @@ const TRANSACTION_BITS: u16 = 0b11_0000;
 /// The limit on the uncompressed records: the largest Kore batch, and room for the records'
 /// framing.
 const UNPACKED_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
-/// The memory overhead of each event or header on its way to the log.
-const PART_BYTES: usize = 256;
+/// The memory overhead of each event, and of each header, on its way to the log.
+const EVENT_BYTES: usize = 256;
+const HEADER_BYTES: usize = 128;
 
 /// A record batch whose header and checksum have been verified. Its records are still compressed.
 #[derive(Debug)]
@@ -85,7 +86,7 @@ impl ProducedBatch {
         let is_plain =
             self.compression == Compression::None && self.records.len() < UNPACKED_BYTES_MAX;
         let bytes = if is_plain { self.records.len() } else { UNPACKED_BYTES_MAX };
-        memory_bytes(bytes, self.count as usize + limits::BATCH_HEADERS.min(bytes / 2))
+        memory_bytes(bytes, self.count as usize, limits::BATCH_HEADERS.min(bytes / 2))
     }
 
     /// Returns the events, and an estimate of the memory that they will take.
@@ -100,14 +101,14 @@ impl ProducedBatch {
             limits::at_most("a record batch's number of headers", headers, limits::BATCH_HEADERS)?;
             events.push(event);
         }
-        Ok((events, memory_bytes(bytes, self.count as usize + headers)))
+        Ok((events, memory_bytes(bytes, self.count as usize, headers)))
     }
 }
 
 /// Estimates the memory of unpacked events. Their bytes are held twice: as they arrived, and as
 /// they will be logged.
-fn memory_bytes(bytes: usize, parts: usize) -> usize {
-    2 * bytes + parts * PART_BYTES
+fn memory_bytes(bytes: usize, events: usize, headers: usize) -> usize {
+    2 * bytes + events * EVENT_BYTES + headers * HEADER_BYTES
 }
 
 fn invalid(why: impl ToString) -> KafkaError {

@@ -438,3 +438,16 @@ async fn transactions_are_refused_at_every_step() {
     assert_eq!(wire.produce(0, altered(ten(0), |bytes| bytes[22] = 0x10)).await, Err(refused));
     assert_eq!(kore.end(0).await, Offset(0));
 }
+
+#[tokio::test]
+async fn a_backlog_of_records_with_headers_and_a_record_with_hundreds_are_stored() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let header = Header { name: "site".into(), value: Some("7".into()) };
+    let with = |count| Event { headers: vec![header.clone(); count], ..Event::default() };
+    // This node forwards them to the leader.
+    let mut wire = Wire::to(&kore, 1).await;
+    assert_eq!(insist(&mut wire, stamped(PRODUCER, 0, 0, &vec![with(13); 10_000])).await, Ok(0));
+    assert_eq!(insist(&mut wire, stamped(PRODUCER, 0, 10_000, &[with(600)])).await, Ok(10_000));
+    assert_eq!(kore.replay(0).await[10_000].event.headers, with(600).headers);
+}

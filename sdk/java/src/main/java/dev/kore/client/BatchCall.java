@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 /** Commits a batch. Every copy has the same request ID, unless no copy has run under it. */
 final class BatchCall extends Call<Receipt> {
   /** The most parts and headers that a node decodes. More would close the connection. */
-  private static final int ELEMENTS_MAX = 204_800;
+  private static final int ELEMENTS_MAX = 270_336;
 
   /** The default seeds come from the clock, so two processes could generate the same IDs. */
   private static final SecureRandom SEEDS = new SecureRandom();

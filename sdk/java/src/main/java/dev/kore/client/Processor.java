@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 /** Commits each event's offset together with either its effects or its dead letter. */
 final class Processor {
   private static final int EVENT_BYTES_MAX = 1 << 20;
-  private static final int EVENT_HEADERS_MAX = 128;
+  private static final int EVENT_HEADERS_MAX = 4096;
   private static final int ERROR_CHARACTERS_MAX = 1000;
 
   /** The refusals that one event can cause. Every event would meet any other. */
