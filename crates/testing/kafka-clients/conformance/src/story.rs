@@ -108,7 +108,11 @@ impl Story {
 
     pub async fn consume(&mut self) -> Result<()> {
         for event in samples(self.client, &self.topic, "native") {
-            self.topic.append(event).await?;
+            match self.client {
+                // Their default hash is another, and they wrote first.
+                Client::Python | Client::Kcat => self.topic.append_after_producers(event).await?,
+                _ => self.topic.append(event).await?,
+            }
         }
         self.topic.publish_round().await?;
         let mut strict = self.consumer("strict", Isolation::ReadCommitted)?;

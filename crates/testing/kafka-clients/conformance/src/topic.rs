@@ -56,6 +56,16 @@ impl Topic {
         Ok(self.kore.append(self.name.clone(), event).await.map(drop)?)
     }
 
+    /// In a topic whose keys Kafka's producers place, an event that has a key must name its partition.
+    pub async fn append_after_producers(&self, event: Event) -> Result<()> {
+        if event.key.is_some() {
+            ensure!(self.append(event.clone()).await.is_err(), "a key may have been split");
+        }
+        let mut batch = Batch::new().append(self.name.clone(), event);
+        batch.events[0].partition = Some(StreamPartition(0));
+        Ok(self.kore.commit(batch).await.map(drop)?)
+    }
+
     /// Every event, by partition and then by offset, with the timestamp that Kafka should show.
     pub async fn read(&self) -> Result<Vec<Record>> {
         let mut all = Vec::new();
