@@ -251,16 +251,18 @@ impl BatchPlan {
     }
 
     /// Like [`Self::refused`], for a batch whose names no longer resolve. The fingerprint is of the
-    /// names themselves, so the batch can still be told from another under its ID.
+    /// names themselves, so the batch can still be told from another under its ID. If it has no home
+    /// any more, `sent_to` stands in.
     pub fn unresolved(
         catalog: &Catalog,
         batch: &Batch,
         id: &RequestId,
+        sent_to: PartitionId,
         refusal: NotAttempted,
     ) -> Result<Self, Invalid> {
         let id_at = catalog.partition_of_id(id)?;
         let id = request_id_part(id, batch, &mut Vec::new());
-        Ok(Self::outcome_or(refusal, id, id_at, catalog.home(batch).unwrap_or(id_at)))
+        Ok(Self::outcome_or(refusal, id, id_at, catalog.home(batch).unwrap_or(sent_to)))
     }
 
     fn outcome_or(

@@ -146,11 +146,18 @@ impl Job {
     }
 
     /// Fetches the outcome that is known to be stored under `id`, for a batch that cannot run any
-    /// more. A deposed leader may lack that outcome, so its absence is only worth a retry.
-    pub fn replay(map: &ClusterMap, batch: &Batch, id: &RequestId) -> Result<Self, Invalid> {
+    /// more. A deposed leader may lack that outcome, so its absence is only worth a retry. `given` is
+    /// the ID by which the caller routed the batch, before it was made private.
+    pub fn replay(
+        map: &ClusterMap,
+        batch: &Batch,
+        id: &RequestId,
+        given: &RequestId,
+    ) -> Result<Self, Invalid> {
         let partition = Some(map.catalog.partition_of_id(id)?);
         let absent = NotAttempted::Unavailable { partition };
-        let plan = BatchPlan::unresolved(&map.catalog, batch, id, absent)?;
+        let sent_to = map.catalog.partition_of_id(given)?;
+        let plan = BatchPlan::unresolved(&map.catalog, batch, id, sent_to, absent)?;
         Ok(Self {
             group: plan.home().into(),
             body: JobBody::Batch(plan),

@@ -105,7 +105,7 @@ impl Api {
             )));
             batch.id.clone_from(generated_id);
         }
-        owner.make_id_private(request);
+        let given_id = owner.make_id_private(request);
         let plan = |map: &Arc<ClusterMap>| Job::dated(map, request, date.filter(|_| direct));
         let mut planned = self.forwarder.look_up(look_up_timeout(), direct, plan).await;
         if planned.is_ok()
@@ -117,7 +117,9 @@ impl Api {
         }
         let job = match planned {
             Err(NotAttempted::Invalid(invalid)) if generated_id.is_none() => {
-                match Box::pin(self.replay_or_refuse(request, invalid, look_up_timeout())).await {
+                match Box::pin(self.replay_or_refuse(request, given_id, invalid, look_up_timeout()))
+                    .await
+                {
                     Ok(job) => job,
                     Err(Response::NotAttempted(why)) => return Err(why),
                     Err(response) => return Ok(response),
@@ -154,6 +156,7 @@ impl Api {
     async fn replay_or_refuse(
         &self,
         request: &Request,
+        given_id: Option<RequestId>,
         invalid: Invalid,
         timeout: Duration,
     ) -> Result<Job, Response> {
@@ -166,7 +169,7 @@ impl Api {
         let partition = Some(map.catalog.partition_of_id(id).map_err(refused)?);
         match self.forwarder.forward(Request::Inspect(id.clone()), timeout).await {
             Response::Final(_) | Response::Replayed(_) => {
-                Job::replay(&map, batch, id).map_err(refused)
+                Job::replay(&map, batch, id, given_id.as_ref().unwrap_or(id)).map_err(refused)
             }
             Response::NoOutcome => Err(refused(invalid)),
             too_old @ Response::Unknown(UnknownOutcome::TooOld) => Err(too_old),

@@ -166,3 +166,21 @@ async fn every_node_tells_a_retry_from_another_batch_after_a_table_is_dropped() 
         }
     }
 }
+
+/// Making such an ID private to its user moves it to another partition than the client sends it to.
+#[tokio::test]
+async fn a_retry_under_a_users_longest_id_gets_its_outcome_after_a_drop() {
+    let kore = Kore::secured(3).await;
+    kore.settle_leaders().await;
+    let ann = kore.log_in(&kore.create_user("ann", "write:stream:*").await).await;
+    let batch = |n: u32| {
+        let id = RequestId::chosen(format!("{n:x<256}").into(), HOUR);
+        Batch::new().append(STREAM, kore.event_on(0, "paid")).with_id(id)
+    };
+    let commit_all = || futures::future::join_all((0..16).map(|n| ann.commit_outcome(batch(n))));
+    let first = commit_all().await;
+    first.iter().cloned().for_each(|outcome| drop(committed(outcome)));
+    kore.client.drop_stream(STREAM).await.unwrap();
+    ann.latest_map().await.unwrap();
+    assert_eq!(commit_all().await, first);
+}
