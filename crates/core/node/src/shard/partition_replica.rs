@@ -338,7 +338,7 @@ impl PartitionReplica {
                         let next_offsets = partition.next_offsets().clone();
                         cut = Some(Effect::Cut { id, partition: partition.id(), next_offsets });
                     } else if let ApplyOutput::Snapshot(command) = output {
-                        snapshot = Some(command).filter(|_| index > self.recovered_to);
+                        snapshot = Some(command);
                     } else if let Some(leader_state) = &mut self.leader_state {
                         leader_state.observe(output, partition, now);
                     }
