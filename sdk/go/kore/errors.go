@@ -66,6 +66,7 @@ const (
 	IDReused         Reason = "id_reused"
 	IDFromFuture     Reason = "id_from_future"
 	OffsetDropped    Reason = "offset_dropped"
+	SnapshotExpired  Reason = "snapshot_expired"
 	Malformed        Reason = "malformed"
 	Unauthenticated  Reason = "unauthenticated"
 	PermissionDenied Reason = "permission_denied"
@@ -240,6 +241,8 @@ func refusalFrom(m *korepb.NotAttempted) *NotAttemptedError {
 		refusal.Detail = fmt.Sprintf("offset %d is no longer kept; the first is %d", it.OffsetDropped.Asked, it.OffsetDropped.First)
 	case *korepb.Invalid_PermissionDenied_:
 		refusal.Detail = fmt.Sprintf("user %s lacks the right %s", it.PermissionDenied.User, it.PermissionDenied.Needs)
+	case *korepb.Invalid_SnapshotExpired:
+		refusal.Detail = "the scan's snapshot is gone, so start the scan again"
 	case *korepb.Invalid_IdFromFuture:
 		refusal.Detail = "this machine's clock is ahead of the cluster's"
 	}

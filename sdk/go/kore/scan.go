@@ -3,6 +3,7 @@ package kore
 import (
 	"context"
 	"iter"
+	"math"
 	"strconv"
 	"time"
 
@@ -18,6 +19,12 @@ type Scan struct {
 	RoutingKey string
 	// KeysOnly leaves the values out.
 	KeysOnly bool
+	// Live reads each row as it then is, and takes no snapshot. Such a scan may show one write of a
+	// batch and not another, but it never expires.
+	Live bool
+	// Lease is how long the snapshot lasts while no page is read, from 10 seconds to 10 minutes. Zero
+	// means a minute. A page has up to 1,000 rows.
+	Lease time.Duration
 }
 
 // Entry is a row with its key.
@@ -33,8 +40,9 @@ type TableSize struct {
 	Rows, StoredBytes uint64
 }
 
-// Scan yields the selected rows, or an error last. A key that exists throughout comes exactly once,
-// across any failover. A scan is not a snapshot, and keys are in order only within a partition.
+// Scan yields the selected rows, or an error last. They are all of one instant, unless the scan is
+// Live, and keys are in order only within a partition. If the snapshot is lost, the error's reason is
+// [SnapshotExpired].
 func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
 	detail := korepb.Scan_DETAIL_ROWS
 	if scan.KeysOnly {
@@ -59,7 +67,7 @@ func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
 	}
 }
 
-// Count counts the selected rows. For a whole table it reads none.
+// Count counts the selected rows as of one instant, unless the scan is Live. For a whole table it reads none.
 func (c *Client) Count(ctx context.Context, scan Scan) (TableSize, error) {
 	var size TableSize
 	for page, err := range c.scanPages(ctx, scan, korepb.Scan_DETAIL_COUNT) {
@@ -81,15 +89,24 @@ func (c *Client) scanPages(ctx context.Context, scan Scan, detail korepb.Scan_De
 			message.RoutingKey, message.Partition = []byte(scan.RoutingKey), uint32(m.groupOfName(scan.RoutingKey))
 			end = message.Partition + 1
 		}
+		if !scan.Live {
+			message.View = &korepb.Scan_NewSnapshot{NewSnapshot: &korepb.Unit{}}
+			message.LeaseMs = uint32(min(max(scan.Lease.Milliseconds(), 0), math.MaxUint32))
+		}
 		route := func(*clusterMap) (group, *NotAttemptedError) { return group(message.Partition), nil }
 		for message.Partition < end {
 			r, err := c.ask(ctx, route, &korepb.Call{Request: &korepb.Call_Scan{Scan: message}})
 			page := r.response.GetScan()
-			if err == nil && page == nil {
+			// A node from before snapshots would answer with a live page.
+			isLast := page.GetDone() && message.Partition+1 == end
+			if err == nil && (page == nil || !scan.Live && page.Snapshot == nil && !isLast) {
 				err = unexpectedResponse(RequestID{})
 			}
 			if !yield(page, err) || err != nil {
 				return
+			}
+			if page.Snapshot != nil {
+				message.View = &korepb.Scan_Snapshot{Snapshot: *page.Snapshot}
 			}
 			if message.Cursor = page.Cursor; page.Done {
 				message.Partition, message.Cursor = message.Partition+1, nil

@@ -12,7 +12,7 @@ from datetime import datetime
 from typing import Self, TypeAlias
 
 from ._batch import Batch, Headers
-from ._client import DEFAULT_RETENTION, AsyncClient
+from ._client import DEFAULT_RETENTION, AsyncClient, scan_message
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._crashes import HandlerExited
@@ -106,9 +106,16 @@ class Client:
         return self._loop.run(self._client.end_offset(stream, partition))
 
     def scan(
-        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, keys_only: bool = False
+        self,
+        table: str,
+        prefix: Data = b"",
+        *,
+        routing_key: Data | None = None,
+        keys_only: bool = False,
+        live: bool = False,
+        lease: Duration | None = None,
     ) -> Iterator[Entry]:
-        pages = self._client._scan_entries(table, prefix, routing_key, keys_only)
+        pages = self._client._scan_entries(scan_message(table, prefix, routing_key, live, lease), keys_only)
 
         async def next_page() -> list[Entry] | None:
             return await anext(pages, None)
@@ -116,8 +123,8 @@ class Client:
         while (entries := self._loop.run(next_page())) is not None:
             yield from entries
 
-    def count(self, table: str, prefix: Data = b"", *, routing_key: Data | None = None) -> TableSize:
-        return self._loop.run(self._client.count(table, prefix, routing_key=routing_key))
+    def count(self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, live: bool = False) -> TableSize:
+        return self._loop.run(self._client.count(table, prefix, routing_key=routing_key, live=live))
 
     def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> Tail:
         return Tail(self._loop, self._loop.run(self._client.tail(stream, start)))

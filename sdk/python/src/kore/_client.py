@@ -142,20 +142,31 @@ class AsyncClient:
         return await self._requests.end_offset(stream, partition)
 
     async def scan(
-        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, keys_only: bool = False
+        self,
+        table: str,
+        prefix: Data = b"",
+        *,
+        routing_key: Data | None = None,
+        keys_only: bool = False,
+        live: bool = False,
+        lease: Duration | None = None,
     ) -> AsyncIterator[Entry]:
-        """Yields the rows whose keys have the prefix. A key that exists throughout comes exactly once.
+        """Yields the rows whose keys have the prefix, as of one instant. Keys are in order only within a partition.
 
-        A scan is not a snapshot, and keys are in order only within a partition or a routing key.
+        The snapshot lasts for `lease` while no page of up to 1,000 rows is read: from 10 seconds to 10 minutes, and
+        by default one minute. If it is lost, the scan fails with `Reason.SNAPSHOT_EXPIRED`. A `live` scan reads each
+        row as it then is. It may show one write of a batch and not another, but it never expires.
         """
-        async for entries in self._scan_entries(table, prefix, routing_key, keys_only):
+        async for entries in self._scan_entries(scan_message(table, prefix, routing_key, live, lease), keys_only):
             for entry in entries:
                 yield entry
 
-    async def count(self, table: str, prefix: Data = b"", *, routing_key: Data | None = None) -> TableSize:
+    async def count(
+        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, live: bool = False
+    ) -> TableSize:
         """Counts the rows that `scan` would yield, and what they take on one replica."""
         rows = stored_bytes = 0
-        async for page in self._scan_pages(table, prefix, routing_key, Scan.DETAIL_COUNT):
+        async for page in self._scan_pages(scan_message(table, prefix, routing_key, live, None), Scan.DETAIL_COUNT):
             rows, stored_bytes = rows + page.count, stored_bytes + page.stored_bytes
         return TableSize(rows, stored_bytes)
 
@@ -250,25 +261,35 @@ class AsyncClient:
             deadline = monotonic() + SILENCE_TIMEOUT
             await self._router.refresh_until(lambda: self._router.map.version >= version, deadline)
 
-    async def _scan_entries(
-        self, table: str, prefix: Data, routing_key: Data | None, keys_only: bool
-    ) -> AsyncIterator[list[Entry]]:
-        detail = Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS
-        async for page in self._scan_pages(table, prefix, routing_key, detail):
+    async def _scan_entries(self, scan: Scan, keys_only: bool) -> AsyncIterator[list[Entry]]:
+        async for page in self._scan_pages(scan, Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS):
             yield [
-                Entry(Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes) for it in page.rows
+                Entry(Key(scan.table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes)
+                for it in page.rows
             ]
 
-    async def _scan_pages(
-        self, table: str, prefix: Data, routing_key: Data | None, detail: Scan.Detail
-    ) -> AsyncIterator[ScanPage]:
-        routing_key, map = to_optional_bytes(routing_key), self._router.map
-        call = Call(scan=Scan(table=table, prefix=to_bytes(prefix), routing_key=routing_key, detail=detail))
-        for partition in range(map.partitions) if routing_key is None else [map.group_of_name(routing_key)]:
+    async def _scan_pages(self, scan: Scan, detail: Scan.Detail) -> AsyncIterator[ScanPage]:
+        call, map = Call(scan=scan), self._router.map
+        call.scan.detail = detail
+        partitions = [map.group_of_name(scan.routing_key)] if scan.HasField("routing_key") else range(map.partitions)
+        for partition in partitions:
             call.scan.partition, call.scan.cursor, is_done = partition, b"", False
             while not is_done:
                 response = await self._requests.call(call, lambda _: call.scan.partition)
                 if not response.HasField("scan"):
                     raise unexpected_response()
                 call.scan.cursor, is_done = response.scan.cursor, response.scan.done
+                if response.scan.HasField("snapshot"):
+                    call.scan.snapshot = response.scan.snapshot
+                elif call.scan.HasField("new_snapshot") and not (is_done and partition == partitions[-1]):
+                    # A node from before snapshots has answered with a live page.
+                    raise unexpected_response()
                 yield response.scan
+
+
+def scan_message(table: str, prefix: Data, routing_key: Data | None, live: bool, lease: Duration | None) -> Scan:
+    scan = Scan(table=table, prefix=to_bytes(prefix), routing_key=to_optional_bytes(routing_key))
+    if not live:
+        scan.new_snapshot.SetInParent()
+        scan.lease_ms = 0 if lease is None else min(to_millis(lease), 2**31)
+    return scan

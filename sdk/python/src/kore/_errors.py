@@ -36,6 +36,8 @@ class Reason(StrEnum):
     ID_REUSED = auto()
     ID_FROM_FUTURE = auto()
     OFFSET_DROPPED = auto()
+    SNAPSHOT_EXPIRED = auto()
+    """A scan's snapshot is gone. Start the scan again."""
     MALFORMED = auto()
     UNAUTHENTICATED = auto()
     PERMISSION_DENIED = auto()

@@ -1,12 +1,13 @@
 //! Fixed cases on a healthy cluster, for what the load does not reach. Each library has its own table
 //! and stream, which are created after it has connected, so its map is stale.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kore_client::{Client, Fetch, Start, StreamChange, Token};
 use kore_model::forgetting::{Forget, ForgetOrder};
-use kore_model::{Batch, Compaction, Event, Retention, StreamPartition, limits};
+use kore_model::{Batch, Compaction, Event, Key, Retention, StreamPartition, limits};
 use kore_sdk_tests::messages::{Done, Found, Op, Polled, Receipt, Record, Scanned, ScannedRow};
 use serde_json::{Value, json};
 
@@ -51,6 +52,7 @@ pub async fn run(
     report("a wrong token is refused", wrong_token(library, access).await)?;
     report("an outcome can be looked up, and made final", cases.outcomes().await)?;
     report("a scan gives each row once", cases.scans().await)?;
+    report("a scan shows all of a batch or none", cases.scans_beside_writes().await)?;
     let processors = Processors { library, access, admin };
     report(
         "a processor commits past what compaction has removed",
@@ -427,6 +429,41 @@ impl Cases<'_> {
             rows.len()
         );
         Ok(())
+    }
+
+    /// Each batch puts its number in every row, and the rows are on all partitions.
+    async fn scans_beside_writes(&self) -> Result<()> {
+        let acknowledged = Cell::new(0);
+        let write = async || -> Result<()> {
+            let (value, keys) = ((acknowledged.get() + 1).to_string(), 0..40);
+            let keys = keys.map(|n| Key::new(&*self.name, format!("instant/{n}")));
+            self.admin
+                .commit(keys.fold(Batch::new(), |it, key| it.put(key, value.clone())))
+                .await?;
+            acknowledged.set(acknowledged.get() + 1);
+            Ok(())
+        };
+        write().await?;
+        let scan = async {
+            for _ in 0..5 {
+                let before = acknowledged.get();
+                let scan = Op::Scan { table: self.name.clone(), prefix: "instant/".into() };
+                let Scanned { rows } = self.driver.ok(scan).await?;
+                let is_whole = rows.len() == 40 && rows.iter().all(|it| it.value == rows[0].value);
+                ensure!(is_whole, "it tore a batch: {rows:?}");
+                ensure!(rows[0].value.parse::<u64>()? >= before, "it lacks batch {before}");
+            }
+            Ok(())
+        };
+        let keep_writing = async {
+            loop {
+                write().await?;
+            }
+        };
+        tokio::select! {
+            result = scan => result,
+            result = keep_writing => result,
+        }
     }
 
     fn key(&self, key: &str) -> Value {

@@ -235,15 +235,15 @@ public final class KoreClient implements AutoCloseable {
   }
 
   /**
-   * Returns the selected rows, and fetches their pages as the stream is consumed. A key that exists
-   * throughout comes exactly once, across any failover. A scan is not a snapshot, and keys are in
-   * order only within a partition.
+   * Returns the selected rows, and fetches their pages as the stream is consumed. They are all of
+   * one instant, unless the scan is {@link Scan#live}, and keys are in order only within a
+   * partition. If the snapshot is lost, the stream fails with {@link Reason#SNAPSHOT_EXPIRED}.
    */
   public Stream<Scan.Entry> scan(Scan scan) {
     return scan.entries(router, timeout);
   }
 
-  /** Counts the selected rows. For a whole table it reads none. */
+  /** Counts the selected rows as of one instant, unless the scan is live. */
   public Scan.Size count(Scan scan) {
     return scan.size(router, timeout);
   }

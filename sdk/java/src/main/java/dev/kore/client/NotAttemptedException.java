@@ -73,6 +73,7 @@ public final class NotAttemptedException extends KoreException {
               "user %s lacks the right %s"
                   .formatted(
                       it.getPermissionDenied().getUser(), it.getPermissionDenied().getNeeds());
+          case SNAPSHOT_EXPIRED -> "the scan's snapshot is gone, so start the scan again";
           case ID_FROM_FUTURE -> "this machine's clock is ahead of the cluster's";
           default -> "";
         };

@@ -35,6 +35,8 @@ public enum Reason {
   ID_REUSED,
   ID_FROM_FUTURE,
   OFFSET_DROPPED,
+  /** A scan's snapshot is gone. Start the scan again. */
+  SNAPSHOT_EXPIRED,
   MALFORMED,
   UNAUTHENTICATED,
   PERMISSION_DENIED,

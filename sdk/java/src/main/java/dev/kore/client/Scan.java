@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.kore.proto.v1.ScanPage;
+import dev.kore.proto.v1.Unit;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -30,7 +32,10 @@ public final class Scan {
 
   /** Selects the whole table. */
   public static Scan of(String table) {
-    return new Scan(dev.kore.proto.v1.Scan.newBuilder().setTable(table));
+    return new Scan(
+        dev.kore.proto.v1.Scan.newBuilder()
+            .setTable(table)
+            .setNewSnapshot(Unit.getDefaultInstance()));
   }
 
   /** Selects the keys that begin with the prefix. */
@@ -54,6 +59,23 @@ public final class Scan {
   /** Leaves the values out. */
   public Scan keysOnly() {
     return new Scan(message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_KEYS));
+  }
+
+  /**
+   * Reads each row as it then is, and takes no snapshot. Such a scan may show one write of a batch
+   * and not another, but it never expires.
+   */
+  public Scan live() {
+    return new Scan(message.toBuilder().clearView());
+  }
+
+  /**
+   * Sets how long the snapshot lasts while no page is read, from 10 seconds to 10 minutes. The
+   * default is a minute. A page has up to 1,000 rows.
+   */
+  public Scan withLease(Duration lease) {
+    long millis = Math.min(Math.max(lease.toMillis(), 0), Integer.MAX_VALUE);
+    return new Scan(message.toBuilder().setLeaseMs((int) millis));
   }
 
   Stream<Entry> entries(Router router, long timeout) {
@@ -98,6 +120,13 @@ public final class Scan {
           @Override
           public ScanPage next() {
             ScanPage page = Query.scan(router, next.build()).await(timeout);
+            boolean isLast = page.getDone() && next.getPartition() + 1 == end;
+            if (page.hasSnapshot()) {
+              next.setSnapshot(page.getSnapshot());
+            } else if (next.hasNewSnapshot() && !isLast) {
+              throw NotAttemptedException.invalid(
+                  Reason.MALFORMED, "this cluster's release takes no snapshots");
+            }
             if (page.getDone()) {
               next.setPartition(next.getPartition() + 1).clearCursor();
             } else {
