@@ -49,6 +49,7 @@ impl Demo {
             groups: 2,
             reads: None,
             replay: false,
+            export_every: None,
             preload: 0,
             is_preloaded: false,
             uniform: false,

@@ -70,6 +70,9 @@ pub struct Orders {
     /// Have one more group replay the stream from its start, again and again, while measuring
     #[arg(long)]
     replay: bool,
+    /// Have one more client export the whole table this often, while measuring
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    export_every: Option<Duration>,
     /// Lasting records of 667 bytes to put in the table first
     #[arg(long, value_name = "RECORDS", default_value_t = 2_000_000)]
     preload: u64,
@@ -165,6 +168,7 @@ impl Orders {
             groups: self.groups,
             reads: self.reads,
             replay: self.replay,
+            export_every: self.export_every,
             preload: self.preload,
             is_preloaded: self.preloaded,
             uniform: self.uniform,

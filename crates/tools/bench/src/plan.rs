@@ -28,6 +28,7 @@ pub struct Plan {
     /// How many of them read each event. By default ten, or all if there are fewer.
     pub reads: Option<usize>,
     pub replay: bool,
+    pub export_every: Option<Duration>,
     pub preload: u64,
     /// By an earlier run.
     pub is_preloaded: bool,

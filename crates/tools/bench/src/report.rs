@@ -8,6 +8,7 @@ use std::time::Duration;
 use kore_chart::Chart;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::load::Exports;
 use crate::measure::Moment;
 use crate::run::sampler::{self, Sample};
 use crate::run::{Fault, FaultImpact, Rejoin};
@@ -29,6 +30,7 @@ pub struct Report {
     pub(crate) clock_uncertainty_ms: Option<Millis>,
     pub(crate) replayed_per_s: Option<f64>,
     pub(crate) replays: Option<u64>,
+    pub(crate) exports: Option<Exports>,
     pub(crate) lateness_p50_ms: Option<Millis>,
     pub(crate) lateness_p99_ms: Option<Millis>,
     pub(crate) server_cpu_us_per_update: Option<f64>,
@@ -218,6 +220,12 @@ impl Display for Report {
         }
         if let Some((rate, replays)) = self.replayed_per_s.zip(self.replays) {
             writeln!(f, "replays     {rate} events/s; {replays} came to the end")?;
+        }
+        if let Some(Exports { completed, failed, rows, longest_ms }) = self.exports {
+            writeln!(
+                f,
+                "exports     {completed} of {rows} rows, the longest in {longest_ms} ms; {failed} failed"
+            )?;
         }
         let (cpu, memory) = (or_dash(self.server_cpu_us_per_update), or_dash(self.peak_rss_mb));
         writeln!(f, "nodes       {cpu} µs of CPU per update; the largest took {memory} MB")?;

@@ -6,6 +6,7 @@ pub mod audit;
 mod clock;
 mod consumer;
 mod executor;
+mod export;
 mod gateway;
 mod plant;
 mod replay;
@@ -35,6 +36,7 @@ pub use self::clock::Clock;
 use self::consumer::Group;
 use self::executor::ExecutorPool;
 pub use self::executor::{Executor, Work};
+pub use self::export::Exports;
 use self::gateway::Gateway;
 pub use self::plant::Plant;
 pub use self::shared::Shared;
@@ -66,14 +68,14 @@ pub struct Load {
     gateways: Vec<Arc<Gateway>>,
     /// One for each of the consumers' executors.
     deliveries: Vec<Arc<Mutex<Tally>>>,
-    _executors: [Vec<Executor>; 3],
+    _executors: [Vec<Executor>; 4],
 }
 
 /// What is still at work.
 pub struct Offering {
     /// They end when the last update has.
     offers: Vec<Work<io::Result<()>>>,
-    /// They end once `go_on` is dropped, or by the clock if they replay.
+    /// They end once `go_on` is dropped, or by the clock if they replay or export.
     groups: Vec<Work<()>>,
     go_on: watch::Sender<()>,
 }
@@ -187,6 +189,19 @@ impl Load {
         for executor in &replayers {
             groups.push(executor.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
         }
+        let exporters = CONSUMERS.open(
+            plan.export_every.is_some().into(),
+            0,
+            repeat(&core_allocation.others[..]),
+        )?;
+        for (executor, period) in exporters.iter().zip(plan.export_every) {
+            groups.push(executor.start(export::export(
+                shared.clone(),
+                seeds.clone(),
+                period,
+                plan.preload,
+            )));
+        }
         let (mut gateways, mut offers) = (Vec::new(), Vec::new());
         let mut rng = SmallRng::seed_from_u64(plan.seed ^ (share.index as u64).reverse_bits());
         for (number, (executor, clients)) in writers.iter().zip(clients).enumerate() {
@@ -197,7 +212,12 @@ impl Load {
             );
         }
         Ok((
-            Self { shared, gateways, deliveries, _executors: [writers, readers, replayers] },
+            Self {
+                shared,
+                gateways,
+                deliveries,
+                _executors: [writers, readers, replayers, exporters],
+            },
             Offering { offers, groups, go_on },
         ))
     }

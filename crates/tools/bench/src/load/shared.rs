@@ -37,6 +37,7 @@ pub struct Shared {
     /// Events that replays have been given, and replays that have come to their end.
     pub replayed: AtomicU64,
     pub replays: AtomicU64,
+    pub exports: Mutex<super::Exports>,
     /// Kept only if there is to be a fault.
     pub pauses: Option<WritePauses>,
     /// The partitions that the failed node led.
@@ -74,6 +75,7 @@ impl Shared {
             undecided: AtomicU64::new(0),
             replayed: AtomicU64::new(0),
             replays: AtomicU64::new(0),
+            exports: Mutex::default(),
             pauses: (plan.fault.is_some() || plan.expects_faults)
                 .then(|| WritePauses::new(catalog.partitions)),
             struck: OnceLock::new(),

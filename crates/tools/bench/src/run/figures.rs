@@ -52,6 +52,7 @@ impl Run<'_> {
             clock_uncertainty_ms: team.clock_uncertainty().map(Millis::from),
             replayed_per_s: of_replays(replayed).map(per_second),
             replays: of_replays(replays),
+            exports: self.plan.export_every.map(|_| *self.load.shared.exports.lock()),
             lateness_p50_ms: quantile(&tally.lateness, 0.5),
             lateness_p99_ms: quantile(&tally.lateness, 0.99),
             server_cpu_us_per_update: per_update(micros(readings.server_cpu)),

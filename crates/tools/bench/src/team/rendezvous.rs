@@ -22,7 +22,7 @@ const REDIAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Several generators")]
 #[group(requires_all = ["generators", "generator", "first"], multiple = true)]
-#[group(conflicts_with_all = ["local", "replay", "timeline"])]
+#[group(conflicts_with_all = ["local", "replay", "export_every", "timeline"])]
 pub struct TeamFlags {
     /// Share the run among this many processes, which are all given the same flags
     #[arg(long, value_name = "COUNT", value_parser = between(1, RunId::GENERATORS_MAX))]

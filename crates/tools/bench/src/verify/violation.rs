@@ -24,6 +24,8 @@ pub enum Violation {
         acknowledged: u64,
         delivered: u64,
     },
+    #[error("an export had {rows} rows, though {preloaded} were put in the table to stay")]
+    ShortExport { rows: u64, preloaded: u64 },
     #[error("a replay and the live consumers disagree on what is at {partition}@{offset}")]
     WrongReplay { partition: StreamPartition, offset: Offset },
     #[error("group {group} was given events of partition {partition}, which it does not follow")]
