@@ -33,6 +33,8 @@ pub enum Judge {
     Timers(u64),
     /// The same, with runs that take backups and restore them.
     Backups(u64),
+    /// The same, with transfers and snapshot scans in the workload.
+    Snapshots(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +85,10 @@ impl Judge {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
             }
+            Self::Snapshots(seeds) => {
+                let (build, run) = Self::Seeds(*seeds).commands(sh)?;
+                (build, run + " --snapshots")
+            }
             Self::Backups(seeds) => {
                 let (build, run) = Self::Seeds(*seeds).commands(sh)?;
                 (build, run + " --backups")
@@ -107,6 +113,7 @@ impl fmt::Display for Judge {
             }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
             Self::Timers(seeds) => write!(f, "the simulator with timers, within {seeds} seeds"),
+            Self::Snapshots(seeds) => write!(f, "the simulator's scans, within {seeds} seeds"),
             Self::Backups(seeds) => write!(f, "the simulator's backups, within {seeds} seeds"),
         }
     }

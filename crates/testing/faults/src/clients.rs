@@ -66,6 +66,9 @@ pub struct Names {
     /// A table and its change stream. Each recorder has its own, and checks them itself.
     pub timers: Name,
     pub timer_changes: Name,
+    /// Likewise a table of transfers that is scanned, and the stream of their events.
+    pub bank: Name,
+    pub bank_events: Name,
 }
 
 /// The run's connections to the cluster, and the recorder of all that passes through them.
@@ -93,8 +96,18 @@ impl Names {
         let name = |name| format_smolstr!("{run}-{name}");
         let [payments, notices, ledger] = ["payments", "notices", "ledger"].map(name);
         let own = |name| format_smolstr!("{run}-{name}-{recorder}");
-        let [timers, timer_changes] = ["timers", "timer-changes"].map(own);
-        Self { tables: ["a", "b"].map(name), payments, notices, ledger, timers, timer_changes }
+        let [timers, timer_changes, bank, bank_events] =
+            ["timers", "timer-changes", "bank", "bank-events"].map(own);
+        Self {
+            tables: ["a", "b"].map(name),
+            payments,
+            notices,
+            ledger,
+            timers,
+            timer_changes,
+            bank,
+            bank_events,
+        }
     }
 
     pub fn streams(&self) -> [&Name; 3] {
@@ -107,11 +120,14 @@ impl Names {
             Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
             other => other,
         };
-        for table in &self.tables {
+        for table in self.tables.iter().chain([&self.bank]) {
             unless_taken(client.create_table(table.clone()).await)?;
         }
         let (table, stream) = (self.timers.clone(), self.timer_changes.clone());
         unless_taken(client.create_table_with_changes(table, stream, Retention::default()).await)?;
+        unless_taken(
+            client.create_stream(self.bank_events.clone(), None, Retention::default()).await,
+        )?;
         let most = client.map().settings.partitions;
         for (stream, span) in self.streams().into_iter().zip([most, most.min(5), most.min(2)]) {
             unless_taken(

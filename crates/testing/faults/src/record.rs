@@ -47,7 +47,8 @@ impl Args {
         tokio::time::sleep(self.duration).await;
 
         eprintln!("{} audit", clients.recorder.now());
-        let ended = load.end().await.and(load.timers.judge().await.map(drop));
+        let ended = load.end().await.and(load.scans.judge().await.map(drop));
+        let ended = ended.and(load.timers.judge().await.map(drop));
         let audited = ended.and(audit::run(&clients).await).and(load.drain().await);
         clients.recorder.flush()?;
         audited.inspect(|()| eprintln!("{} recorded", clients.recorder.now()))

@@ -7,7 +7,8 @@
 //!
 //! - `cluster` simulates the machines and the network, and drives the workers.
 //! - `world` adds the clients, and records what they send and get back.
-//! - `workload`, `traffic`, `consumers` and `timers` make the requests, and `nemesis` injects the
+//! - `workload`, `traffic`, `consumers`, `timers` and `snapshot_scans` make the requests, and
+//!   `nemesis` injects the
 //!   faults.
 //! - `oracle` checks the recorded history against Kore's guarantees.
 //! - `backup` is a second kind of run, which takes backups and restores them.
@@ -27,6 +28,7 @@ mod rng;
 mod run;
 mod schedule;
 mod shape;
+mod snapshot_scans;
 mod timers;
 mod trace;
 mod traffic;
@@ -43,7 +45,7 @@ pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
     Report, run, run_with_backups, run_with_compaction, run_with_little_memory, run_with_moves,
-    run_with_recovery, run_with_timers, run_with_timers_in_doubt,
+    run_with_recovery, run_with_snapshots, run_with_timers, run_with_timers_in_doubt,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::Shape;

@@ -53,6 +53,9 @@ struct Args {
     /// Move one partition again and again, while a host forgets
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory"])]
     moves: bool,
+    /// Add transfers, and scans that must each see one instant of them
+    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves"])]
+    snapshots: bool,
 }
 
 fn main() -> ExitCode {
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
+        _ if args.snapshots => (kore_sim::run_with_snapshots, " --snapshots"),
         _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
         _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
         true if args.doubt => (kore_sim::run_with_timers_in_doubt, " --timers --doubt"),
@@ -106,6 +110,9 @@ fn summarise(report: &Report, with_paths: bool) {
     let mean = |sum: f64| sum / report.runs as f64;
     if report.backups > 0 {
         println!("Backups that completed under faults: {}", report.backups);
+    }
+    if report.scans > 0 {
+        println!("Snapshot scans that were exact: {}", report.scans);
     }
     if report.timers_fired > 0 {
         println!("Timers: {} fired, {} cancelled.", report.timers_fired, report.timers_cancelled);

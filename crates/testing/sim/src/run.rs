@@ -12,6 +12,7 @@ use crate::keyed_writer::KeyedWriter;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
+use crate::snapshot_scans::SnapshotScans;
 use crate::timers::Timers;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
@@ -41,6 +42,7 @@ enum Extra {
     /// The same, after a stop that is in doubt for a while.
     TimersInDoubt,
     Compaction,
+    Snapshots,
     /// A short phase of faults, and then always `trust-disk` or `recover`.
     Recovery,
     /// The same, on machines that keep running out of memory.
@@ -62,6 +64,8 @@ pub struct Report {
     pub hash: u64,
     /// How many backups completed while there were faults.
     pub backups: u64,
+    /// How many snapshot scans were read to their end, and checked.
+    pub scans: u64,
 }
 
 impl Report {
@@ -72,6 +76,7 @@ impl Report {
         self.timers_fired += other.timers_fired;
         self.timers_cancelled += other.timers_cancelled;
         self.backups += other.backups;
+        self.scans += other.scans;
         self.hash ^= other.hash;
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
@@ -101,6 +106,11 @@ pub fn run_with_timers_in_doubt(seed: u64, trace: Option<Level>) -> Judgement<Re
 /// Like [`run`], and with a writer of a compacted stream as well.
 pub fn run_with_compaction(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| simulate(seed, Extra::Compaction, subscriber))
+}
+
+/// Like [`run`], and with transfers and snapshot scans of them as well.
+pub fn run_with_snapshots(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::Snapshots, subscriber))
 }
 
 /// Like [`run`], with fewer faults, and always an operator who trusts a disk or recovers.
@@ -172,6 +182,8 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     if let Some(timers) = timers.as_mut().filter(|_| extra == Extra::TimersInDoubt) {
         timers.run_through_a_doubt(&mut world)?;
     }
+    let scans = (extra == Extra::Snapshots).then(|| SnapshotScans::new(seed, &mut world));
+    let mut scans = scans.transpose()?;
     let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
@@ -195,9 +207,16 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         if let Some(writer) = &mut writer {
             writer.act(&mut world);
         }
+        if let Some(scans) = &mut scans {
+            scans.act(&mut world)?;
+        }
         nemesis.act(&mut world, &mut traffic);
     }
     nemesis.finish(&mut world.cluster);
+    if let Some(scans) = &mut scans {
+        world.recover()?;
+        scans.judge(&mut world)?;
+    }
     if shape.replicas() >= 3 && rng.percent(50) {
         world.recover()?;
         let can_replace = shape.churns && world.cluster.map().control.replicas.len() >= 3;
@@ -268,6 +287,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         rare_paths: BTreeMap::new(),
         hash: world.cluster.hash(),
         backups: 0,
+        scans: scans.map_or(0, |scans| scans.completed),
     })
 }
 

@@ -8,6 +8,7 @@ mod kafka;
 mod native_member;
 mod probes;
 mod raw;
+mod snapshot_scans;
 mod timers;
 mod workloads;
 
@@ -25,6 +26,7 @@ use tokio::time::{Instant, interval};
 use self::actor::Actor;
 use self::consumers::Consumers;
 use self::groups::Groups;
+use self::snapshot_scans::SnapshotScans;
 use self::timers::Timers;
 use crate::clients::Clients;
 
@@ -35,6 +37,7 @@ const BEAT: Duration = Duration::from_millis(2);
 pub struct Load {
     pub clients: Arc<Clients>,
     pub timers: Timers,
+    pub scans: SnapshotScans,
     rate: u32,
     stage: Stage,
     consumers: Consumers,
@@ -80,7 +83,8 @@ impl Load {
         let (consumers, groups) =
             (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 3));
         let timers = Timers::start(&clients, seed);
-        Self { clients, timers, rate, consumers, groups, stage, _pacer: pacer }
+        let scans = SnapshotScans::start(&clients, seed);
+        Self { clients, timers, scans, rate, consumers, groups, stage, _pacer: pacer }
     }
 
     /// Starts two seconds' worth of actors at one instant, however many are at work already.

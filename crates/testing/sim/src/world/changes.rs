@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Event, Offset, PartitionId, Request, Response, StreamId, Timestamp};
-use kore_node::Job;
+use kore_node::{Caller, Job};
 use kore_timers::CallId;
 
 use super::{OpenJob, World};
@@ -21,9 +21,15 @@ pub(crate) struct Changes {
     pub published_at: BTreeMap<StreamPartitionKey, Vec<Time>>,
     /// The answers that the workload has yet to take.
     pub answers: Vec<(CallId, Response)>,
+    /// One more stream whose events the oracle does not know.
+    pub other_stream: Option<StreamId>,
 }
 
 impl Changes {
+    pub(super) fn has_stream(&self, stream: StreamId) -> bool {
+        stream.changed_table().is_some() || self.other_stream == Some(stream)
+    }
+
     pub fn events(&self, of: StreamPartitionKey) -> &[(Timestamp, Event)] {
         self.published.get(&of).map_or(&[], Vec::as_slice)
     }
@@ -57,10 +63,22 @@ impl World {
         request: &Request,
         timeout: Duration,
     ) {
-        let Some(process) = self.cluster[host].process() else { return };
-        let Ok(job) = Job::new(&process.map, request) else { return };
-        let caller = self.cluster.submit(host, job, timeout);
+        let Some(caller) = self.send_aside(host, request, timeout) else { return };
         self.jobs.insert(caller, OpenJob { timer_call: Some(call), ..OpenJob::at(host) });
+    }
+
+    /// Gives a request straight to one host, and keeps it out of the history. The answer comes as a
+    /// [`super::WorldEvent::AsideAnswered`], unless the process ends first.
+    pub(crate) fn send_aside(
+        &mut self,
+        host: HostId,
+        request: &Request,
+        timeout: Duration,
+    ) -> Option<Caller> {
+        let job = Job::new(&self.cluster[host].process()?.map, request).ok()?;
+        let caller = self.cluster.submit(host, job, timeout);
+        self.jobs.insert(caller, OpenJob { is_aside: true, ..OpenJob::at(host) });
+        Some(caller)
     }
 
     /// How many events each stream partition has had on any replica, change streams included.

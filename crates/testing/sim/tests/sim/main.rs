@@ -44,6 +44,7 @@ mod retention;
 mod seeds;
 mod silence;
 mod slow_node;
+mod snapshot_steps;
 mod trap;
 mod trust_disk;
 mod trust_disk_events;

@@ -19,6 +19,16 @@ fn a_fixed_set_passes() {
 }
 
 #[test]
+fn every_scan_sees_one_instant_of_the_transfers() {
+    let run = |seed| match kore_sim::run_with_snapshots(seed, None) {
+        Ok(report) => report,
+        Err(violation) => panic!("cargo xtask sim --seed {seed} --snapshots --trace\n{violation}"),
+    };
+    let report = (0..40).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.scans > 10 * report.runs, "{report:?}");
+}
+
+#[test]
 fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
     let run = |seed| match kore_sim::run_with_timers(seed, None) {
         Ok(report) => report,

@@ -2,6 +2,7 @@
 //!
 //! Tests wait for conditions, never for speeds, so that they mean the same on any machine.
 
+mod snapshot_scans;
 mod support;
 
 mod added_partitions;

@@ -1,0 +1,306 @@
+//! Drives [`kore_bank`]: transfers, and scans that must each see one instant of them.
+//!
+//! It stands in for the node that takes cuts, and runs the real [`SnapshotCut`]. Unlike that node it
+//! takes several at once, probes nothing first, and delays some steps until their pauses have ended.
+//! Each request goes to any host that believes it leads, including a deposed one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_bank::{Bank, TransferId};
+use kore_control::MetadataChange;
+use kore_model::{
+    Invalid, Name, PartitionId, Request, RequestId, Response, Retention, Scan, ScanDetail,
+    ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, limits,
+};
+use kore_node::{Caller, CutProgress, SnapshotCut};
+
+use crate::oracle::{Judgement, Violation, require};
+use crate::rng::SimRng;
+use crate::world::WorldEvent;
+use crate::{CALL_TIMEOUT, Time, World};
+
+const TABLE: Name = Name::new_static("bank");
+const STREAM: Name = Name::new_static("postings");
+/// The bank of each reader.
+const READERS: [usize; 3] = [0, 0, 1];
+const ID_KEEP: Duration = Duration::from_secs(3600);
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// Once the faults are over, every reader must finish a scan within this.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct SnapshotScans {
+    rng: SimRng,
+    banks: [Bank; 2],
+    next_transfer: Time,
+    readers: [Reader; READERS.len()],
+    /// The requests that are yet to be sent, by when they are due.
+    unsent: BTreeMap<(Time, u64), (Request, Purpose)>,
+    unanswered: BTreeMap<Caller, Purpose>,
+    requests: u64,
+    pub completed: u64,
+    acknowledged: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Transfer(usize, TransferId),
+    /// A reader, the number of its round, and which of the round's requests this is.
+    Read(usize, u64, usize),
+}
+
+#[derive(Default)]
+struct Reader {
+    stage: Stage,
+    began: Time,
+    rows: Vec<ScannedRow>,
+    round: u64,
+    answers: Vec<Option<Response>>,
+    /// When the round ends, even if some answers are missing.
+    deadline: Time,
+    completed: u64,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Resting,
+    Cutting(SnapshotCut),
+    Reading(Scan),
+    /// The two banks' rows together must be as many as the snapshot's count says.
+    Counting(SnapshotId),
+}
+
+impl SnapshotScans {
+    pub fn new(seed: u64, world: &mut World) -> Judgement<Self> {
+        let partitions = world.cluster.map().settings.partitions;
+        let (name, retention) = (STREAM, Retention::default());
+        let stream = MetadataChange::CreateStream { name, partitions: None, retention };
+        for create in [MetadataChange::CreateTable { name: TABLE }, stream] {
+            let response = world.alter_cluster(create, CALL_TIMEOUT)?;
+            require!(matches!(response, Response::Changed { .. }), "no bank: {response:?}");
+        }
+        world.expect("the bank is in the map", |it| {
+            it.cluster.map().catalog.stream(&STREAM).is_ok()
+        })?;
+        world.changes.other_stream = Some(world.cluster.map().catalog.streams[&STREAM].id);
+        Ok(Self {
+            rng: SimRng::new(seed.rotate_left(40) ^ 7),
+            banks: Bank::pair(&TABLE, &STREAM, partitions),
+            next_transfer: Time::ZERO,
+            readers: Default::default(),
+            unsent: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            requests: 0,
+            completed: 0,
+            acknowledged: 0,
+        })
+    }
+
+    /// Follows every step of the world.
+    pub fn act(&mut self, world: &mut World) -> Judgement {
+        self.take_answers(world);
+        if world.now() >= self.next_transfer {
+            self.transfer(world);
+        }
+        for number in 0..READERS.len() {
+            let Reader { answers, deadline, stage, .. } = &self.readers[number];
+            let is_answered =
+                !matches!(stage, Stage::Resting) && answers.iter().all(Option::is_some);
+            if is_answered || world.now() >= *deadline {
+                self.end_round(number, world)?;
+            }
+        }
+        while let Some(due) = self.unsent.first_entry().filter(|it| it.key().0 <= world.now()) {
+            let (request, purpose) = due.remove();
+            let partition = world.cluster.map().catalog.route(&request).expect("the names exist");
+            let host = self.rng.pick_if_any(&world.cluster.leaders(partition.into()));
+            let caller = host.and_then(|host| world.send_aside(host, &request, TIMEOUT));
+            self.unanswered.extend(caller.map(|caller| (caller, purpose)));
+        }
+        Ok(())
+    }
+
+    /// Every fault is over, so each reader must finish another scan while the transfers go on.
+    pub fn judge(&mut self, world: &mut World) -> Judgement {
+        self.readers.iter_mut().for_each(|reader| reader.completed = 0);
+        let deadline = world.now() + SETTLE_TIMEOUT;
+        while let Some(late) = self.readers.iter().position(|reader| reader.completed == 0) {
+            require!(world.now() < deadline, "reader {late} can finish no scan");
+            world.step()?;
+            self.act(world)?;
+        }
+        require!(self.acknowledged > 0, "no transfer committed, so the scans show nothing");
+        Ok(())
+    }
+
+    /// Transfers are dense while a snapshot is being taken, because only those can race with it.
+    fn transfer(&mut self, world: &mut World) {
+        let is_taking = |reader: &Reader| match &reader.stage {
+            Stage::Cutting(_) => true,
+            Stage::Reading(scan) => scan.view == ScanView::NewSnapshot,
+            Stage::Resting => reader.deadline < world.now() + Duration::from_millis(60),
+            Stage::Counting(_) => false,
+        };
+        let is_dense = self.readers.iter().any(is_taking);
+        let bank = self.rng.within(0..self.banks.len());
+        let (id, batch) = self.banks[bank].draw(world.now(), self.rng.inner());
+        let batch =
+            batch.with_id(RequestId::chosen(format!("transfer {bank} {id:?}").into(), ID_KEEP));
+        self.send(Request::Batch(batch), Purpose::Transfer(bank, id), world.now(), world);
+        let gap = if is_dense { 50..20_000 } else { 1000..60_000 };
+        self.next_transfer = world.now() + self.rng.micros(gap);
+        world.set_timer(self.next_transfer);
+    }
+
+    fn take_answers(&mut self, world: &World) {
+        for event in &world.step_events {
+            let WorldEvent::AsideAnswered(caller, response) = event else { continue };
+            match (self.unanswered.remove(caller), response) {
+                (Some(Purpose::Transfer(bank, id)), Response::Final(Ok(_))) => {
+                    self.banks[bank].acknowledge(id, world.now());
+                    self.acknowledged += 1;
+                }
+                (Some(Purpose::Read(reader, round, nth)), _)
+                    if self.readers[reader].round == round =>
+                {
+                    self.readers[reader].answers[nth] = Some(response.clone())
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn end_round(&mut self, number: usize, world: &mut World) -> Judgement {
+        let (reader, bank) = (&mut self.readers[number], &self.banks[READERS[number]]);
+        let catalog = &world.cluster.map().catalog;
+        let mut answers = std::mem::take(&mut reader.answers);
+        let limit = self.rng.pick(&[20, 200, 0]);
+        let first_page = Scan { limit, lease: limits::SNAPSHOT_LEASE_MIN, ..bank.scan() };
+        let is_expired =
+            answers.contains(&Some(Response::NotAttempted(Invalid::SnapshotExpired.into())));
+        reader.stage = match std::mem::take(&mut reader.stage) {
+            _ if is_expired => Stage::Resting,
+            Stage::Resting => {
+                (reader.began, reader.rows) = (world.now(), Vec::new());
+                match &first_page.routing_key {
+                    Some(key) => Stage::Reading(Scan {
+                        partition: catalog.partition_of_key(key),
+                        ..first_page
+                    }),
+                    None => {
+                        let (id, tables) =
+                            (SnapshotId(self.rng.bits()), vec![(TABLE, first_page.lease)]);
+                        let round_trip = self.rng.millis(1..100);
+                        Stage::Cutting(SnapshotCut::new(id, tables, catalog.partitions, round_trip))
+                    }
+                }
+            }
+            Stage::Cutting(cut) => {
+                match cut.advance(&Vec::from_iter(answers.into_iter().map(step_answer))) {
+                    CutProgress::Next(cut) => Stage::Cutting(cut),
+                    // The other bank's rows are read too, for the count.
+                    CutProgress::Ended { snapshot: Some(id), .. } => Stage::Reading(Scan {
+                        view: ScanView::Snapshot(id),
+                        prefix: "".into(),
+                        ..first_page
+                    }),
+                    CutProgress::Ended { snapshot: None, .. } => Stage::Resting,
+                }
+            }
+            Stage::Reading(scan) => match answers.pop().and_then(page) {
+                Some(page) => {
+                    let view = page.snapshot.map_or(scan.view, ScanView::Snapshot);
+                    let next = PartitionId(scan.partition.0 + 1);
+                    reader.rows.extend(page.rows);
+                    match (page.is_done, view) {
+                        (false, _) => Stage::Reading(Scan { view, cursor: page.cursor, ..scan }),
+                        _ if scan.routing_key.is_some() => {
+                            bank.check(reader.began, &reader.rows).map_err(Violation)?;
+                            (reader.completed, self.completed) =
+                                (reader.completed + 1, self.completed + 1);
+                            Stage::Resting
+                        }
+                        (true, ScanView::Snapshot(id)) if next.0 == catalog.partitions => {
+                            Stage::Counting(id)
+                        }
+                        (true, _) => {
+                            Stage::Reading(Scan { partition: next, cursor: "".into(), ..scan })
+                        }
+                    }
+                }
+                None => Stage::Reading(scan),
+            },
+            Stage::Counting(id) => {
+                match answers.into_iter().map(page).collect::<Option<Vec<_>>>() {
+                    Some(pages) => {
+                        let (count, rows) =
+                            (pages.iter().map(|it| it.count).sum::<u64>(), reader.rows.len());
+                        require!(
+                            count == rows as u64,
+                            "a snapshot has {rows} rows, and counts {count}"
+                        );
+                        for bank in &self.banks {
+                            let own = reader
+                                .rows
+                                .iter()
+                                .filter(|it| it.key.starts_with(&bank.scan().prefix));
+                            bank.check(reader.began, &Vec::from_iter(own.cloned()))
+                                .map_err(Violation)?;
+                        }
+                        (reader.completed, self.completed) =
+                            (reader.completed + 1, self.completed + 1);
+                        Stage::Resting
+                    }
+                    None => Stage::Counting(id),
+                }
+            }
+        };
+        self.begin_round(number, world);
+        Ok(())
+    }
+
+    fn begin_round(&mut self, number: usize, world: &mut World) {
+        let partitions = (0..world.cluster.map().settings.partitions).map(PartitionId);
+        let (requests, timeout): (Vec<_>, _) = match &self.readers[number].stage {
+            Stage::Resting => (Vec::new(), self.rng.millis(100..1500)),
+            Stage::Cutting(cut) => {
+                let steps = cut.round().iter().map(|it| Request::Snapshot(it.clone().into()));
+                (steps.collect(), cut.timeout().min(TIMEOUT))
+            }
+            Stage::Reading(scan) => (vec![Request::Scan(scan.clone().into())], TIMEOUT),
+            &Stage::Counting(id) => {
+                let count = Scan {
+                    view: ScanView::Snapshot(id),
+                    ..Scan::new(TABLE).with_detail(ScanDetail::Count)
+                };
+                let counts = partitions.map(|partition| Scan { partition, ..count.clone() });
+                (counts.map(|it| Request::Scan(it.into())).collect(), TIMEOUT)
+            }
+        };
+        let spread = self.rng.pick(&[100, 100, 1000, 1000, 10_000, 10_000, 30_000, 500_000]);
+        let reader = &mut self.readers[number];
+        (reader.round, reader.answers) = (reader.round + 1, vec![None; requests.len()]);
+        reader.deadline = world.now() + timeout + Duration::from_micros(spread);
+        world.set_timer(reader.deadline);
+        for (nth, request) in requests.into_iter().enumerate() {
+            let purpose = Purpose::Read(number, self.readers[number].round, nth);
+            let due = world.now() + self.rng.micros(10..spread);
+            self.send(request, purpose, due, world);
+        }
+    }
+
+    fn send(&mut self, request: Request, purpose: Purpose, due: Time, world: &mut World) {
+        self.requests += 1;
+        self.unsent.insert((due, self.requests), (request, purpose));
+        world.set_timer(due);
+    }
+}
+
+fn step_answer(response: Option<Response>) -> Option<SnapshotAnswer> {
+    if let Response::Snapshot(answer) = response? { Some(*answer) } else { None }
+}
+
+fn page(response: Option<Response>) -> Option<ScanPage> {
+    if let Response::Scanned(page) = response? { Some(*page) } else { None }
+}
