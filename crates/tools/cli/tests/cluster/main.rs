@@ -53,6 +53,7 @@ mod restarts;
 mod scans;
 mod security;
 mod stale_replicas;
+mod stored_data;
 mod streams;
 mod tables;
 mod threads;

@@ -38,12 +38,17 @@ impl Kore {
         Options { nodes, partitions: Self::PARTITIONS, shards: Some(2), ..Options::new(BINARY) }
     }
 
+    /// A test that runs a cluster by itself holds this meanwhile.
+    pub async fn room() -> SemaphorePermit<'static> {
+        ROOM.acquire().await.unwrap()
+    }
+
     pub async fn start(nodes: usize) -> Self {
         Self::start_with(Self::options(nodes)).await
     }
 
     pub async fn start_with(options: Options) -> Self {
-        let room = ROOM.acquire().await.unwrap();
+        let room = Self::room().await;
         let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));
         let client = as_root(&nodes).connect(nodes.addresses()).await.unwrap();
         let kore = Self { nodes, client, _room: room };

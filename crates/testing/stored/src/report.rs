@@ -1,0 +1,119 @@
+//! What the old release printed for each command that reads, and how a later one may differ.
+//!
+//! - It may add fields, and word its errors differently.
+//! - It may end a TTL later, by up to the time since the report, but never sooner.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::shell::{ABORTED, NOT_ATTEMPTED, Printed, Shell};
+
+const WORDING: [&str; 2] = ["error", "advice"];
+/// An expiry is given by the cluster's time, which may be this far from the machine's.
+const CLOCK_ERROR: Duration = Duration::from_secs(10);
+/// How far behind the writer's clock the cluster's was at most, with some slack.
+const REPORT_BEHIND_MAX: Duration = Duration::from_secs(2 * 3600);
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    made: SystemTime,
+    commands: Vec<(String, Printed)>,
+}
+
+impl Report {
+    pub fn make(shell: &Shell, commands: &[String]) -> Result<Self> {
+        let ask = |command: &String| {
+            let printed = shell.try_run(command)?;
+            ensure!(
+                [0, ABORTED, NOT_ATTEMPTED].contains(&printed.code),
+                "`kore {command}` failed: {printed:?}"
+            );
+            Ok((command.clone(), printed))
+        };
+        let commands = commands.iter().map(ask).collect::<Result<_>>()?;
+        Ok(Self { made: SystemTime::now(), commands })
+    }
+
+    /// `now` is the date by the nodes' clocks.
+    pub fn check(&self, shell: &Shell, now: SystemTime) -> Result<()> {
+        let late_max = now.duration_since(self.made).unwrap_or_default() + REPORT_BEHIND_MAX;
+        for (command, old) in &self.commands {
+            let ask = if old.code == NOT_ATTEMPTED { Shell::try_run } else { Shell::insist };
+            let (old, new) =
+                (essence(command, old.clone()), essence(command, ask(shell, command)?));
+            ensure!(
+                (old.code, old.lines.len()) == (new.code, new.lines.len()),
+                "`kore {command}` printed\n{new:?}\nand the old release\n{old:?}"
+            );
+            for (old, new) in old.lines.iter().zip(&new.lines) {
+                ensure!(
+                    agrees(old, new, late_max),
+                    "`kore {command}` printed\n{new}\nand the old release\n{old}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Leaves out what two replicas may rightly differ in. An export's rows are in no order, and each
+/// replica compacts a stream by itself.
+fn essence(command: &str, mut printed: Printed) -> Printed {
+    if command.starts_with("stream fetch") && command.ends_with("compacted") && printed.code == 0 {
+        let events = printed.lines.into_iter().map(|event| (event["key"].to_string(), event));
+        let latest = BTreeMap::from_iter(events).into_values();
+        printed.lines = latest.filter(|event| !event["value"].is_null()).collect();
+    }
+    if command.starts_with("table export") && printed.code == 0 {
+        printed.lines.sort_by_key(|row| (row["key"].to_string(), row["routing_key"].to_string()));
+    }
+    printed
+}
+
+fn agrees(old: &Value, new: &Value, late_max: Duration) -> bool {
+    match (old, new) {
+        (Value::Object(old), Value::Object(new)) => old.iter().all(|(name, old)| {
+            let Some(new) = new.get(name) else { return false };
+            match (name.as_str(), date(old), date(new)) {
+                (name, ..) if WORDING.contains(&name) => true,
+                ("expires", Some(old), Some(new)) => {
+                    (old - CLOCK_ERROR..=old + late_max).contains(&new)
+                }
+                _ => agrees(old, new, late_max),
+            }
+        }),
+        (Value::Array(old), Value::Array(new)) => {
+            old.len() == new.len() && old.iter().zip(new).all(|(a, b)| agrees(a, b, late_max))
+        }
+        _ => old == new,
+    }
+}
+
+fn date(value: &Value) -> Option<SystemTime> {
+    humantime::parse_rfc3339(value.as_str()?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_new_field_other_wording_or_a_later_expiry_is_allowed() {
+        let row = |value, expires| json!({"rows": [{"value": value, "expires": expires}]});
+        let old = row("1", json!("2077-01-08T01:00:00Z"));
+        let is_allowed = |new: Value| agrees(&old, &new, Duration::from_secs(3600));
+        assert!(is_allowed(row("1", json!("2077-01-08T01:30:00Z"))));
+        assert!(!is_allowed(row("1", json!("2077-01-08T00:59:00Z"))));
+        assert!(!is_allowed(row("1", json!("2077-01-08T02:01:00Z"))));
+        assert!(!is_allowed(row("1", Value::Null)));
+        assert!(!is_allowed(row("2", json!("2077-01-08T01:00:00Z"))));
+        assert!(!is_allowed(json!({"rows": []})) && !is_allowed(json!({})));
+        assert!(agrees(&json!({"error": "a"}), &json!({"error": "b", "new": 1}), Duration::ZERO));
+    }
+}

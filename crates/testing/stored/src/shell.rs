@@ -1,0 +1,113 @@
+//! Runs one release's `kore` command against a cluster.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use kore_local::Cluster;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// For anything that should happen. Only a failure waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// Two of the command's exit codes.
+pub const ABORTED: i32 = 3;
+pub const NOT_ATTEMPTED: i32 = 4;
+
+/// A `kore` program, and the cluster that it talks to.
+#[derive(Clone)]
+pub struct Shell {
+    binary: PathBuf,
+    env: Vec<(String, String)>,
+    pub(crate) kafka_addresses: Vec<String>,
+    timeout: Duration,
+}
+
+/// A command's exit code, and each line of JSON that it printed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Printed {
+    pub code: i32,
+    pub lines: Vec<Value>,
+}
+
+impl Shell {
+    /// It runs the nodes' own program, with their clock.
+    pub fn of(nodes: &mut Cluster) -> Self {
+        let (servers, kafka_addresses) = (nodes.addresses().join(","), nodes.kafka_addresses());
+        let options = nodes.options_mut();
+        let env = options.env.iter().cloned().chain([("KORE_SERVERS".into(), servers)]).collect();
+        Self { binary: options.binary.clone(), env, kafka_addresses, timeout: TIMEOUT }
+    }
+
+    pub(crate) fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The arguments are split at spaces, and have no quoting. What follows ` < ` is the input.
+    pub fn try_run(&self, line: &str) -> Result<Printed> {
+        let (line, input) = line.split_once(" < ").unwrap_or((line, ""));
+        let (stdin, mut feed) = std::io::pipe()?;
+        feed.write_all(input.as_bytes())?;
+        drop(feed);
+        let mut command = Command::new(&self.binary);
+        command.args(line.split_whitespace()).envs(self.env.iter().cloned()).stdin(stdin);
+        let timeout = format!("--timeout={}ms", self.timeout.as_millis());
+        let output = command.args(["--json", &timeout]).output()?;
+        let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+        let mut lines = lines.collect::<Result<Vec<Value>, _>>()?;
+        if lines.is_empty() && !output.status.success() {
+            lines.push(String::from_utf8_lossy(&output.stderr).into());
+        }
+        Ok(Printed { code: output.status.code().context("a signal ended `kore`")?, lines })
+    }
+
+    /// Fails unless the command succeeds.
+    pub fn run(&self, line: &str) -> Result<Vec<Value>> {
+        self.try_run(line)?.success(line)
+    }
+
+    /// Repeats a command for as long as it is not attempted. After a long stop, a read may be refused
+    /// until an operator has confirmed the clocks, so this does that in between.
+    pub fn insist(&self, line: &str) -> Result<Printed> {
+        let (began, mut printed) = (Instant::now(), self.try_run(line)?);
+        while printed.code == NOT_ATTEMPTED && began.elapsed() < TIMEOUT {
+            self.accept_clocks()?;
+            printed = self.try_run(line)?;
+        }
+        Ok(printed)
+    }
+
+    /// Insists on a command, and fails unless it succeeds.
+    pub fn read(&self, line: &str) -> Result<Vec<Value>> {
+        self.insist(line)?.success(line)
+    }
+
+    pub fn accept_clocks(&self) -> Result<bool> {
+        Ok(self.try_run("cluster accept-clocks --yes")?.code == 0)
+    }
+}
+
+impl Printed {
+    fn success(self, line: &str) -> Result<Vec<Value>> {
+        let Self { code, lines } = self;
+        ensure!(code == 0, "`kore {line:.200}` ended with {code}: {lines:?}");
+        Ok(lines)
+    }
+}
+
+pub fn until(what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
+    let began = Instant::now();
+    while !holds()? {
+        ensure!(began.elapsed() < TIMEOUT, "waited in vain until {what}");
+        sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+/// A field of a line that `kore` printed, which must be a string.
+pub fn text<'a>(line: &'a Value, field: &str) -> Result<&'a str> {
+    line[field].as_str().with_context(|| format!("{line} has no {field}"))
+}

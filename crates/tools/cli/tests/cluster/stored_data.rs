@@ -1,0 +1,96 @@
+//! The data directories and backups that earlier releases wrote open whole. `kore-stored` has them,
+//! and says what is checked.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use kore_local::{Cluster, Options};
+use kore_stored::{BACKUPS, Contents, Fixture, NODES, ONCE_COMPACTED, PARTITIONS, Shell};
+use test_each_file::test_each_path;
+
+use crate::backup;
+use crate::support::command::{command, finish};
+use crate::support::{Kore, until};
+
+const YEARS: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
+
+test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as directories_open_whole => open }
+test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as directories_open_whole_years_later => open_years_later }
+test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as backup_is_restored_whole => restore }
+
+struct LogsOnPanic(Vec<PathBuf>);
+
+impl Drop for LogsOnPanic {
+    fn drop(&mut self) {
+        for file in self.0.iter().filter(|_| std::thread::panicking()) {
+            eprintln!(
+                "--- {} ---\n{}",
+                file.display(),
+                fs::read_to_string(file).unwrap_or_default()
+            );
+        }
+    }
+}
+
+/// A fixture's directories, at new addresses. No node runs yet.
+pub fn unpack(archive: &Path) -> (Cluster, Fixture) {
+    let nodes =
+        Cluster::prepare(Options { partitions: PARTITIONS, ..Kore::options(NODES) }).unwrap();
+    let fixture = Fixture::unpack(archive, &nodes).unwrap();
+    (nodes, fixture)
+}
+
+async fn open(archive: &Path) {
+    let _room = Kore::room().await;
+    let (mut nodes, fixture) = unpack(archive);
+    check(&mut nodes, &fixture.directories, Duration::ZERO).await;
+}
+
+async fn open_years_later(archive: &Path) {
+    let Some(library) = kore_local::libfaketime() else {
+        return eprintln!("left out, because libfaketime is not installed");
+    };
+    let _room = Kore::room().await;
+    let (mut nodes, fixture) = unpack(archive);
+    nodes.options_mut().env = vec![
+        ("LD_PRELOAD".into(), library.display().to_string()),
+        ("FAKETIME".into(), format!("+{}", YEARS.as_secs())),
+        ("FAKETIME_DONT_FAKE_MONOTONIC".into(), "1".into()),
+    ];
+    check(&mut nodes, &fixture.directories, YEARS).await;
+}
+
+async fn restore(archive: &Path) {
+    let _room = Kore::room().await;
+    let (mut nodes, fixture) = unpack(archive);
+    (0..NODES).for_each(|node| fs::remove_dir_all(nodes.data_dir(node)).unwrap());
+    let (location, name) = (nodes.dir().join(BACKUPS).display().to_string(), &fixture.backup_name);
+    finish(&mut command(&format!("backup verify {location} {name}"))).text();
+    finish(&mut command(&backup::restore(&location, name, &nodes))).text();
+    // A backup with users is taken for that of a secured cluster.
+    nodes.options_mut().flags.push("--insecure".into());
+    check(&mut nodes, &fixture.backup, Duration::ZERO).await;
+}
+
+/// Reads everything at the first start, and again once this release's records follow the old ones.
+async fn check(nodes: &mut Cluster, contents: &Contents, ahead: Duration) {
+    let shell = Shell::of(nodes);
+    let _logs = LogsOnPanic((0..NODES).map(|node| nodes.log_file(node)).collect());
+    backup::start(nodes);
+    contents.check_reads(&shell, SystemTime::now() + ahead).unwrap();
+    contents.check_unfinished(&shell).unwrap();
+
+    let client = backup::connect(nodes).await;
+    until("the map shows that tombstones were purged", async || {
+        let catalog = &client.latest_map().await.unwrap().catalog;
+        catalog.was_ever_compacted(&catalog.streams[ONCE_COMPACTED])
+    })
+    .await;
+
+    nodes.kill_all();
+    backup::start(nodes);
+    contents.check_reads(&shell, SystemTime::now() + ahead).unwrap();
+    contents.check_producers(&shell).unwrap();
+    nodes.check().unwrap();
+}
