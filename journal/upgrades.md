@@ -1,5 +1,7 @@
 # Rolling upgrades
 
+From cluster version 4, [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) replaces all of this but the golden files.
+
 **A new format waits for a cluster version in the map. An operator raises it, and it takes effect once every node has
 marked its data directory. Golden files of traced layouts fail a change that has no version.**
 

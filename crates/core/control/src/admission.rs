@@ -7,7 +7,6 @@
 //! - The old member is retired only if every group that it holds has a leader, and a majority of
 //!   complete replicas, without it. In joint consensus, that holds for both sets of voters.
 //! - It is not retired while a leader may still make it a voter, which ends after a second of silence.
-//! - Below cluster version 3, it is not retired while a group is moving away from it.
 //! - The old disk is retired for good.
 //!
 //! See `journal/identity.md` and `journal/member-is-its-disk.md`.
@@ -34,11 +33,6 @@ pub enum ReplacementBlocked {
     NoMajority { old: NodeId, group: GroupId },
     #[display("node {old} has this address, and has only just answered in {group}")]
     Promotable { old: NodeId, group: GroupId },
-    #[display(
-        "node {old} has this address, and below cluster version 3 it cannot be replaced until \
-         {group} has moved away from it"
-    )]
-    Leaving { old: NodeId, group: GroupId },
 }
 
 impl ClusterMap {
@@ -78,31 +72,12 @@ impl ClusterMap {
                 return Err(ReplacementBlocked::NoMajority { old, group });
             }
         }
-        if let Some(group) = self.move_that_would_forget(old) {
-            return Err(ReplacementBlocked::Leaving { old, group });
-        }
         Ok(MetadataChange::Replace { disk, address, rack, members: self.ring.clone() })
     }
 
-    /// A group that the node is leaving, if its replacement would not take its place there. The node may
-    /// still be a voter, yet would discard its replica if it came back.
-    fn move_that_would_forget(&self, node: NodeId) -> Option<GroupId> {
-        let mut groups = self.groups().filter(|_| self.forgets_replaced_voters());
-        groups.find(|(_, it)| it.leaving.contains(&node)).map(|(group, _)| group)
-    }
-
+    /// Whether a logged `Replace` leaves the new member out of the groups that the old one was leaving.
     pub(crate) fn forgets_replaced_voters(&self) -> bool {
         self.cluster_version < ClusterVersion::REPLACED_WHILE_LEAVING
-    }
-
-    /// Whether the control group's leader must refuse the change for now, because a move may have
-    /// begun since its [admission](Self::admission). Applying it cannot check that, since the log must
-    /// replay as it did in earlier releases. `is_whole_log` says that no entry is still to be applied.
-    pub fn must_delay(&self, change: &MetadataChange, is_whole_log: bool) -> bool {
-        let MetadataChange::Replace { address, .. } = change else { return false };
-        let is_leaving = |old| self.move_that_would_forget(old).is_some();
-        self.forgets_replaced_voters()
-            && (!is_whole_log || self.node_at(address).is_some_and(is_leaving))
     }
 
     /// Whether the node is retired, and another member has its address.
@@ -262,16 +237,6 @@ mod tests {
         map.partitions[0].move_to([2, 3, 4].map(NodeId).into());
         assert!(apply(&mut map, change));
         assert_eq!(map.partitions[0].leaving, []);
-    }
-
-    #[test]
-    fn below_cluster_version_3_a_replacement_waits_until_its_predecessor_has_left() {
-        let mut map = five_nodes().founded_at(ClusterVersion(2));
-        let admit = |map: &ClusterMap| map.admission(disk_at(9, 1), &reports(map, &[2, 3, 4, 5]));
-        map.partitions[0].move_to([2, 3, 4].map(NodeId).into());
-        assert_eq!(admit(&map), Err(ReplacementBlocked::Leaving { old: NodeId(1), group: P0 }));
-        map.finish_move(P0, 1);
-        assert!(!map.must_delay(&admit(&map).unwrap(), true));
     }
 
     #[test]

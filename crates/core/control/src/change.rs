@@ -122,13 +122,16 @@ pub enum MetadataChange {
         name: Name,
         change: StreamChange,
     },
-    /// Records the cluster versions with which a node can work. Only that node proposes it.
+    /// Records the cluster versions with which a node can work. Only earlier releases proposed it.
     ReportVersions {
         node: NodeId,
         versions: NodeVersions,
     },
-    /// Sets [`ClusterMap::target_cluster_version`], if every node can follow it.
+    /// Sets [`ClusterMap::target_cluster_version`], if every node can follow it. After an
+    /// [`Self::Upgrade`] none can follow a higher one.
     RaiseClusterVersion(ClusterVersion),
+    /// Raises the cluster version. Only the control group's leader proposes it.
+    Upgrade(ClusterVersion),
     /// Takes the map past this version, which some node has of a map from a lost history.
     Supersede(u64),
     /// Ends the poll that follows a new epoch, in which no partition knew a higher number of a
@@ -206,6 +209,8 @@ impl ClusterMap {
                 self.check_upgrade(target)?;
                 self.target_cluster_version = target;
             }
+            MetadataChange::Upgrade(to) if to <= self.cluster_version => return Ok(()),
+            MetadataChange::Upgrade(to) => self.upgrade(to),
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
             MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,

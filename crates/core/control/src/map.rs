@@ -93,9 +93,9 @@ pub struct ClusterMap {
     pub first_addresses: BTreeMap<NodeId, String>,
     /// The retired members that an operator declared lost. They can never come back.
     pub lost: BTreeSet<NodeId>,
-    /// What nodes may write and send. It never falls.
+    /// The release by whose rules the control group's entries apply.
     pub cluster_version: ClusterVersion,
-    /// The version that every node must be able to follow. It is ahead only during an upgrade.
+    /// It is ahead only in a log of version 3 or earlier, while an operator's upgrade is under way.
     pub target_cluster_version: ClusterVersion,
     /// The cluster version in the first map.
     pub first_cluster_version: ClusterVersion,

@@ -27,7 +27,7 @@ pub struct ClusterMember {
     pub state: NodeState,
     /// Since when it has not answered the planner, if it is silent.
     pub silent_since: Option<Timestamp>,
-    /// What it last reported. Until then, the cluster's target when it joined.
+    /// From cluster version 4 on, both are the cluster's version.
     pub versions: NodeVersions,
 }
 

@@ -1,18 +1,22 @@
-//! The cluster version, which says what nodes may write to their logs and send to each other. See
-//! `journal/upgrades.md`.
+//! The cluster version, which says which release's records the cluster's disks may hold. See
+//! `journal/upgrades-stop-all-nodes.md`.
 //!
-//! - A new release writes nothing new until the cluster version allows it. Until then, any node can
-//!   go back to the release before.
-//! - The version rises in two steps. An operator sets a *target*, and each node then marks its data
-//!   directory, so that no older release will open it. The target takes effect once every node has
-//!   reported its mark. With one step, a follower could log a new kind of entry before it had seen
-//!   the new map, and an older release would then replay that entry.
+//! - An upgrade stops all nodes. Each cluster version has its own peer protocol, so the nodes that
+//!   talk to each other all have the same [`ClusterVersion::LATEST`].
+//! - A node marks its data directory with that before it writes anything, and then writes only the
+//!   newest form of each record. Nothing waits for the map.
+//! - The control group's leader logs a [`MetadataChange::Upgrade`] before any other change. So the
+//!   map's version says by which release's rules each entry of that log applies.
+//! - Up to version 3 an operator set a *target*, which took effect once every node had reported its
+//!   mark. Those entries must still apply as they did.
 
 use derive_more::Display;
 use kore_model::{Invalid, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, MetadataChange};
+use crate::ClusterMap;
+#[cfg(doc)]
+use crate::MetadataChange;
 
 /// A set of formats and features, like Kafka's `metadata.version`. Each includes the earlier ones.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,15 +24,8 @@ pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
     pub const FIRST: Self = Self(1);
-    /// Partitions' logs may hold a backup's Cut command.
-    pub const BACKUPS: Self = Self(2);
-    /// Logs, checkpoints and messages may hold escrow adds and their locks.
-    pub const ESCROW: Self = Self(2);
     /// Partitions' logs may hold Sweep and Retime commands, and their checkpoints a time basis.
     pub const LIFETIMES: Self = Self(3);
-    /// Sub-batches may hold escrow adds whose aborts wait for the undecided adds, and adds that keep
-    /// a shared lock until their events have offsets.
-    pub const EXACT_ESCROW: Self = Self(3);
     /// A removed member gives up its address, and a replaced one may join again at another.
     pub const REJOINING: Self = Self(3);
     /// The settings of all topics together are bounded.
@@ -36,27 +33,15 @@ impl ClusterVersion {
     /// A recovery gives no partition to a silent node, an epoch reserves its table numbers with the
     /// partitions, and the control group's log may supersede a rival map.
     pub const SAFE_RECOVERY: Self = Self(3);
-    /// A node's write-ahead log may say which of its replicas are on probation.
-    pub const MARK_SCOPES: Self = Self(3);
-    /// A partition's checkpoint may hold its term history, and where its epochs began.
-    pub const SAVED_TERMS: Self = Self(3);
     /// The map remembers that a stream was compacted once that is turned off.
     pub const WAS_COMPACTED: Self = Self(3);
-    /// An event segment may have a salt.
-    pub const SALTED_SEGMENTS: Self = Self(3);
-    /// A batch may order a partition to forget chosen IDs, or the values in their outcomes.
-    pub const FORGETTING: Self = Self(3);
-    /// A sub-batch's chosen ID may have the date of its copy.
-    pub const DATED_COPIES: Self = Self(3);
     /// A node's write-ahead log may hold its machine's last pause, and its reasons to doubt its time.
     pub const SAVED_PAUSES: Self = Self(3);
     /// A replacement takes its predecessor's place among a group's leaving replicas too.
     pub const REPLACED_WHILE_LEAVING: Self = Self(3);
-    /// The control group's log may hold a drop that names its stream's ID.
-    pub const DROPS_BY_ID: Self = Self(3);
     /// The map records how a new stream's keys are placed, and a stream's former numbers of partitions.
     pub const KEY_PLACEMENT: Self = Self(4);
-    /// The highest version that this build can follow.
+    /// The version that this build writes.
     pub const LATEST: Self = Self(4);
 }
 
@@ -85,34 +70,21 @@ impl ClusterMap {
         self
     }
 
-    /// Refuses a feature that came with a later version. `what` names it, as in "a backup".
-    pub fn require(&self, needed: ClusterVersion, what: &str) -> Result<(), Invalid> {
-        if self.cluster_version >= needed {
-            return Ok(());
-        }
-        let (what, current) = (what.into(), self.cluster_version.0);
-        Err(Invalid::NeedsUpgrade { what, needed: needed.0, current })
-    }
-
-    /// Refuses a change that some node could not read in the log.
-    pub fn check_loggable(&self, change: &MetadataChange) -> Result<(), Invalid> {
-        match change {
-            MetadataChange::DropTopic { .. } => {
-                self.require(ClusterVersion::DROPS_BY_ID, "a drop by ID")
-            }
-            _ => Ok(()),
-        }
+    /// Raises the cluster version. Only a node that has marked its directory with it can get this map.
+    pub(crate) fn upgrade(&mut self, version: ClusterVersion) {
+        (self.cluster_version, self.target_cluster_version) = (version, version);
+        self.members.values_mut().for_each(|it| it.versions = NodeVersions::only(version));
     }
 
     /// The nodes that have yet to mark their directories with the target.
-    pub fn nodes_before_target(&self) -> impl Iterator<Item = NodeId> {
+    fn nodes_before_target(&self) -> impl Iterator<Item = NodeId> {
         let is_behind = |versions: NodeVersions| versions.min < self.target_cluster_version;
         self.nodes().filter(move |(_, it)| is_behind(it.versions)).map(|(node, _)| node)
     }
 
     /// Checks that every node can follow this version. A silent node may have been stopped to be
     /// rolled back, so its last report does not count.
-    pub fn check_upgrade(&self, target: ClusterVersion) -> Result<(), Invalid> {
+    pub(crate) fn check_upgrade(&self, target: ClusterVersion) -> Result<(), Invalid> {
         let refuse = |why| Err(Invalid::Malformed(why));
         let current = self.target_cluster_version;
         if target < current {
@@ -195,21 +167,24 @@ mod tests {
         let mut map = restarted();
         apply(&mut map, RaiseClusterVersion(NEW)).unwrap();
         for node in 1..=3 {
-            assert!(map.require(NEW, "this").is_err());
+            assert_eq!(map.cluster_version, OLD);
             report(&mut map, node, NEW, NEW);
         }
-        assert_eq!(map.require(NEW, "this"), Ok(()));
+        assert_eq!(map.cluster_version, NEW);
         assert!(refusal(&mut map, OLD).contains("cannot go from 2 to 1"));
         assert_eq!(map.first().cluster_version, OLD, "the control group's log replays from it");
     }
 
     #[test]
-    fn a_drop_by_id_is_not_logged_before_its_version() {
-        let change = MetadataChange::DropTopic { name: "s".into(), id: kore_model::StreamId(1) };
+    fn an_upgrade_takes_effect_at_once_and_never_lowers_the_version() {
         let mut map = restarted();
-        assert!(matches!(map.check_loggable(&change), Err(Invalid::NeedsUpgrade { .. })));
-        map.cluster_version = ClusterVersion::DROPS_BY_ID;
-        assert_eq!(map.check_loggable(&change), Ok(()));
+        apply(&mut map, RecordLiveness(vec![(NodeId(3), Some(Timestamp(1)))])).unwrap();
+        apply(&mut map, MetadataChange::Upgrade(ClusterVersion::LATEST)).unwrap();
+        assert_eq!(map.cluster_version, ClusterVersion::LATEST);
+        let upgraded = map.clone();
+        apply(&mut map, MetadataChange::Upgrade(NEW)).unwrap();
+        assert_eq!(map, upgraded);
+        assert_eq!(map.first().cluster_version, OLD, "the control group's log replays from it");
     }
 
     #[test]

@@ -244,12 +244,6 @@ pub enum Invalid {
     /// `needs` is written like a grant, such as `write:table:orders`.
     #[error("user `{user}` lacks the right `{needs}`")]
     PermissionDenied { user: Name, needs: String },
-    /// Clients get it as [`Self::Malformed`], with this text.
-    #[error(
-        "{what} needs cluster version {needed}, and this cluster is at {current}; once every node \
-         runs a release that has it, run `kore cluster upgrade`"
-    )]
-    NeedsUpgrade { what: String, needed: u32, current: u32 },
     #[error(
         "the scan's snapshot is gone: no page was read within its lease, the table changed too much \
          meanwhile, or a node that held it was lost; start the scan again"

@@ -1,11 +1,11 @@
 //! A client's request, in the form that a worker takes.
 
 use kore_commit::BatchPlan;
-use kore_control::{ClusterMap, ClusterVersion, GroupId, MetadataProposal};
+use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::{
-    Batch, CopyDate, CutRequest, Invalid, Mutation, NotAttempted, PartitionId, Request, RequestId,
-    Scan, StreamId, TableId, limits,
+    Batch, CopyDate, CutRequest, Invalid, NotAttempted, PartitionId, Request, RequestId, Scan,
+    StreamId, TableId, limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
@@ -101,16 +101,8 @@ impl Job {
         let catalog = &map.catalog;
         let (partition, body) = match request {
             Request::Batch(batch) => {
-                if batch.writes.iter().any(|write| matches!(write.mutation, Mutation::Escrow(_))) {
-                    map.require(ClusterVersion::ESCROW, "an escrow add")?;
-                }
-                if ForgetOrder::of(request)?.is_some() {
-                    map.require(ClusterVersion::FORGETTING, "forgetting chosen IDs")?;
-                }
-                let can_share = map.cluster_version >= ClusterVersion::EXACT_ESCROW;
-                let escrow = if can_share { AddLocking::Shared } else { AddLocking::Exclusive };
-                let date = date.filter(|_| map.cluster_version >= ClusterVersion::DATED_COPIES);
-                let plan = BatchPlan::with_options(catalog, batch, escrow, date)?;
+                ForgetOrder::of(request)?;
+                let plan = BatchPlan::with_options(catalog, batch, AddLocking::Shared, date)?;
                 catalog.check_key_placement(batch)?;
                 (plan.home(), JobBody::Batch(plan))
             }
@@ -218,9 +210,6 @@ impl Job {
         partition: PartitionId,
         step: CutRequest,
     ) -> Result<Self, Invalid> {
-        if matches!(step, CutRequest::Cut { .. }) {
-            map.require(ClusterVersion::BACKUPS, "a backup")?;
-        }
         Self::for_replica(map, partition, JobBody::Cut(step))
     }
 

@@ -69,7 +69,7 @@ pub(crate) enum WalRecord {
     Stop(StopRecord),
     /// Where cluster time begins, in a cluster that was restored from a backup.
     TimeOrigin(kore_model::TimeOrigin),
-    /// It needs [`kore_control::ClusterVersion::MARK_SCOPES`].
+    /// Which replicas the mark after it does not speak for.
     MarkScope(Box<MarkScope>),
     /// The last pause of our machine, in the clock epoch of the time before it. It needs
     /// [`kore_control::ClusterVersion::SAVED_PAUSES`].

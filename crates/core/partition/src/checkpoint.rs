@@ -55,6 +55,19 @@ pub(crate) enum Item<'a> {
     IdsGivenUp(Duration),
 }
 
+/// The block as cluster version 2 would have written it, for tests of the code that reads those.
+#[doc(hidden)]
+pub fn without_term_history(mut block: &[u8]) -> Vec<u8> {
+    let mut kept = Vec::new();
+    while let Ok((item, rest)) = postcard::take_from_bytes(block) {
+        if !matches!(item, Item::TermHistory(_) | Item::EpochStarts(_) | Item::FormerHistory(_)) {
+            kept.extend(&block[..block.len() - rest.len()]);
+        }
+        block = rest;
+    }
+    kept
+}
+
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
 /// dirty.
 #[derive(Debug, Serialize, Deserialize)]

@@ -43,7 +43,7 @@ mod unload;
 mod unordered;
 mod unsettled;
 
-pub use checkpoint::{CheckpointLoader, CheckpointSlice};
+pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId, TimeBounds,
 };

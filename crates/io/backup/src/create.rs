@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_control::{ClusterMap, ClusterVersion};
+use kore_control::ClusterMap;
 use kore_model::{Name, Offset, PartitionId, StreamId};
 
 use crate::copy::{Copier, StateCopy};
@@ -73,8 +73,6 @@ pub async fn create(
 ) -> Result<Manifest, Error> {
     let session = &Session::new(source, map, options);
     let map = session.latest_map().await?;
-    let allowed = map.require(ClusterVersion::BACKUPS, "a backup");
-    allowed.map_err(|why| Error::Refused(why.to_string()))?;
     let cluster = map.cluster;
     if let Some(base) = &options.base {
         if base.cluster != cluster {
@@ -106,7 +104,7 @@ pub async fn create(
         users: cut.map.users.clone(),
         secured: Some(options.is_secured),
         partitions,
-        cluster_version: cut.map.target_cluster_version,
+        cluster_version: cut.map.cluster_version,
     };
     let used: BTreeSet<_> = manifest.objects().collect();
     for abandoned in copier.written.take().iter().filter(|object| !used.contains(object)) {

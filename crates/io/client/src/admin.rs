@@ -162,8 +162,8 @@ impl Client {
         tokio::time::timeout_at(deadline, wait).await.is_err().then_some(node)
     }
 
-    /// Makes an upgrade final, if every node can follow the version. It takes effect soon after this
-    /// returns: see [`ClusterMap::cluster_version`].
+    /// Fails unless the cluster has this version.
+    #[deprecated = "the cluster version rises by itself"]
     pub async fn raise_cluster_version(&self, to: ClusterVersion) -> Result<(), Error> {
         self.change(MetadataChange::RaiseClusterVersion(to)).await
     }

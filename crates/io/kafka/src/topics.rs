@@ -17,7 +17,7 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
     DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use kore_control::{ClusterMap, ClusterVersion, MetadataChange, Right, StreamChange};
+use kore_control::{ClusterMap, MetadataChange, Right, StreamChange};
 use kore_model::{Invalid, NotAttempted, Response, TopicConfigs, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -190,10 +190,8 @@ impl<H: BrokerBackend> Broker<H> {
             let map = latest.clone();
             let topic = map.as_deref().ok_or(Code::RequestTimedOut);
             let topic = topic.and_then(|map| Topic::find(map, name.as_ref(), id));
-            let is_by_id = !id.is_nil()
-                && map.as_ref().is_some_and(|it| it.cluster_version >= ClusterVersion::DROPS_BY_ID);
             let dropped = match topic {
-                Ok(topic) => self.drop_topic(topic, is_by_id, deadline).await,
+                Ok(topic) => self.drop_topic(topic, !id.is_nil(), deadline).await,
                 Err(code) => Err(code.into()),
             };
             // A drop takes a while.

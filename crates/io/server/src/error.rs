@@ -113,18 +113,11 @@ pub enum Error {
     #[error("cannot write the flush record in the runtime directory: {0}")]
     FlushRecord(std::io::Error),
     #[error(
-        "this node is too old: its cluster needs cluster version {needed}, and it can follow only \
-         {max}. Do not delete anything: start it with a newer release of Kore, and with no lower \
-         --max-cluster-version"
+        "this program is too old: a release with cluster version {needed} has written this data \
+         directory, and this one has version {max}. Do not delete anything: start the node with \
+         that release, or a later one"
     )]
     TooOld { needed: ClusterVersion, max: ClusterVersion },
-}
-
-impl Error {
-    /// Fails if a node that can follow `max` is too old for a cluster that needs `needed`.
-    pub(crate) fn check_version(needed: ClusterVersion, max: ClusterVersion) -> Result<(), Self> {
-        if needed > max { Err(Self::TooOld { needed, max }) } else { Ok(()) }
-    }
 }
 
 /// Why a node that has an identity must not start.

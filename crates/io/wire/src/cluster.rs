@@ -252,6 +252,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::Replace { .. }
             | MetadataChange::Advertise { .. }
             | MetadataChange::ReportVersions { .. }
+            | MetadataChange::Upgrade(_)
             | MetadataChange::FreeName { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)

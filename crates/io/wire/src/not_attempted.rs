@@ -124,7 +124,6 @@ impl From<Invalid> for pb::Invalid {
                 partition: partition.map(|partition| partition.0),
             }),
             Invalid::Malformed(why) => Reason::Malformed(why),
-            needs @ Invalid::NeedsUpgrade { .. } => Reason::Malformed(needs.to_string()),
             Invalid::SnapshotExpired => Reason::SnapshotExpired(Unit {}),
             Invalid::Unauthenticated => Reason::Unauthenticated(Unit {}),
             Invalid::PermissionDenied { user, needs } => {

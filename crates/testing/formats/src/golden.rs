@@ -1,9 +1,9 @@
 //! A golden file, and the rule that says which version a change to it needs.
 //!
-//! - A line that is only added is a new variant or a new type. An older release never meets it if a
-//!   new cluster version guards it, so a rolling upgrade works.
-//! - A line that changes or goes means that old bytes would be misread. That needs a new format,
-//!   which older directories and peers refuse.
+//! - A line that is only added is a new variant, field or type. An earlier release never meets it, if
+//!   it comes with a new cluster version.
+//! - A line that changes or goes means that old bytes would be misread. On disk, keep the old layout
+//!   as a frozen type. The peer protocol's version rises with the cluster version.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -40,7 +40,7 @@ impl Golden {
         } else if !self.lines.is_superset(&old.lines) {
             Err(format!("a layout has changed: use a new variant instead, or raise {constant}"))
         } else if self.cluster_version == old.cluster_version {
-            Err("something is new: raise ClusterVersion::LATEST, and write it only then".into())
+            Err("something is new: raise ClusterVersion::LATEST".into())
         } else {
             Ok(())
         }

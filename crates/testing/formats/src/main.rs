@@ -47,7 +47,7 @@ impl Format {
         peers.lines.insert(samples::frame());
         [
             Self::new("disk.txt", "FORMAT in checksummed.rs", kore_storage::FORMAT, disk),
-            Self::new("peers.txt", "VERSION in handshake.rs", PEER_MAGIC[4].into(), peers),
+            Self::new("peers.txt", "ClusterVersion::LATEST", PEER_MAGIC[4].into(), peers),
         ]
     }
 

@@ -144,7 +144,6 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
             Invalid::CostsMajority { .. } => "Bring the silent node back, or let it be replaced.",
             Invalid::Unauthenticated => "Give a valid token with --token-file or KORE_TOKEN.",
             Invalid::PermissionDenied { .. } => "An admin can grant it with `kore user grant`.",
-            Invalid::NeedsUpgrade { .. } => "See `kore cluster version`.",
             Invalid::TooLarge { .. }
             | Invalid::UnknownPartition { .. }
             | Invalid::IdFromFuture

@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads};
-use kore_control::ClusterVersion;
 use kore_model::{Instant, LogIndex, NodeId, NotAttempted, PartitionId};
 use kore_partition::{ApplyOutput, Partition, TimeBounds};
 
@@ -310,9 +309,7 @@ impl PartitionReplica {
             self.raft.set_state_log_id(self.applier.last_applied());
             let state = self.applier.last_applied();
             self.applier.name_epoch(|| self.raft.first_term_of_epoch(state), cx.effects);
-            if cx.state.map.cluster_version >= ClusterVersion::SAVED_TERMS {
-                self.applier.record_history(&mut self.raft);
-            }
+            self.applier.record_history(&mut self.raft);
             if !self.raft.is_proven() {
                 self.recovered_to = self.raft.log_end().index;
             }
@@ -411,10 +408,7 @@ impl PartitionReplica {
         if self.is_writing_empty_checkpoint {
             let empty = Partition::new(self.id(), cx.state.map.settings.id_window);
             let gap = self.raft.divergence().expect("only a replica that has diverged starts over");
-            match cx.state.map.cluster_version >= ClusterVersion::SAVED_TERMS {
-                true => _ = self.applier.start_over(gap, empty),
-                false => self.applier.replace_with_empty(empty),
-            }
+            self.applier.start_over(gap, empty);
             self.applier.leave_epoch(cx.effects);
             self.checkpoints.begin(&mut self.applier.partition, cx);
             return false;

@@ -49,6 +49,8 @@ pub(super) struct ControlReplica {
     restored: (Term, u64),
     /// The same for the last rival map that we proposed to supersede.
     superseded: (Term, u64),
+    /// The term in which we proposed a [`MetadataChange::Upgrade`], unless a Restore has followed it.
+    upgraded: Term,
 }
 
 /// A proposed change whose caller is waiting for the result.
@@ -74,6 +76,7 @@ impl ControlReplica {
             drops: BTreeMap::new(),
             restored: (Term(0), 0),
             superseded: (Term(0), 0),
+            upgraded: Term(0),
         }
     }
 
@@ -159,15 +162,10 @@ impl ControlReplica {
         deadline: Instant,
         cx: &mut Context,
     ) {
-        self.restore_newer_map(cx);
-        let is_whole_log = self.replica.as_ref().is_some_and(|it| it.log_end().index == self.index);
-        let is_busy = self.waiting.len() >= WAITING_MAX
-            || self.map.must_delay(&proposal.change, is_whole_log);
+        self.propose_first_changes(cx);
+        let is_busy = self.waiting.len() >= WAITING_MAX;
         match &mut self.replica {
             Some(replica) if replica.can_propose() && !is_busy => {
-                if let Err(why) = self.map.check_loggable(&proposal.change) {
-                    return cx.refuse(caller, why.into());
-                }
                 propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(PendingChange {
@@ -232,9 +230,9 @@ impl ControlReplica {
 
     /// Takes our map past the version of a rival one, if we lead. Every node then takes ours.
     pub fn supersede(&mut self, rival: u64, cx: &mut Context) {
+        self.upgrade(cx);
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        let is_allowed = self.map.cluster_version >= ClusterVersion::SAFE_RECOVERY;
-        if is_allowed && rival >= self.map.version && (replica.term(), rival) > self.superseded {
+        if rival >= self.map.version && (replica.term(), rival) > self.superseded {
             self.superseded = (replica.term(), rival);
             let change = MetadataChange::Supersede(rival);
             propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
@@ -250,7 +248,7 @@ impl ControlReplica {
             self.clear_state();
             self.update_snapshot_state();
         }
-        self.restore_newer_map(cx);
+        self.propose_first_changes(cx);
         self.replica.iter_mut().for_each(|replica| replica.advance_rebuild(cx));
         while let Some(ready) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
             if let Some((_, state)) = &ready.snapshot {
@@ -346,8 +344,26 @@ impl ControlReplica {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         let restoring = (replica.term(), cx.state.map.version);
         if restoring.1 > self.map.version && restoring > self.restored {
-            self.restored = restoring;
+            (self.restored, self.upgraded) = (restoring, Term(0));
             let change = MetadataChange::Restore(ClusterMap::clone(&cx.state.map).into());
+            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+        }
+    }
+
+    /// Proposes what a leader must log before any other change. The upgrade comes last, because a
+    /// restored map may be of an earlier cluster version.
+    fn propose_first_changes(&mut self, cx: &mut Context) {
+        self.restore_newer_map(cx);
+        self.upgrade(cx);
+    }
+
+    /// Raises the cluster version to this release's, if we lead.
+    fn upgrade(&mut self, cx: &mut Context) {
+        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
+        let version = self.map.cluster_version.min(cx.state.map.cluster_version);
+        if version < ClusterVersion::LATEST && self.upgraded != replica.term() {
+            self.upgraded = replica.term();
+            let change = MetadataChange::Upgrade(ClusterVersion::LATEST);
             propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
         }
     }

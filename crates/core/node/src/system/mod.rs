@@ -667,7 +667,7 @@ impl SystemWorker {
         if mark.proven && !std::mem::replace(&mut self.was_proven, true) {
             cx.effects.push(Effect::Proven);
         }
-        if !(mark.proven && self.on_probation.is_empty()) && has_mark_scopes(map) {
+        if !(mark.proven && self.on_probation.is_empty()) {
             let scope = WalRecord::MarkScope(self.mark_scope(cx).into());
             cx.state.wal.append(GroupId::Control, &scope);
         }
@@ -734,10 +734,6 @@ impl SystemWorker {
             act(replica);
         }
     }
-}
-
-fn has_mark_scopes(map: &ClusterMap) -> bool {
-    map.cluster_version >= ClusterVersion::MARK_SCOPES
 }
 
 /// Gives a message to every worker of the node, this one first.

@@ -1,6 +1,6 @@
 //! What a node says about itself to other nodes.
 
-use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterVersion, DiskId};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, DiskId};
 use serde::{Deserialize, Serialize};
 
 /// A node's identity, address and cluster map, with which it answers other nodes during bootstrap.
@@ -14,8 +14,6 @@ pub struct NodeInfo {
     pub map: Option<ClusterMap>,
     /// The members that it has found at other addresses than its map gives.
     pub routes: Vec<(DiskId, String)>,
-    /// The highest cluster version that it can follow.
-    pub max_version: ClusterVersion,
     /// Whether its cluster never takes a second node.
     pub is_single_node: bool,
 }

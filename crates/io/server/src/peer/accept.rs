@@ -131,11 +131,6 @@ async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<H
     if map.is_retired(dialer.node) {
         return Ok(Some(HelloResponse::Retired));
     }
-    // A node whose map is behind must not be sent what it cannot read.
-    peers.node.stop_unless_it_follows(dialer.target_version);
-    if dialer.max_version < map.target_cluster_version {
-        return Ok(Some(HelloResponse::TooOld(map.target_cluster_version)));
-    }
     let known = addresses.of(&map, dialer.node);
     let has_moved = known.as_ref() != Some(&dialer.address);
     match (peers.fence.compare(dialer.node, dialer.epoch), map.members.get(&dialer.node)) {

@@ -169,8 +169,6 @@ async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accept
             accepted_before,
             echo: None,
             address,
-            target_version: map.target_cluster_version,
-            max_version: map.target_cluster_version,
         };
         let (address, hello) = (&map.members[&NodeId(2)].address, Hello::Envelopes(sender));
         let _open = handshake::dial(&ends[0].peers.node.security, address, &hello).await.unwrap();

@@ -32,8 +32,6 @@ pub async fn dial(
         accepted_before: peers.fence.previous(peer),
         echo: peers.rollback.echo_for(peer),
         address: peers.address.clone(),
-        target_version: map.target_cluster_version,
-        max_version: peers.node.max_version,
     });
     let (socket, response) =
         handshake::dial(&peers.node.security, &address, &hello).await.inspect_err(|error| {
@@ -57,9 +55,6 @@ pub async fn dial(
         HelloResponse::Retired => _ = peers.node.retired_by.send_replace(Some(address)),
         HelloResponse::Fenced(later) => peers.fence.stop(later, peer).await,
         HelloResponse::Duplicate => halt(Error::Duplicate),
-        HelloResponse::TooOld(needed) => {
-            halt(Error::TooOld { needed, max: peers.node.max_version })
-        }
         HelloResponse::Starting
         | HelloResponse::OtherNode
         | HelloResponse::NodeInfo(_)

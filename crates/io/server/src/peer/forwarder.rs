@@ -100,9 +100,6 @@ impl Forwarder {
 pub fn may_be_in_newer_map(invalid: &Invalid) -> bool {
     matches!(
         invalid,
-        Invalid::UnknownTable(_)
-            | Invalid::UnknownStream(_)
-            | Invalid::UnknownPartition { .. }
-            | Invalid::NeedsUpgrade { .. }
+        Invalid::UnknownTable(_) | Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. }
     )
 }

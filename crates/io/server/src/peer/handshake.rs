@@ -23,9 +23,9 @@ use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
 
-/// The version of the peer protocol. Raise it whenever an existing message changes its layout. No
-/// rolling upgrade crosses that, so prefer a new variant behind a cluster version.
-const VERSION: u8 = 6;
+/// The version of the peer protocol. It rises with the cluster version, so no node is ever sent a
+/// record that it cannot read.
+const VERSION: u8 = ClusterVersion::LATEST.0 as u8 + 2;
 /// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// Opens a connection on which anybody may ask what an empty node waits for. It needs no node's
@@ -82,10 +82,6 @@ pub struct DialerInfo {
     pub echo: Option<StampEcho>,
     /// Where the dialer listens, which the map may not have yet.
     pub address: String,
-    /// The target cluster version in the dialer's map.
-    pub target_version: ClusterVersion,
-    /// The highest cluster version that the dialer can follow.
-    pub max_version: ClusterVersion,
 }
 
 /// Whose envelopes a connection is for.
@@ -122,12 +118,24 @@ pub enum HelloResponse {
     Fenced(Epoch),
     /// Another process of the dialer's node answers at its address.
     Duplicate,
-    /// The dialer cannot follow this cluster version, which is the cluster's target.
-    TooOld(ClusterVersion),
     /// The response to `Relay`, once the connection leads to the member.
     Relaying,
     /// An empty node's response to `Order`.
     Waiting(Option<Waiting>),
+}
+
+/// The error for a peer that speaks this version of the protocol.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the other node speaks version {0} of the peer protocol, and this one only version {VERSION}; \
+     run the same release of Kore on both"
+)]
+struct OtherVersion(u8);
+
+/// Whether a node answers at the address, with an earlier version of the protocol.
+pub async fn runs_earlier_release(security: &Security, address: &str) -> bool {
+    let Err(error) = dial(security, address, &Hello::GetNodeInfo).await else { return false };
+    matches!(error.downcast(), Ok(OtherVersion(version)) if version < VERSION)
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if
@@ -225,10 +233,7 @@ async fn receive<T: DeserializeOwned>(socket: &mut MaybeTlsStream, limit: usize)
     while frames.fill(&mut socket.take(frames.missing() as u64)).await? {
         if let Some(body) = frames.take()? {
             if version != VERSION {
-                return Err(malformed(format!(
-                    "the other node speaks version {version} of the peer protocol, and this one \
-                     only version {VERSION}; run the same release of Kore on both"
-                )));
+                return Err(io::Error::new(io::ErrorKind::InvalidData, OtherVersion(version)));
             }
             return postcard::from_bytes(body).map_err(malformed);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
-use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
 use kore_model::{NodeId, Term, Timestamp};
 use kore_node::{
     DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent, NodeConfig, WalPosition,
@@ -111,7 +111,6 @@ pub async fn native_listener(disk: DiskId) -> (Arc<NativeListener>, String) {
         seeds: Vec::new(),
         map: None,
         routes: Vec::new(),
-        max_version: ClusterVersion::LATEST,
         is_single_node: false,
     };
     let native_listener = Arc::new(NativeListener::new(info, Arc::default()));
@@ -217,8 +216,6 @@ async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, HelloResponse)
         accepted_before: None,
         echo: None,
         address: own_address(address).await,
-        target_version: ClusterVersion::LATEST,
-        max_version: ClusterVersion::LATEST,
     };
     handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, ClusterVersion, GroupId};
+use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
@@ -24,7 +24,6 @@ use crate::cluster::view::LocalView;
 use crate::os::clock;
 use crate::security::{Authorizer, Security};
 use crate::shared::flush_record::FlushRecordFile;
-use crate::{Error, halt};
 
 /// How long [`Node::current_map`] waits. It allows for an election in the control group.
 const CURRENT_MAP_TIMEOUT: Duration = Duration::from_secs(4);
@@ -69,8 +68,6 @@ pub struct Node {
     pub has_moved: AtomicBool,
     pub flush_record: Option<Arc<FlushRecordFile>>,
     pub network_delay: NetworkDelay,
-    /// The highest cluster version that this process can follow.
-    pub max_version: ClusterVersion,
 }
 
 impl Node {
@@ -88,7 +85,6 @@ impl Node {
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
-            max_version: ClusterVersion::LATEST,
             retired_by: watch::Sender::new(None),
             was_ready: false.into(),
             // They are leaked, so that each call in flight can refer to one without a reference
@@ -146,11 +142,6 @@ impl Node {
         warn!(original_is_gone, "an operator declares that this disk has forgotten nothing");
         self.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
         Ok(())
-    }
-
-    /// Ends the process if it is too old for a cluster whose target is `needed`.
-    pub fn stop_unless_it_follows(&self, needed: ClusterVersion) {
-        Error::check_version(needed, self.max_version).unwrap_or_else(|error| halt(error));
     }
 
     /// Asks the control group whether the node's map is current. [`LocalView::map_current_at`] gives

@@ -181,8 +181,7 @@ fn maps(responses: &[Option<NodeInfo>]) -> impl Iterator<Item = &ClusterMap> {
 #[cfg(test)]
 mod tests {
     use kore_control::{
-        ClusterId, ClusterSettings, ClusterVersion, DiskId, MetadataChange, MetadataProposal,
-        NodeState,
+        ClusterId, ClusterSettings, DiskId, MetadataChange, MetadataProposal, NodeState,
     };
 
     use super::*;
@@ -202,7 +201,6 @@ mod tests {
             seeds,
             map: None,
             routes: Vec::new(),
-            max_version: ClusterVersion::LATEST,
             is_single_node: false,
         }
     }

@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kore_control::{ClusterSettings, ClusterVersion};
+use kore_control::ClusterSettings;
 use kore_kafka::BrokerConfig;
 use serde::Deserialize;
 
@@ -151,10 +151,6 @@ pub struct ServeArgs {
     /// packets [default: auto]
     #[arg(long, value_name = "WHEN")]
     pub fast_gets: Option<FastGets>,
-    /// Follow no cluster version above this, as an older release would. A new cluster starts at it
-    /// [default: the latest]
-    #[arg(long, value_name = "N")]
-    pub max_cluster_version: Option<NonZero<u32>>,
     /// Turn security on, with this node's directory from `kore certs`. Every port then needs TLS
     /// and a login. Changes to the files are picked up within a second
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
@@ -241,7 +237,6 @@ pub struct ServerConfig {
     pub fast_gets: FastGets,
     pub settings: ClusterSettings,
     pub given_settings: GivenSettings,
-    pub max_version: ClusterVersion,
 }
 
 impl ServeArgs {
@@ -313,10 +308,6 @@ impl ServeArgs {
             open_probes: self.open_probes || file.open_probes,
             certs,
             insecure,
-            max_version: (self.max_cluster_version.or(file.max_cluster_version))
-                .map_or(ClusterVersion::LATEST, |it| {
-                    ClusterVersion(it.get()).min(ClusterVersion::LATEST)
-                }),
             audit_dir: self.audit_dir.or(file.audit_dir).unwrap_or_else(|| data_dir.join("audit")),
             seeds,
             single_node,

@@ -38,7 +38,7 @@ pub struct ClusterMembership {
 impl ClusterMembership {
     pub fn new(node: NodeId, map: ClusterMap) -> Self {
         let is_single_node = map.members.len() == 1 && map.is_formed();
-        Self { node, min_version: map.target_cluster_version, is_single_node, map }
+        Self { node, min_version: ClusterVersion::LATEST, is_single_node, map }
     }
 }
 

@@ -72,22 +72,16 @@ pub async fn find_cluster(
         let order = listener.callers.order();
         let (why, found) = match bootstrap::decide(me, &responses, &callers, order.as_ref()) {
             BootstrapStep::Found(founders) => {
-                let versions = responses.iter().flatten().map(|seed| seed.max_version);
-                let map = ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
-                return Ok(map.founded_at(versions.fold(me.max_version, Ord::min)));
+                return Ok(ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders));
             }
             BootstrapStep::NewDiskId => return Err(Error::CopiedWhileEmpty),
-            BootstrapStep::Adopt(map) => return check_version(me, map).map(|()| map.clone()),
-            BootstrapStep::Join(map) => {
-                check_version(me, map)?;
-                match request_admission(me, map, security).await {
-                    Ok(map) => return check_version(me, &map).map(|()| map),
-                    Err(why) => (why, Some(map)),
-                }
-            }
+            BootstrapStep::Adopt(map) => return Ok(map.clone()),
+            BootstrapStep::Join(map) => match request_admission(me, map, security).await {
+                Ok(map) => return Ok(map),
+                Err(why) => (why, Some(map)),
+            },
             BootstrapStep::Wait(reason, found) => (reason.to_string(), found),
         };
-        found.into_iter().try_for_each(|map| check_version(me, map))?;
         let awaited = match found.map(|map| map.node_at(&me.address)) {
             None => Awaited::Init,
             Some(Some(_)) => Awaited::Replace,
@@ -107,10 +101,6 @@ pub async fn find_cluster(
         let maps = responses.iter().flatten().filter_map(|it| it.map.as_ref());
         sleep(backoff.next(maps.map(|map| map.ring.len()).fold(expected, usize::max))).await;
     }
-}
-
-fn check_version(me: &NodeInfo, map: &ClusterMap) -> Result<(), Error> {
-    Error::check_version(map.target_cluster_version, me.max_version)
 }
 
 /// Asks the seeds whether this node is retired, until it has been ready. If all the peers that its

@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
-use kore_control::{DiskId, NodeVersions};
+use kore_control::{ClusterVersion, DiskId};
 use kore_model::NodeId;
 use kore_node::{DiskState, Incarnation, NodeConfig, Worker};
 use kore_storage::{
@@ -148,7 +148,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         seeds: options.seeds.clone(),
         map: None,
         routes: Vec::new(),
-        max_version: options.max_version,
         is_single_node: false,
     };
     let listener = Arc::new(NativeListener::new(info, security.clone()));
@@ -161,7 +160,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let was_single_node = identity.membership.as_ref().map(|it| it.is_single_node);
     let (membership, wal) = match identity.membership {
         Some(mut membership) => {
-            Error::check_version(membership.min_version, options.max_version)?;
+            version::check(membership.min_version)?;
             if membership.is_single_node && options.single_node == Some(false) {
                 return Err(Error::SingleNodeForGood);
             }
@@ -174,6 +173,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
                 &membership.map,
             ));
             checked.map_err(Error::IdentityMismatch)?;
+            let me = listener.node_info();
+            runtimes.peers.block_on(version::mark(&*disk, &mut membership, &me, &security))?;
             Wal::claim(&*disk, membership.map.cluster.0)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
@@ -188,7 +189,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             (membership, wal)
         }
     };
-    let ClusterMembership { node: id, map, min_version, is_single_node } = membership.clone();
+    let ClusterMembership { node: id, map, is_single_node, .. } = membership.clone();
     options.given_settings.check(map.settings)?;
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
@@ -209,12 +210,11 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
     events.await_replay();
-    version::choose_salt(&events, min_version);
+    events.set_salt(Some(rand::random()));
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
-    node.max_version = options.max_version;
     node.has_moved = has_moved.into();
     node.flush_record = record.map(Arc::new);
     let node = Arc::new(node);
@@ -293,8 +293,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(probe::run(node.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
-    let versions = NodeVersions { min: min_version, max: options.max_version };
-    runtimes.peers.spawn(version::follow(node.clone(), disk, versions));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));
     runtimes.peers.spawn(joining::stop_when_retired(node.clone()));
@@ -313,7 +311,7 @@ async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, ka
     while !node.is_ready()
         || !node.view.map().advertises(node.id, &kafka)
         || node.view.map().node_at(&address) != Some(node.id)
-        || node.view.map().members[&node.id].versions.max != node.max_version
+        || node.view.map().cluster_version < ClusterVersion::LATEST
         || is_taking_over(&node, &api).await
     {
         tokio::time::sleep(READY_POLL).await;

@@ -1,55 +1,66 @@
-//! A node's part in an upgrade: it reports the cluster versions that it can follow, and marks its
-//! data directory with the cluster's target. [`kore_control::ClusterVersion`] has the rules.
+//! A node's part in an upgrade: it marks its data directory with this release's cluster version.
+//! [`kore_control::ClusterVersion`] has the rules.
 //!
-//! The mark is synced before it is reported, because the report lets other nodes send us what an
-//! older release cannot read.
+//! - The mark is synced before anything else is written, so no earlier release meets a newer record.
+//! - It is not made while a peer runs an earlier release. The two cannot talk, so an operator who
+//!   restarts one node at a time would be left with a node that can neither serve nor go back.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-use kore_control::{ClusterVersion, MetadataChange, MetadataProposal, NodeVersions};
-use kore_storage::{Disk, EventStore};
-use tokio::task::spawn_blocking;
+use futures::future::join_all;
+use kore_control::ClusterVersion;
+use kore_storage::Disk;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::identity::Identity;
-use super::joining::{Backoff, propose};
-use crate::shared::node::Node;
+use super::identity::{ClusterMembership, Identity};
+use crate::Error;
+use crate::cluster::node_info::NodeInfo;
+use crate::peer::handshake;
+use crate::security::Security;
 
-/// Gives new event segments a salt, if the directory's mark keeps out the releases that would take
-/// them for damaged.
-pub fn choose_salt(events: &EventStore, mark: ClusterVersion) {
-    events.set_salt((mark >= ClusterVersion::SALTED_SEGMENTS).then(rand::random));
+const POLL: Duration = Duration::from_secs(1);
+
+/// Refuses a directory that a later release has marked.
+pub fn check(mark: ClusterVersion) -> Result<(), Error> {
+    let max = ClusterVersion::LATEST;
+    if mark > max { Err(Error::TooOld { needed: mark, max }) } else { Ok(()) }
 }
 
-/// Keeps the mark and the node's entry in the map right, for ever. A late report from an earlier
-/// process may undo ours.
-pub async fn follow(node: Arc<Node>, disk: Arc<dyn Disk>, mut versions: NodeVersions) {
-    let mut backoff = Backoff::default();
-    loop {
-        let map = node.view.map();
-        let target = map.target_cluster_version;
-        assert!(target <= versions.max, "a node stops before it installs such a map");
-        if versions.min < target {
-            let disk = disk.clone();
-            let marking = spawn_blocking(move || Identity::mark(&*disk, target));
-            match marking.await.expect("a panic ends the process") {
-                Ok(()) => {
-                    info!(version = %target, "marked the data directory with the cluster version");
-                    versions.min = target;
-                    choose_salt(&node.events, target);
-                    continue;
-                }
-                // The disk may be full. The node can serve on at the old version.
-                Err(error) => warn!(%error, "cannot mark the data directory for the upgrade"),
-            }
-        } else if map.members[&node.id].versions == versions {
-            node.view.map_after(map.version).await;
-            continue;
-        } else {
-            let change = MetadataChange::ReportVersions { node: node.id, versions };
-            propose(&node.security, &map, MetadataProposal { token: rand::random(), change }).await;
-        }
-        sleep(backoff.next(map.ring.len())).await;
+/// Marks a directory that an earlier release wrote. It may wait for ever for that release to stop.
+pub async fn mark(
+    disk: &dyn Disk,
+    membership: &mut ClusterMembership,
+    me: &NodeInfo,
+    security: &Security,
+) -> Result<(), Error> {
+    let (from, to) = (membership.min_version, ClusterVersion::LATEST);
+    if from == to {
+        return Ok(());
     }
+    let members = membership.map.nodes().map(|(_, member)| &member.address);
+    let peers: BTreeSet<_> = members.chain(&me.seeds).collect();
+    while let Some(address) = find_earlier_release(&peers, security).await {
+        warn!(
+            %address,
+            "waiting, because a node there runs an earlier release. This upgrade needs all nodes \
+             stopped. Nothing has been changed, so this node can still go back"
+        );
+        sleep(POLL).await;
+    }
+    Identity::mark(disk, to)?;
+    membership.min_version = to;
+    info!(%from, %to, "marked the data directory with the new cluster version");
+    Ok(())
+}
+
+async fn find_earlier_release<'a>(
+    peers: &BTreeSet<&'a String>,
+    security: &Security,
+) -> Option<&'a String> {
+    let ask = async |&address: &&'a String| {
+        handshake::runs_earlier_release(security, address).await.then_some(address)
+    };
+    join_all(peers.iter().map(ask)).await.into_iter().flatten().next()
 }

@@ -301,10 +301,7 @@ impl WorkerDriver {
             Effect::Map(map) if map.is_retired(node.id) => {
                 halt(Error::IdentityMismatch(IdentityMismatch::Retired))
             }
-            Effect::Map(map) => {
-                node.stop_unless_it_follows(map.target_cluster_version);
-                node.view.set_map(map);
-            }
+            Effect::Map(map) => node.view.set_map(map),
             Effect::Compaction { from: to, progress } => {
                 let progress = node.events.hear_progress(to, progress);
                 if !progress.is_empty() {

@@ -71,6 +71,16 @@ impl Checkpointer {
 }
 
 impl Cluster {
+    /// Rewrites a stopped host's checkpoints as cluster version 2 wrote them.
+    pub fn strip_term_histories(&mut self, host: HostId) {
+        let (Checkpointer { files, .. }, (loaded, _)) =
+            self.open_checkpoints(host).expect("its disk is sound");
+        for (partition, blocks) in loaded {
+            let stripped = blocks.iter().map(|it| kore_partition::without_term_history(it).into());
+            files.save(partition, true, &Vec::from_iter(stripped), true).expect("it has room");
+        }
+    }
+
     pub(super) fn open_checkpoints(&mut self, host: HostId) -> Option<(Checkpointer, Files)> {
         let opened = Checkpoints::open(Arc::new(self[host].disk.clone())).and_then(|files| {
             let load =

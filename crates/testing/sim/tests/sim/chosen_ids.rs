@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::{ClusterMap, ClusterVersion};
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{
     Add, Batch, CopyDate, Expect, Key, PartitionId, Request, RequestId, Response, limits,
 };
-use kore_node::Job;
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, OperationId, Shape, TABLE, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -179,19 +177,6 @@ fn a_late_copy_of_an_order_gives_up_no_newer_id() -> Judgement {
     world.run_for(limits::COPY_DELAY + limits::TIMEOUT + 10 * SECOND)?;
     run(&mut world, "pay", FOR_EVER, pay)?;
     assert_eq!(counter(&mut world)?, "1");
-    Ok(())
-}
-
-/// An older build would store the order as a row, and so differ from its peers.
-#[test]
-fn an_order_needs_its_cluster_version() -> Judgement {
-    let mut map = ClusterMap::clone(cluster()?.cluster.map());
-    let order = ForgetOrder { what: Forget::Values, kept_longer_than: Duration::ZERO };
-    let batch = order.batches(&map.catalog).remove(0);
-    let request = Request::Batch(batch.with_id(RequestId::chosen("order".into(), KEEP)));
-    assert!(Job::new(&map, &request).is_ok());
-    map.cluster_version = ClusterVersion::ESCROW;
-    assert!(Job::new(&map, &request).is_err());
     Ok(())
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kore_control::ClusterVersion;
 use kore_model::{
     Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response, Scan,
 };
@@ -10,7 +9,7 @@ use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wa
 
 use crate::leases::{
     HOUR, HOUR_MS, MINUTE, MONTH_MS, SECOND, accept, are_all, claim, has, keeps_time,
-    lasts_a_minute, put, reboot_two_of_three, restart_all, set_clocks, waits, with_a_key,
+    lasts_a_minute, put, restart_all, set_clocks, waits, with_a_key,
 };
 
 /// A rack loses power, and comes back before its uplink does, with a bad source of time.
@@ -291,17 +290,6 @@ fn expiry_error(world: &mut World) -> Judgement<Duration> {
     let answer = world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)?;
     let Response::Row(Some(row)) = answer else { panic!("{answer:?}") };
     Ok(wall_clock(made + MINUTE) - row.expires.unwrap())
-}
-
-/// Its logs cannot hold a doubt, so nothing would wait for a key that has expired in the stop.
-#[test]
-fn a_majority_ends_a_short_stop_below_cluster_version_3() -> Judgement {
-    let shape = Shape { cluster_version: ClusterVersion::ESCROW, ..Shape::plain(3, 1) };
-    let mut world = World::new(shape, 0)?;
-    world.run_for(3 * SECOND)?;
-    let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-    reboot_two_of_three(&mut world, 10 * SECOND)?;
-    lasts_a_minute(&mut world, made, &answer)
 }
 
 #[test]

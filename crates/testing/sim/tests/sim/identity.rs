@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_control::{ClusterVersion, DiskId, GroupId, MetadataChange, PlacementChange};
+use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_sim::{
     CALL_TIMEOUT, Delivery, Endpoint, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World,
@@ -502,50 +502,4 @@ fn a_second_copy_does_not_go_on_once_the_peer_of_the_first_has_died() -> Judgeme
     world.cluster.start(A);
     assert!(!wins(Some(world.call(claim(&world, "claim"), CALL_TIMEOUT)?)));
     world.recover_and_judge()
-}
-
-#[test]
-fn a_leaving_voter_is_not_replaced_below_cluster_version_3() -> Judgement {
-    let mut world = with_a_newcomer_that_gets_nothing(ClusterVersion(2))?;
-    start_move(&mut world, [1, 2, 4])?;
-    world.cluster.unmount(C);
-    world.cluster[C].is_taken_for_lost = true;
-    world.cluster.start(C);
-    world.run_for(A_WHILE)?;
-    world.cluster.mount(C);
-    world.cluster.start(C);
-    world.expect("C is back", |world| members(world) == [1, 2, 3, 4])?;
-    world.run_for(A_WHILE)?;
-    assert!(world.cluster.map().partitions[0].is_held_by(NodeId(3)));
-
-    world.cluster.wipe_disk(A);
-    world.recover_and_judge()
-}
-
-/// The replacement was admitted by a map from before the move, which may still be uncommitted.
-#[test]
-fn below_cluster_version_3_no_replacement_overtakes_a_move() -> Judgement {
-    for gap in [Duration::from_millis(5), A_WHILE] {
-        let mut world = with_a_newcomer_that_gets_nothing(ClusterVersion(2))?;
-        world.cluster.hosts().for_each(|host| world.cluster[host].sync_micros = 20_000..30_000);
-        let (address, members) = (C.to_string(), world.cluster.map().ring.clone());
-        let replace =
-            MetadataChange::Replace { disk: DiskId(9), address, rack: "".into(), members };
-        let change = PlacementChange { group: P0, after: 0, to: [1, 2, 4].map(NodeId).into() };
-        world.begin_alter_cluster(0, MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT);
-        world.run_for(gap)?;
-        world.alter_cluster(replace, CALL_TIMEOUT)?;
-        assert_eq!(world.cluster.map().partitions[0].leaving, [NodeId(3)]);
-    }
-    Ok(())
-}
-
-fn with_a_newcomer_that_gets_nothing(cluster_version: ClusterVersion) -> Judgement<World> {
-    let mut world = World::new(Shape { churns: true, cluster_version, ..Shape::plain(4, 1) }, 0)?;
-    commit(&mut world, "before")?;
-    world.cluster.network.intercept(|packet| {
-        let is_lost = packet.to == NodeId(4) && packet.envelope.group() == P0;
-        if is_lost { Delivery::Drop } else { Delivery::Pass }
-    });
-    Ok(world)
 }

@@ -51,4 +51,5 @@ mod trust_disk_events;
 mod trust_disk_tables;
 mod trust_in_a_move;
 mod trusted;
+mod upgrades;
 mod wide_failover;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_control::{ClusterVersion, GroupId, MetadataChange, NodeState};
+use kore_control::{GroupId, MetadataChange, NodeState};
 use kore_model::{Batch, Key, NodeId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -472,7 +472,7 @@ fn two_maps_of_one_version_do_not_stay_different() -> Judgement {
 #[test]
 fn the_trusted_node_can_restart_while_the_others_start_over() -> Judgement {
     let shape = Shape { log_bytes: SMALL_LOG, segment_bytes: 4096, ..Shape::plain(3, 1) };
-    let mut world = world_of(Shape { cluster_version: ClusterVersion(2), ..shape }, 0)?;
+    let mut world = world_of(shape, 0)?;
     // A founder with an empty log takes itself for a voter, and so is not counted as incomplete.
     for host in [B, C] {
         world.cluster.wipe_disk(host);
@@ -500,6 +500,7 @@ fn the_trusted_node_can_restart_while_the_others_start_over() -> Judgement {
     world.cluster.cut_power(B);
     world.cluster.put_back(A, &checkpointed);
     world.cluster.put_back_log(A, &copy);
+    [A, B, C].into_iter().for_each(|host| world.cluster.strip_term_histories(host));
     trust(&mut world, [A, C])?;
 
     // Neither gets its snapshot before A restarts, as when they wait for their turn to transfer.

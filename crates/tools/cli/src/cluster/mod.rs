@@ -106,16 +106,14 @@ pub enum Verb {
     /// Show the cluster version, and the versions that each node can follow
     #[command(after_help = "Example:\n  kore cluster version")]
     Version,
-    /// Make a rolling upgrade final: raise the cluster version, if every node can follow
-    #[command(after_help = format!(
-        "Warning: {}\n\nExample:\n  kore cluster upgrade --yes", version::WARNING
-    ))]
+    /// Check that an upgrade is complete. The cluster version rises by itself
+    #[command(after_help = "Example:\n  kore cluster upgrade")]
     Upgrade {
-        /// The cluster version [default: the highest that any node can follow]
+        /// The lowest cluster version that will do [default: this program's]
         #[arg(long, value_name = "VERSION")]
         to: Option<u32>,
-        /// You will not need to roll back
-        #[arg(long)]
+        /// Has no effect
+        #[arg(long, hide = true)]
         yes: bool,
     },
 }
@@ -149,8 +147,8 @@ impl Verb {
             Self::Forget(order) => order.run(&connection.open().await?, output).await,
             Self::Recover(recover) => recover.run(&connection.open().await?, output).await,
             Self::Version => version::show(&connection.open().await?, output).await,
-            Self::Upgrade { to, yes } => {
-                version::upgrade(to, yes, &connection.open().await?, output).await
+            Self::Upgrade { to, .. } => {
+                version::upgrade(to, &connection.open().await?, output).await
             }
             Self::TrustDisk(trust) => trust.run(connection, output).await,
         }

@@ -1,28 +1,16 @@
 //! `kore cluster version` and `kore cluster upgrade`.
 
 use std::fmt;
-use std::time::{Duration, Instant};
 
 use kore_client::Client;
 use kore_control::{ClusterMap, ClusterVersion};
-use kore_model::{NodeId, NotAttempted};
+use kore_model::NodeId;
 use serde::Serialize;
-use tokio::time::sleep;
 
-use crate::confirm::confirm;
-use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns};
 
-pub const WARNING: &str = "\
-This cannot be undone. Afterwards no node can go back to a release that lacks the new cluster version.";
-
-const POLL: Duration = Duration::from_millis(100);
-/// Each node has only to write one small file, and to report that.
-const MARK_TIMEOUT: Duration = Duration::from_secs(60);
-/// A node that has restarted reports its versions within a second of the control group having a leader.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The cluster's version, and those that its nodes last reported.
+/// The cluster's version, and those with which its nodes can work.
 #[derive(Serialize)]
 struct Versions {
     cluster_version: ClusterVersion,
@@ -42,64 +30,20 @@ pub async fn show(client: &Client, output: Output) -> Result<(), Failure> {
     Ok(output.print(&Versions::of(&*client.latest_map().await?))?)
 }
 
-/// By default it aims for the newest node's version, so that an older node is an error and is named.
-pub async fn upgrade(
-    to: Option<u32>,
-    is_sure: bool,
-    client: &Client,
-    output: Output,
-) -> Result<(), Failure> {
-    let mut map = client.latest_map().await?;
-    // With nothing to raise it to, the reports may be from before the nodes were restarted.
-    let deadline = Instant::now() + REPORT_TIMEOUT;
-    while to.is_none()
-        && newest(&map) == map.cluster_version
-        && newest(&map) < ClusterVersion::LATEST
-    {
-        if Instant::now() > deadline {
-            let why = format!(
-                "no node has reported that it can follow a cluster version above {}",
-                map.cluster_version
-            );
-            return Err(Failure::new(Kind::NotAttempted, why)
-                .advise("Nothing was changed. Repeat this once the nodes run the new release."));
-        }
-        sleep(POLL).await;
-        map = client.latest_map().await?;
-    }
-    let target = to.map_or(newest(&map), ClusterVersion);
-    if target != map.target_cluster_version {
-        let refused = |why| kore_client::Error::NotAttempted(NotAttempted::Invalid(why));
-        map.check_upgrade(target).map_err(refused)?;
-        if !is_sure {
-            confirm(&format!("raising the cluster version to {target}"), WARNING, "upgrade")?;
-        }
-        // The map takes seconds to show that a node is silent.
-        let status = super::status(client).await?;
-        if let Some(absent) = status.members.iter().find(|it| it.status.is_err()) {
-            let why = format!("node {} does not answer", absent.node);
-            return Err(Failure::new(Kind::NotAttempted, why)
-                .advise("Nothing was changed. Start the node, or remove it."));
-        }
-        client.raise_cluster_version(target).await?;
-    }
-    let deadline = Instant::now() + MARK_TIMEOUT;
-    while map.cluster_version < target {
-        if let Some(node) = map.nodes_before_target().next().filter(|_| Instant::now() > deadline) {
-            let why = format!("node {node} has yet to mark its directory with version {target}");
-            return Err(Failure::new(Kind::Unknown, why)
-                .advise("The upgrade finishes by itself once that node runs the new release.")
-                .advise(CHECK_NODES));
-        }
-        sleep(POLL).await;
-        map = client.latest_map().await?;
+/// Fails unless the cluster has reached the version. A leader of the control group raises the version
+/// before it logs anything else, so the latest map already shows that.
+pub async fn upgrade(to: Option<u32>, client: &Client, output: Output) -> Result<(), Failure> {
+    let map = client.latest_map().await?;
+    let (current, wanted) =
+        (map.cluster_version, to.map_or(ClusterVersion::LATEST, ClusterVersion));
+    if current < wanted {
+        let why = format!("the nodes run a release with cluster version {current}, not {wanted}");
+        return Err(Failure::new(Kind::NotAttempted, why).advise(
+            "Nothing was changed. Stop all nodes, and start them with the new release. The version \
+             then rises by itself.",
+        ));
     }
     Ok(output.print(&Versions::of(&map))?)
-}
-
-/// The highest version that any node has reported, or the target if that is higher.
-fn newest(map: &ClusterMap) -> ClusterVersion {
-    map.nodes().map(|(_, member)| member.versions.max).fold(map.target_cluster_version, Ord::max)
 }
 
 impl Versions {
@@ -117,11 +61,7 @@ impl Versions {
 
 impl fmt::Display for Versions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "cluster version {}", self.cluster_version)?;
-        if self.target > self.cluster_version {
-            write!(f, ", rising to {}", self.target)?;
-        }
-        writeln!(f, "\n")?;
+        writeln!(f, "cluster version {}\n", self.cluster_version)?;
         let row = |it: &NodeRow| {
             [it.node.to_string(), it.address.clone(), it.min.to_string(), it.max.to_string()]
         };

@@ -479,22 +479,6 @@ async fn a_new_replica_serves_no_key_whose_tombstone_was_purged_before_compactio
     replace_a_replica_after_a_purge(false).await;
 }
 
-#[tokio::test]
-async fn a_new_replica_serves_no_purged_key_though_compaction_was_turned_off_at_version_2() {
-    let flags = vec!["--max-cluster-version=2".into()];
-    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
-    kore.client.create_stream("latest", Some(1), Retention::FOR_EVER).await.unwrap();
-    purge_a_tombstone(&kore).await;
-    kore.run("stream alter latest --compact=false --retention forever").text();
-    until("a replica has marked the stream", async || {
-        let catalog = &kore.client.latest_map().await.unwrap().catalog;
-        catalog.was_ever_compacted(&catalog.streams["latest"])
-    })
-    .await;
-    kore.nodes.wipe(2).unwrap();
-    expect_no_deleted_key_after_a_start(&mut kore, false).await;
-}
-
 /// Its replica takes no part until its map is as new as its peers'.
 #[tokio::test]
 async fn an_old_disk_whose_map_predates_compaction_serves_no_purged_key() {

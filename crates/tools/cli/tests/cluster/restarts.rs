@@ -379,8 +379,6 @@ async fn starts_again_and_waits_at(echo: fn(Stamp) -> StampEcho) {
             sent: Instant(u64::MAX),
         })),
         address: kore.nodes.address(2).into(),
-        target_version: map.target_cluster_version,
-        max_version: map.target_cluster_version,
     });
     assert!(greet(address, &hello).is_none());
 

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use kore_control::ClusterVersion;
 use kore_local::{Cluster, Options};
 use kore_stored::{BACKUPS, Contents, Fixture, NODES, ONCE_COMPACTED, PARTITIONS, Shell};
 use test_each_file::test_each_path;
@@ -35,9 +36,12 @@ impl Drop for LogsOnPanic {
 
 /// A fixture's directories, at new addresses. No node runs yet.
 pub fn unpack(archive: &Path) -> (Cluster, Fixture) {
-    let nodes =
+    let mut nodes =
         Cluster::prepare(Options { partitions: PARTITIONS, ..Kore::options(NODES) }).unwrap();
     let fixture = Fixture::unpack(archive, &nodes).unwrap();
+    // Other tests run copies of these disks meanwhile, and must not share their flush records.
+    let runtime_dir = format!("--runtime-dir={}", nodes.dir().display());
+    nodes.options_mut().flags.push(runtime_dir);
     (nodes, fixture)
 }
 
@@ -56,6 +60,7 @@ async fn open_years_later(archive: &Path) {
     nodes.options_mut().env = vec![
         ("LD_PRELOAD".into(), library.display().to_string()),
         ("FAKETIME".into(), format!("+{}", YEARS.as_secs())),
+        ("FAKETIME_DISABLE_SHM".into(), "1".into()),
         ("FAKETIME_DONT_FAKE_MONOTONIC".into(), "1".into()),
     ];
     check(&mut nodes, &fixture.directories, YEARS).await;
@@ -78,6 +83,8 @@ async fn check(nodes: &mut Cluster, contents: &Contents, ahead: Duration) {
     let shell = Shell::of(nodes);
     let _logs = LogsOnPanic((0..NODES).map(|node| nodes.log_file(node)).collect());
     backup::start(nodes);
+    let version = &shell.run("cluster version").unwrap()[0]["cluster_version"];
+    assert_eq!(version, ClusterVersion::LATEST.0, "it rises by itself");
     contents.check_reads(&shell, SystemTime::now() + ahead).unwrap();
     contents.check_unfinished(&shell).unwrap();
 
