@@ -1,7 +1,5 @@
 # Rolling upgrades
 
-From cluster version 4, [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) replaces all of this but the golden files.
-
 **A new format waits for a cluster version in the map. An operator raises it, and it takes effect once every node has
 marked its data directory. Golden files of traced layouts fail a change that has no version.**
 
@@ -52,3 +50,5 @@ entry, with escrow (`de2286e`) and its check in `Job::new` reverted, `PartitionC
 - A new field in an existing type, the map included, still needs a new format, and no code converts a directory.
 - The golden files do not show that a new variant is really guarded by its version, or that a new value inside a field of
   bytes has been listed. They leave out a backup's manifest, and the optional end of a consumer group's row.
+
+From cluster version 4, [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) replaces all of this but the golden files.

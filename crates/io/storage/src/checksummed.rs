@@ -11,8 +11,8 @@ use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"KORE";
 /// The version of everything in a data directory. Raise it whenever existing bytes of any file change
-/// their layout, and that includes the cluster's map and the records in the log. No rolling upgrade
-/// crosses that, so prefer a new variant behind a cluster version: see `CONTRIBUTING.md`.
+/// their layout, and that includes the records in the log. Stored data must open in every later
+/// release, so prefer a new variant: see `CONTRIBUTING.md`.
 pub const FORMAT: u32 = 4;
 
 /// Returns `bytes` with the format version before them and a checksum after them.
