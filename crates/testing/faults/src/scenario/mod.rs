@@ -187,6 +187,7 @@ impl Scenario {
         *lab.options() = usual;
         injected?;
         lab.heal()?;
+        lab.end_waits_for_a_lost_disk().await?;
         if matches!(
             self,
             Self::DiskLimit
