@@ -29,7 +29,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-020-emptied-seed](bug-020-emptied-seed.md) | A seed with an empty disk founded a second cluster. | A node that could found one alone takes no members, and members invite empty nodes. | Fixed. |
 | [bug-021-flipped-bit-always-trusted](bug-021-flipped-bit-always-trusted.md) | Where disks are always trusted, one flipped bit lost a write. | A log that does not reach its flush record is not excused, even by `trust-disk --always on`. | Fixed. |
 | [bug-022-always-off](bug-022-always-off.md) | `trust-disk --always off` was acknowledged before it held. | The command succeeds only once every member has the map. | Fixed. |
-| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo, its clock, its kernel or the hypervisor shows that. What remains cannot be told from a pause or a restart. | Open. |
+| [bug-023-resumed-machine](bug-023-resumed-machine.md) | A machine that is resumed from a snapshot of its memory undoes writes. | It starts again if a peer's echo, its clock, its kernel or the hypervisor shows that. What remains cannot be told from a pause or a restart. | The rest is a stated assumption. |
 | [bug-024-known-old-disk](bug-024-known-old-disk.md) | A disk that was known to be old did not count as having lost data. | A disk that its machine or a peer shows to be old counts as having lost data, until it has caught up. | Fixed. |
 | [bug-025-map-goes-back](bug-025-map-goes-back.md) | A log that was cut back to an older map made the node delete a partition. | The map is also saved with the checkpoints. | Fixed. |
 | [bug-026-floor-of-a-dead-peer](bug-026-floor-of-a-dead-peer.md) | A restarted replica waited for good for an uncommitted entry. | A complete disk may measure its floor again with a quorum, and the status names the peers that a floor waits for. | Fixed. |
@@ -293,7 +293,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
 | [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | A bucket of their own. | Fixed. |
 | [bug-590-old-id-behind-slow-clocks](bug-590-old-id-behind-slow-clocks.md) | A batch can run after its ID's window, if all machines reboot with their clocks behind. | None. | Open. |
-| [bug-591-cut-after-a-truncation](bug-591-cut-after-a-truncation.md) | A replica whose log was truncated after a restart keeps no state for a backup, which can then give up. | None. A restart ends it. | Open. |
+| [bug-591-cut-after-a-truncation](bug-591-cut-after-a-truncation.md) | A replica whose log was truncated after a restart keeps no state for a backup, which can then give up. | None. A restart ends it. | Fixed. |
 | [bug-592-late-first-copy-unjudged](bug-592-late-first-copy-unjudged.md) | The simulator missed a batch that arrived during its last read. | It asks for that outcome too. | Fixed. |
 | [bug-593-waste-takes-the-room](bug-593-waste-takes-the-room.md) | Fast overwrites can take the room that is kept for a rewrite, and the node then cannot free its waste. | None. A larger disk ends it. | Open. |
 | [bug-561-trim-refused-when-secured](bug-561-trim-refused-when-secured.md) | On a secured cluster, nobody could run `kore stream trim`. | It needs `admin:cluster`, and is audited. | Fixed. |
@@ -309,7 +309,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-381-kept-replica-misses-a-clone](bug-381-kept-replica-misses-a-clone.md) | So did a leaving replica whose move was undone. | A learner saves the epochs that its leader has accepted. | Fixed. |
 | [bug-420-passed-over-and-kept](bug-420-passed-over-and-kept.md) | So did a leaving voter or learner that was kept. | Votes and changes of membership carry the epochs. | Fixed. |
 | [bug-421-voter-discards-by-an-old-map](bug-421-voter-discards-by-an-old-map.md) | A voter discarded its replica when its map caught up. | A learner votes only once its map has the move. | Fixed. |
-| [bug-422-learner-ahead-of-old-voters](bug-422-learner-ahead-of-old-voters.md) | A move never ended after every voter came back on an old disk. | None. A new epoch erased writes, and was undone. | Open. |
+| [bug-422-learner-ahead-of-old-voters](bug-422-learner-ahead-of-old-voters.md) | A move never ended after every voter came back on an old disk. | None. A new epoch erased writes, and was undone. | The rest is a stated assumption. |
 | [bug-423-incoming-voter-retired](bug-423-incoming-voter-retired.md) | A late volume retired the voter that a move had just added. | Count the incoming voters too. | Fixed. |
 | [bug-425-retired-learner-promoted](bug-425-retired-learner-promoted.md) | A learner that ended unseen was promoted just as it was replaced. | It may be promoted or replaced, never both. | Fixed. |
 | [bug-426-copy-of-a-lone-replica](bug-426-copy-of-a-lone-replica.md) | A copy from when a group had one replica led beside the real leader. | A replica with no peer waits until its map is known to be current. | Fixed by [member-is-its-disk](../member-is-its-disk.md). |

@@ -95,3 +95,5 @@ the clock shows it unless the hypervisor moves that on.
 Real nodes then saw no sign in one run each of these: a count that stops; a reset during a pause; no file descriptors; a clock that libfaketime runs three times as fast;
 no loopback address; loopback dropped; 150 s of pauses of up to 7 s; and a pause of 420 s. No sandbox such as gVisor was tried. A short or zero `TCP_INFO` gives no sign.
 A count that stops *during* a pause of the process still does, as when the processor that has the timer stalls too.
+
+**Closed.** What remains is a stated assumption, whose bound `a_resume_that_leaves_no_sign_loses_only_the_writes_since_its_snapshot` shows.

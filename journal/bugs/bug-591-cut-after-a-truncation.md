@@ -16,3 +16,5 @@ so with three replicas the bug only leaves it fewer to fall back on.
 It has had no review, and a mistake there would bring back bug 263, in which a backup lacks events.
 
 **Test.** `a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut`, in `sim/tests/sim/backup.rs`, is expected to fail. `a_truncated_replica_that_has_restarted_again_keeps_the_state_at_a_cut` shows the remedy.
+
+**Fixed** with that line: the replica lowers `recovered_to` to the end of its log.

@@ -217,6 +217,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_AlterUser
 	//	*AlterClusterRequest_TrustDisks
 	//	*AlterClusterRequest_DeclareLost_
+	//	*AlterClusterRequest_ClearTornBatches
 	//	*AlterClusterRequest_RaiseClusterVersion
 	Change        isAlterClusterRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -391,6 +392,15 @@ func (x *AlterClusterRequest) GetDeclareLost() *AlterClusterRequest_DeclareLost 
 	return nil
 }
 
+func (x *AlterClusterRequest) GetClearTornBatches() *Unit {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_ClearTornBatches); ok {
+			return x.ClearTornBatches
+		}
+	}
+	return nil
+}
+
 func (x *AlterClusterRequest) GetRaiseClusterVersion() uint32 {
 	if x != nil {
 		if x, ok := x.Change.(*AlterClusterRequest_RaiseClusterVersion); ok {
@@ -467,6 +477,11 @@ type AlterClusterRequest_DeclareLost_ struct {
 	DeclareLost *AlterClusterRequest_DeclareLost `protobuf:"bytes,31,opt,name=declare_lost,json=declareLost,proto3,oneof"`
 }
 
+type AlterClusterRequest_ClearTornBatches struct {
+	// Declares that the torn batches that are known have been dealt with. It changes no data.
+	ClearTornBatches *Unit `protobuf:"bytes,32,opt,name=clear_torn_batches,json=clearTornBatches,proto3,oneof"`
+}
+
 type AlterClusterRequest_RaiseClusterVersion struct {
 	// Makes an upgrade final, and cannot be undone. It is refused unless every node can follow this
 	// cluster version. The version takes effect after the response, once every node has marked its
@@ -499,6 +514,8 @@ func (*AlterClusterRequest_AlterUser) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_TrustDisks) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_DeclareLost_) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_ClearTornBatches) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_RaiseClusterVersion) isAlterClusterRequest_Change() {}
 
@@ -2061,8 +2078,8 @@ type ReplicaStatus struct {
 	// On a leader: the voters that are over a second behind.
 	LaggingVoters []uint32        `protobuf:"varint,22,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	Recovery      *RecoveryStatus `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// Batches that the replica has found to be torn since it was loaded. Only disks that went back in
-	// time can tear one, and not every tear is found.
+	// Not 0 if the partition has proved a batch to be torn, until an operator clears that. Only disks
+	// that went back in time can tear one. It counts those found since the replica was loaded, if any.
 	TornBatches uint64 `protobuf:"varint,23,opt,name=torn_batches,json=tornBatches,proto3" json:"torn_batches,omitempty"`
 	// The replica is behind, and its node has no memory for what it would have to load.
 	LacksMemory bool `protobuf:"varint,24,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
@@ -2772,7 +2789,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xcf\r\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\x8e\x0e\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -2794,7 +2811,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"alter_user\x18\x14 \x01(\v2\x12.kore.v1.AlterUserH\x00R\talterUser\x12!\n" +
 	"\vtrust_disks\x18\x1e \x01(\bH\x00R\n" +
 	"trustDisks\x12M\n" +
-	"\fdeclare_lost\x18\x1f \x01(\v2(.kore.v1.AlterClusterRequest.DeclareLostH\x00R\vdeclareLost\x124\n" +
+	"\fdeclare_lost\x18\x1f \x01(\v2(.kore.v1.AlterClusterRequest.DeclareLostH\x00R\vdeclareLost\x12=\n" +
+	"\x12clear_torn_batches\x18  \x01(\v2\r.kore.v1.UnitH\x00R\x10clearTornBatches\x124\n" +
 	"\x15raise_cluster_version\x18( \x01(\rH\x00R\x13raiseClusterVersion\x1aL\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
@@ -3100,40 +3118,41 @@ var file_kore_v1_cluster_proto_depIdxs = []int32{
 	28, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
 	33, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
 	25, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	5,  // 10: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
-	30, // 11: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
-	11, // 12: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	10, // 13: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	10, // 14: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	12, // 15: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	13, // 16: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	14, // 17: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	14, // 18: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	15, // 19: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	17, // 20: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	16, // 21: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 22: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 23: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	6,  // 24: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
-	22, // 25: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	21, // 26: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	21, // 27: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	19, // 28: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	20, // 29: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	1,  // 30: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 31: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	34, // 32: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 33: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 34: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	6,  // 35: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 36: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
-	6,  // 37: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 38: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	32, // 10: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
+	5,  // 11: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
+	30, // 12: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	11, // 13: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	10, // 14: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	10, // 15: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	12, // 16: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	13, // 17: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	14, // 18: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	14, // 19: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	15, // 20: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	17, // 21: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	16, // 22: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 23: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	4,  // 24: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	6,  // 25: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
+	22, // 26: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	21, // 27: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	21, // 28: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	19, // 29: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	20, // 30: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	1,  // 31: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 32: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	34, // 33: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 34: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 35: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 36: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 37: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 38: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 39: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -3159,6 +3178,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_AlterUser)(nil),
 		(*AlterClusterRequest_TrustDisks)(nil),
 		(*AlterClusterRequest_DeclareLost_)(nil),
+		(*AlterClusterRequest_ClearTornBatches)(nil),
 		(*AlterClusterRequest_RaiseClusterVersion)(nil),
 	}
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::numbering::NUMBER_MAX;
 use crate::stream_change::check_change_stream;
 use crate::{
-    ClusterMap, ClusterVersion, DiskId, GroupId, NodeState, NodeVersions, PlacementChange,
+    ClusterMap, ClusterVersion, DiskId, GroupId, NodeKey, NodeState, NodeVersions, PlacementChange,
     StreamChange, UserChange,
 };
 
@@ -145,6 +145,18 @@ pub enum MetadataChange {
         name: Name,
         id: StreamId,
     },
+    /// Records the key of a node's certificate. Only that node proposes it.
+    ReportKey {
+        node: NodeId,
+        key: NodeKey,
+    },
+    /// Records that a replica has proved a batch to be torn. Only the control group's leader proposes it.
+    RecordTear {
+        partition: PartitionId,
+        tear: u64,
+    },
+    /// An operator has dealt with the torn batches.
+    ClearTears,
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -214,6 +226,9 @@ impl ClusterMap {
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
             MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,
+            MetadataChange::ReportKey { node, key } => self.node_keys.report(node, key),
+            MetadataChange::RecordTear { partition, tear } => self.tears.record(partition, tear),
+            MetadataChange::ClearTears => self.tears.clear(),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
             MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
             MetadataChange::CreateTable { name } => {

@@ -11,6 +11,7 @@ mod change;
 pub mod frozen;
 mod map;
 mod membership;
+mod node_keys;
 mod numbering;
 mod placement;
 mod planner;
@@ -18,6 +19,7 @@ mod recovery;
 mod rights;
 mod ring;
 mod stream_change;
+mod tears;
 mod users;
 mod version;
 
@@ -25,6 +27,7 @@ pub use admission::ReplacementBlocked;
 pub use change::{MetadataChange, MetadataProposal};
 pub use map::{ClusterId, ClusterMap, ClusterSettings, DiskId, GroupId};
 pub use membership::{ClusterMember, NodeState};
+pub use node_keys::{NodeKey, NodeKeys};
 pub use placement::{Placement, PlacementChange};
 pub use planner::{Footprint, NodeCapacity, Planner, ReplicaReport, ReplicaReports};
 pub use recovery::{
@@ -33,5 +36,6 @@ pub use recovery::{
 };
 pub use rights::{Grant, Permission, Right, Scope};
 pub use stream_change::StreamChange;
+pub use tears::Tears;
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};
 pub use version::{ClusterVersion, NodeVersions};

@@ -7,7 +7,7 @@ use derive_more::{Display, From};
 use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, Reservations, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMember, ClusterVersion, Placement, Users};
+use crate::{ClusterMember, ClusterVersion, NodeKeys, Placement, Tears, Users};
 
 /// A cluster of more nodes than this is *large*. See [`ClusterMap::is_large`].
 const SMALL_NODES_MAX: usize = 64;
@@ -99,6 +99,11 @@ pub struct ClusterMap {
     pub target_cluster_version: ClusterVersion,
     /// The cluster version in the first map.
     pub first_cluster_version: ClusterVersion,
+    /// Only nodes have this and the next.
+    #[serde(default)]
+    pub node_keys: NodeKeys,
+    #[serde(default)]
+    pub tears: Tears,
 }
 
 impl GroupId {
@@ -169,6 +174,8 @@ impl ClusterMap {
             trusts_disks: false,
             first_addresses: BTreeMap::new(),
             lost: BTreeSet::new(),
+            node_keys: NodeKeys::default(),
+            tears: Tears::default(),
             cluster_version: ClusterVersion::LATEST,
             target_cluster_version: ClusterVersion::LATEST,
             first_cluster_version: ClusterVersion::LATEST,

@@ -184,6 +184,7 @@ impl ClusterMap {
             _ => {}
         }
         self.members.entry(node).and_modify(|member| member.state = state);
+        self.revoke_keys_of_former_members();
         self.place_when_ready();
         Ok(())
     }

@@ -255,6 +255,7 @@ impl ClusterMap {
             self.members.entry(*node).and_modify(|member| member.state = NodeState::Retired);
             self.lost.insert(*node);
         }
+        self.revoke_keys_of_former_members();
         self.ring.retain(|node| !nodes.contains(node));
         self.voters_are_chosen &= !self.control.replicas.iter().any(|node| nodes.contains(node));
         let mut spares = self.ring.clone();

@@ -64,6 +64,8 @@ pub(crate) enum PeerMessage {
     NumberingQuestion(PartitionId, u32),
     /// The version of that reservation, or 0.
     NumberingAnswer(u64),
+    /// Tells the control group's leader of a torn batch that the map does not know of.
+    Tear(PartitionId, u64),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.

@@ -169,6 +169,7 @@ impl Partition {
 
     fn report_tear(&mut self, attempt: Attempt, why: &str) {
         self.tears.count += 1;
+        self.tears.latest = Some(attempt.term.0.rotate_left(32) ^ attempt.sequence);
         let partition = self.id;
         tracing::error!(%partition, "batch {attempt} is torn: {why}. Only old disks can do that");
     }

@@ -203,6 +203,11 @@ impl Partition {
         tables.chain(self.next_offsets.keys().copied().map(Collection::Stream))
     }
 
+    /// Names the last torn batch that this replica has found since it was loaded.
+    pub fn latest_tear(&self) -> Option<u64> {
+        self.tears.latest
+    }
+
     /// Whether the log has had a [`crate::PartitionCommand::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)

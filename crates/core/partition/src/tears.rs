@@ -19,6 +19,8 @@ const REMEMBERED_MAX: usize = 1024;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TearDetector {
     pub count: usize,
+    /// Names the latest, alike on every replica and in every replay.
+    pub latest: Option<u64>,
     /// `intents` has the first intents after this position, with their attempts' sequence numbers.
     after: Option<ApplyPosition>,
     intents: Vec<(ApplyPosition, u64)>,

@@ -120,6 +120,12 @@ impl Client {
         self.change(MetadataChange::ChooseVoters(voters)).await
     }
 
+    /// Declares that the torn batches that are known have been dealt with, so that they no longer make
+    /// the cluster unhealthy. It changes no data.
+    pub async fn clear_torn_batches(&self) -> Result<(), Error> {
+        self.change(MetadataChange::ClearTears).await
+    }
+
     /// Declares that no disk is ever replaced with an old copy or cloned, or takes that back. If one
     /// is while this holds, acknowledged writes can be lost.
     ///

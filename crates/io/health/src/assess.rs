@@ -164,7 +164,9 @@ fn small_racks(map: &ClusterMap) -> Vec<ProblemCause> {
 
 /// What is wrong with a replica, by its own account.
 fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Option<ProblemCause> {
-    if replica.recovery.has_lost_majority {
+    if is_ahead_of_its_leader(replica) {
+        Some(ProblemCause::AheadOfLeader { node })
+    } else if replica.recovery.has_lost_majority {
         Some(ProblemCause::LostMajority { incomplete: replica.waiting_for.clone() })
     } else if !replica.waiting_for.is_empty() {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
@@ -180,6 +182,11 @@ fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Opt
     } else {
         (replica.missing_events > 0).then_some(ProblemCause::MissingHistory { node })
     }
+}
+
+/// Whether the replica knows that a majority has lost data, though it waits for nobody.
+fn is_ahead_of_its_leader(replica: &ReplicaStatus) -> bool {
+    replica.recovery.has_lost_majority && replica.waiting_for.is_empty()
 }
 
 /// Whether the replica is the control group's only one, and on probation. No peer can end that.
@@ -348,6 +355,10 @@ impl<'a> StatusIndex<'a> {
             missing.extend((!takes_part && voters.contains(&node)).then_some(node));
             causes.extend(cause);
         }
+        // A learner's lag is no problem, but this is.
+        let ahead =
+            placement.holders().filter(|it| replica(it).is_some_and(is_ahead_of_its_leader));
+        causes.extend(ahead.map(|node| ProblemCause::AheadOfLeader { node }));
         let mut replicas = placement.replicas.iter().filter_map(replica);
         causes.extend(replicas.any(|it| it.torn_batches > 0).then_some(ProblemCause::TornBatches));
         let lacks_events = |node| replica(&node).is_some_and(|it| it.missing_events > 0);

@@ -36,6 +36,10 @@ pub enum ProblemCause {
     LostMajority {
         incomplete: Vec<NodeId>,
     },
+    /// The node's replicas have committed entries that their leaders lack.
+    AheadOfLeader {
+        node: NodeId,
+    },
     NoMajority {
         missing: Vec<NodeId>,
     },
@@ -153,8 +157,7 @@ impl Problem {
         };
         !matches!(
             self.cause,
-            ProblemCause::TornBatches
-                | ProblemCause::KeysInDoubt
+            ProblemCause::KeysInDoubt
                 | ProblemCause::LostDrop { .. }
                 | Draining { .. }
                 | Moving
@@ -191,6 +194,13 @@ impl Display for Problem {
                 write!(f, "A majority has lost data in {groups}: {}.\n  ", nodes(incomplete))?;
                 write!(f, "Unless a volume is only not mounted, see `kore cluster recover`.")
             }
+            ProblemCause::AheadOfLeader { node } => write!(
+                f,
+                "A majority has lost data in {groups}: node {node} has writes that the leader lacks.\n  \
+                 Each side may have acknowledged writes of its own, so copy the disks, and choose.\n  \
+                 To go on from node {node}'s log, stop the other replicas' nodes. Otherwise stop node {node}.\n  \
+                 Then name the stopped nodes to `kore cluster recover`."
+            ),
             ProblemCause::NoMajority { missing } => {
                 write!(f, "No majority in {groups}.\n  ")?;
                 write!(f, "Requests there wait for the return of {}.\n  ", nodes(missing))?;
@@ -279,7 +289,8 @@ impl Display for Problem {
                 write!(f, "Batches are torn in {groups}, because disks went back in time.\n  ")?;
                 write!(
                     f,
-                    "The nodes' logs name those that were found. Restore a backup if you can."
+                    "The nodes' logs name those that were found. Restore a backup if you can.\n  \
+                     Once you have mended the data instead, run `kore cluster clear-torn-batches`."
                 )
             }
             ProblemCause::IncompleteHistory => {

@@ -39,6 +39,11 @@ pub enum Error {
     SecuredAndInsecure,
     #[error(transparent)]
     Certificates(#[from] kore_tls::Error),
+    #[error(
+        "this node's certificate is revoked, because its node has been removed from the cluster. To \
+         bring the machine back, give it a new one with `kore certs`, and an empty directory"
+    )]
+    Revoked,
     #[error("cannot keep the audit log in {}: {cause}", dir.display())]
     AuditLog { dir: PathBuf, cause: io::Error },
     #[error("this data directory cannot be used: {0}")]

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use kore_control::NodeKey;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, ServerConnection};
 use tokio::net::TcpStream;
 
@@ -70,6 +71,13 @@ impl NodeCertificates {
         let then =
             UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
         self.loaded.load().verify(&self.dir, then)
+    }
+
+    /// The key of this node's certificate, as of the last reload.
+    pub fn key(&self) -> NodeKey {
+        let loaded = self.loaded.load();
+        let leaf = ParsedCertificate::try_from(&loaded.chain[0]).expect("it has been verified");
+        NodeKey::of(&leaf.subject_public_key_info())
     }
 
     /// Returns a connector that presents this node's certificate, and follows reloads.

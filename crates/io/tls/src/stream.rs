@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use kore_control::NodeKey;
 use mio::event::Source;
 use mio::{Registry, Token};
 use parking_lot::Mutex;
@@ -65,12 +66,17 @@ impl<S> MaybeTlsStream<S> {
 
     /// Whether the other side has presented a node's certificate. The handshake verified its chain.
     pub fn is_from_node(&self) -> bool {
-        let Some(session) = &self.session else { return false };
+        self.node_key().is_some()
+    }
+
+    /// The key of that certificate. It may have been [revoked](kore_control::NodeKeys).
+    pub fn node_key(&self) -> Option<NodeKey> {
         let name = ServerName::try_from(NODE_NAME).expect("it is a DNS name");
-        let session = session.lock();
-        let leaf = session.connection.peer_certificates().and_then(<[_]>::first);
-        leaf.and_then(|leaf| ParsedCertificate::try_from(leaf).ok())
-            .is_some_and(|leaf| rustls::client::verify_server_name(&leaf, &name).is_ok())
+        let session = self.session.as_ref()?.lock();
+        let leaf =
+            ParsedCertificate::try_from(session.connection.peer_certificates()?.first()?).ok()?;
+        rustls::client::verify_server_name(&leaf, &name).ok()?;
+        Some(NodeKey::of(&leaf.subject_public_key_info()))
     }
 }
 

@@ -246,6 +246,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
                 Kind::DeclareLost(alter_cluster_request::DeclareLost { nodes: node_numbers(&lost) })
             }
             MetadataChange::TrustDisks(is_on) => Kind::TrustDisks(is_on),
+            MetadataChange::ClearTears => Kind::ClearTornBatches(pb::Unit {}),
             MetadataChange::RaiseClusterVersion(to) => Kind::RaiseClusterVersion(to.0),
             // Only nodes may propose these. They become an empty request, which is invalid.
             MetadataChange::Join { .. }
@@ -254,6 +255,8 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::ReportVersions { .. }
             | MetadataChange::Upgrade(_)
             | MetadataChange::FreeName { .. }
+            | MetadataChange::ReportKey { .. }
+            | MetadataChange::RecordTear { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)
             | MetadataChange::ReserveNumbers { .. }
@@ -282,6 +285,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
             Kind::RaiseClusterVersion(to) => {
                 MetadataChange::RaiseClusterVersion(ClusterVersion(to))
             }
+            Kind::ClearTornBatches(_) => MetadataChange::ClearTears,
             Kind::TrustDisks(is_on) => MetadataChange::TrustDisks(is_on),
             Kind::SetNodeState(set) => MetadataChange::SetNodeState {
                 node: NodeId(set.node),

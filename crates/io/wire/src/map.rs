@@ -91,6 +91,8 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             users: Default::default(),
             trusts_disks: map.trusts_disks,
             first_addresses: Default::default(),
+            node_keys: Default::default(),
+            tears: Default::default(),
             lost: map.lost.into_iter().map(NodeId).collect(),
             cluster_version: ClusterVersion(map.cluster_version),
             target_cluster_version: ClusterVersion(map.target_cluster_version),

@@ -216,6 +216,13 @@ impl From<LogEntry> for Entry {
 }
 
 impl RaftMessage {
+    /// The entries that the message shows its sender's log to have, if it is an append.
+    pub(super) fn appended_log_ids(&self) -> impl Iterator<Item = LogId> {
+        let entries = self.entries.iter().map(|it| LogId::new(it.term(), it.index()));
+        let all = [LogId { term: self.log_term, index: self.index }].into_iter().chain(entries);
+        all.filter(|_| matches!(self.kind, MessageKind::Append))
+    }
+
     pub(super) fn new(
         message: eraftpb::Message,
         eligibility: Eligibility,

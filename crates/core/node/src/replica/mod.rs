@@ -21,6 +21,7 @@ mod divergence;
 mod election;
 mod fast_path;
 mod followers;
+mod forgetful_leader;
 mod in_sync;
 mod invariants;
 mod later_voters;
@@ -131,6 +132,8 @@ pub(crate) struct RaftGroup {
     epoch_starts: Vec<EpochStart>,
     /// Set once our committed entries are found to differ from a leader's log.
     diverged: Option<EpochGap>,
+    /// The term of the last leader that lacked an entry which we have committed in its epoch.
+    forgetful_leader: Option<u64>,
     /// See [`Self::apply_only_synced`].
     applies_only_synced: bool,
     /// The index that the group's checkpoint on this disk reaches.
@@ -231,6 +234,7 @@ impl RaftGroup {
             state_history: TermHistory::default(),
             epoch_starts: Vec::new(),
             diverged: None,
+            forgetful_leader: None,
             applies_only_synced: false,
             checkpoint_index: checkpoint_index.0,
             state_bytes: 0,
@@ -300,6 +304,7 @@ impl RaftGroup {
         if self.check_divergence(&message) {
             return;
         }
+        self.check_leaders_memory(&message);
         match message {
             Message::FastAppend(append) => self.receive_fast_append(from, append, cx),
             Message::FastAppendAck(ack) => self.receive_fast_append_ack(from, ack, cx),

@@ -210,7 +210,7 @@ impl RaftGroup {
             last_entry: (Term(term), LogIndex(index)),
             incoming_voters: voters.iter().copied().filter(|_| !outgoing.is_empty()).collect(),
             is_incomplete: self.is_incomplete(cx) || self.is_rebuilding(),
-            has_lost_majority: self.has_lost_majority(cx),
+            has_lost_majority: self.has_lost_majority(cx) || self.has_forgetful_leader(),
             is_rebuilding: self.is_rebuilding(),
         }
     }

@@ -39,6 +39,7 @@ mod snapshot_leases;
 mod snapshot_steps;
 mod snapshot_transfer;
 mod stale_state;
+mod tears;
 mod timekeeper;
 mod unloading;
 mod vote_window;
@@ -435,6 +436,7 @@ impl Shard {
             | PeerMessage::Compaction(_)
             | PeerMessage::Dropped(..)
             | PeerMessage::NumberingQuestion(..)
+            | PeerMessage::Tear(..)
             | PeerMessage::PressureReport(_)
             | PeerMessage::Elected { .. }
             | PeerMessage::Ping

@@ -17,6 +17,7 @@ use super::routes::LeaderRoutes;
 use super::scans::Scanner;
 use super::snapshot_steps::SnapshotSteps;
 use super::snapshot_transfer::SnapshotTransfer;
+use super::tears::{TearReports, is_torn};
 use super::unloading::OwnFileRead;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
@@ -44,6 +45,7 @@ pub(super) struct PartitionReplica {
     /// The end of the log when probation ended. An earlier process may have applied any entry up to
     /// there, so nothing is kept for a Cut among them.
     recovered_to: LogIndex,
+    tear_reports: TearReports,
     /// The first step of [`Self::start_over`] has begun.
     pub is_writing_empty_checkpoint: bool,
     leader_state: Option<Box<LeaderState>>,
@@ -82,6 +84,7 @@ impl PartitionReplica {
         }
         Self {
             recovered_to: raft.log_end().index,
+            tear_reports: TearReports::default(),
             raft,
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
@@ -255,6 +258,7 @@ impl PartitionReplica {
         let raft_has_work = self.raft.tick_fast_election(cx) | self.advance_snapshot_steps(cx);
         self.scanner.tick(&mut self.applier.partition, cx);
         let partition = &self.applier.partition;
+        self.tear_reports.tick(partition, cx);
         let leader_has_work = self.leader_state.as_mut().is_some_and(|it| it.tick(partition, cx));
         raft_has_work || leader_has_work
     }
@@ -310,9 +314,10 @@ impl PartitionReplica {
             let state = self.applier.last_applied();
             self.applier.name_epoch(|| self.raft.first_term_of_epoch(state), cx.effects);
             self.applier.record_history(&mut self.raft);
-            if !self.raft.is_proven() {
-                self.recovered_to = self.raft.log_end().index;
-            }
+            // What follows a truncation is new, though the log once went further.
+            let end = self.raft.log_end().index;
+            self.recovered_to =
+                if self.raft.is_proven() { self.recovered_to.min(end) } else { end };
             let Some(ready) = self.raft.advance(cx) else { return };
             let now = cx.now.instant;
             if let Some((index, _)) = ready.snapshot {
@@ -365,7 +370,11 @@ impl PartitionReplica {
             request_ids: stats.request_ids as u64,
             intents: stats.intents as u64,
             oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),
-            torn_batches: stats.torn_batches as u64,
+            torn_batches: if is_torn(partition, &cx.state.map) {
+                stats.torn_batches.max(1) as u64
+            } else {
+                0
+            },
             records: stats.records as u64,
             bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.requests,

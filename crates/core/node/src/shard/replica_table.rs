@@ -13,7 +13,6 @@ use crate::WorkerId;
 pub(super) struct ReplicaTable {
     /// The slot of each partition, indexed by its ID.
     slots: Vec<PartitionSlot>,
-    #[expect(clippy::vec_box, reason = "they are large, and move between shards")]
     replicas: Vec<Box<PartitionReplica>>,
     /// The partitions that have been marked as ready in this iteration.
     ready: Vec<PartitionId>,

@@ -228,6 +228,15 @@ impl ControlReplica {
         }
     }
 
+    /// Records a torn batch in the map, if we lead. The replica repeats its report until then.
+    pub fn record_tear(&mut self, partition: PartitionId, tear: u64, cx: &mut Context) {
+        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
+        if !self.map.tears.knows(partition, tear) {
+            let change = MetadataChange::RecordTear { partition, tear };
+            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+        }
+    }
+
     /// Takes our map past the version of a rival one, if we lead. Every node then takes ours.
     pub fn supersede(&mut self, rival: u64, cx: &mut Context) {
         self.upgrade(cx);

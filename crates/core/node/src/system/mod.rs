@@ -486,6 +486,7 @@ impl SystemWorker {
             PeerMessage::NumberingQuestion(partition, highest) => {
                 self.control.answer_numbering(from, partition, highest, cx)
             }
+            PeerMessage::Tear(partition, tear) => self.control.record_tear(partition, tear, cx),
             PeerMessage::PressureReport(pressure) => self.pressure.hear(from, pressure, cx),
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
             PeerMessage::Pong

@@ -65,9 +65,9 @@ impl ClientAcceptor {
         from: SocketAddr,
     ) -> io::Result<(Principal, u8)> {
         let (node, token) = (&self.api.node, login::read_token(socket).await?);
-        let principal = match token {
-            None if socket.is_from_node() => Ok(Principal::node(from, Protocol::Framed)),
-            token => node.auth.authenticate(token.as_deref(), from, Protocol::Framed).await,
+        let principal = match (token, socket.node_key()) {
+            (None, Some(key)) => Ok(Principal::node(key, from, Protocol::Framed)),
+            (token, _) => node.auth.authenticate(token.as_deref(), from, Protocol::Framed).await,
         };
         let principal = principal.and_then(|it| node.auth.count_connection(&it).and(Ok(it)));
         login::respond(socket, principal.as_ref().err().cloned()).await?;

@@ -48,7 +48,7 @@ pub struct GrpcSocket {
 #[derive(Clone)]
 pub struct GrpcConnection {
     pub from: SocketAddr,
-    is_node: bool,
+    node_key: Option<kore_control::NodeKey>,
     owner: Arc<ConnectionOwner>,
 }
 
@@ -83,9 +83,9 @@ impl GrpcSocket {
         node: Arc<Node>,
     ) -> Self {
         let connection =
-            GrpcConnection { from, is_node: stream.is_from_node(), owner: Arc::default() };
+            GrpcConnection { from, node_key: stream.node_key(), owner: Arc::default() };
         let (owner, can_expire) =
-            (connection.owner.clone(), node.security.is_on() && !connection.is_node);
+            (connection.owner.clone(), node.security.is_on() && connection.node_key.is_none());
         let expiry = async move {
             let principal = login.run(owner.principal.wait()).await;
             drop(login);
@@ -110,8 +110,10 @@ impl GrpcSocket {
 
 impl GrpcConnection {
     async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, NotAttempted> {
-        if self.is_node {
-            return Ok(Principal::node(self.from, Protocol::Grpc));
+        if let Some(key) = self.node_key {
+            let principal = Principal::node(key, self.from, Protocol::Grpc);
+            node.auth.check_token(&principal)?;
+            return Ok(principal);
         }
         let waiting = (!self.owner.principal.initialized()).then(|| self.owner.waiting.clone());
         if waiting.as_ref().is_some_and(|it| Arc::strong_count(it) > ANONYMOUS_REQUESTS_MAX) {

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kore_budget::LogLimit;
-use kore_control::{ClusterMap, DiskId};
+use kore_control::{ClusterMap, DiskId, NodeKey};
 use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
 use tokio::io::AsyncReadExt;
@@ -22,6 +22,7 @@ use crate::api::ClientAcceptor;
 use crate::cluster::node_info::NodeInfo;
 use crate::os::sockets::{self, DescriptorLimit};
 use crate::peer::callers::CallerLog;
+use crate::peer::handshake::HelloResponse;
 use crate::peer::{self, LocalNode, Peers, handshake};
 use crate::security::{Protocol, Security};
 use crate::shared::node::Node;
@@ -76,6 +77,13 @@ impl NativeListener {
         self.local_node().node_info()
     }
 
+    fn is_revoked(&self, key: NodeKey) -> bool {
+        match self.node() {
+            Some(node) => node.view.borrow_map().node_keys.is_revoked(key),
+            None => self.saved_map.get().is_some_and(|(map, _)| map.node_keys.is_revoked(key)),
+        }
+    }
+
     fn local_node(&self) -> LocalNode<'_> {
         LocalNode {
             info: &self.info,
@@ -117,6 +125,14 @@ impl NativeListener {
         let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
         let opened = opened.map_err(|it| self.security.audit_malformed(from, Protocol::Tls, it));
         let Some((mut socket, first)) = opened? else { return Ok(()) };
+        if socket.node_key().is_some_and(|key| self.is_revoked(key)) {
+            self.security.audit_refusal(from, Protocol::Peer, "the caller's node was removed");
+            if first == handshake::MAGIC[0] {
+                handshake::read_hello(&mut socket).await?;
+                handshake::respond(&mut socket, &HelloResponse::Revoked).await?;
+            }
+            return Ok(());
+        }
         if first == handshake::AWAITED_QUESTION {
             let waiting = self.callers.waiting().filter(|_| self.saved_map.get().is_none());
             return handshake::answer_awaited(&mut socket, waiting.map(|it| it.awaited)).await;

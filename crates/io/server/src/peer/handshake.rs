@@ -120,6 +120,8 @@ pub enum HelloResponse {
     Duplicate,
     /// The response to `Relay`, once the connection leads to the member.
     Relaying,
+    /// The response to any hello, if the dialer's certificate is of a node that was removed.
+    Revoked,
     /// An empty node's response to `Order`.
     Waiting(Option<Waiting>),
 }

@@ -49,7 +49,7 @@ impl Rights<'_> {
 impl SecuredState {
     fn rights<'a>(&self, map: &'a ClusterMap, login: &'a Login) -> Result<Rights<'a>, Invalid> {
         let rights = match &login.identity {
-            CallerIdentity::Node => Some(Rights::Node),
+            CallerIdentity::Node(key) => (!map.node_keys.is_revoked(*key)).then_some(Rights::Node),
             CallerIdentity::Root(token) => self.is_root(token).then_some(Rights::Root),
             CallerIdentity::User { name, token, usage } => {
                 let user = map.users.get(name).filter(|user| user.has_token(token));
@@ -310,7 +310,7 @@ impl Authorizer {
         let mut known = self.view.map();
         loop {
             let newer = self.view.map_after(known.version).await;
-            if newer.users != known.users {
+            if newer.users != known.users || newer.node_keys != known.node_keys {
                 secured.usage.lock().retain(|name, _| newer.users.contains_key(name));
                 self.security.revise();
             }

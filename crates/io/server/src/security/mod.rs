@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use kore_client::{Client, ClientBuilder};
-use kore_control::{ROOT_HASH_FILE, TokenHash};
+use kore_control::{NodeKey, ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
 use kore_storage::{Disk, identity};
 use kore_tls::{Connector, MaybeTlsStream, NodeCertificates};
@@ -127,6 +127,10 @@ impl Security {
 
     pub fn is_on(&self) -> bool {
         self.secured.is_some()
+    }
+
+    pub fn node_key(&self) -> Option<NodeKey> {
+        self.secured.as_ref().map(|it| it.certificates.key())
     }
 
     /// Refuses an address beyond loopback, unless the node is secured or was told `--insecure`.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use kore_control::{ROOT, TokenHash};
+use kore_control::{NodeKey, ROOT, TokenHash};
 use kore_model::Name;
 use serde::Serialize;
 
@@ -36,7 +36,7 @@ pub(super) struct Login {
 }
 
 pub(super) enum CallerIdentity {
-    Node,
+    Node(NodeKey),
     Root(TokenHash),
     User { name: Name, token: TokenHash, usage: Arc<QuotaUsage> },
 }
@@ -51,8 +51,8 @@ impl Principal {
     }
 
     /// A caller that has shown a node's certificate.
-    pub fn node(from: SocketAddr, protocol: Protocol) -> Self {
-        Self::new(CallerIdentity::Node, from, protocol)
+    pub fn node(key: NodeKey, from: SocketAddr, protocol: Protocol) -> Self {
+        Self::new(CallerIdentity::Node(key), from, protocol)
     }
 
     /// The user's name. It is `None` for a node, and for [`Self::UNCHECKED`].
@@ -69,7 +69,7 @@ impl Principal {
 impl CallerIdentity {
     pub fn user(&self) -> Option<(&str, &TokenHash)> {
         match self {
-            Self::Node => None,
+            Self::Node(_) => None,
             Self::Root(token) => Some((ROOT, token)),
             Self::User { name, token, .. } => Some((name, token)),
         }

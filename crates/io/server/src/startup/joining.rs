@@ -186,6 +186,19 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
     }
 }
 
+/// Keeps the key of the node's certificate in the map, for ever, so that its removal can revoke that.
+pub async fn report_key(node: Arc<Node>) {
+    let mut backoff = Backoff::default();
+    while let Some(key) = node.security.node_key() {
+        let map = node.view.map();
+        if map.node_keys.latest(node.id) != Some(key) {
+            let change = MetadataChange::ReportKey { node: node.id, key };
+            propose(&node.security, &map, MetadataProposal { token: rand::random(), change }).await;
+        }
+        sleep(backoff.next(map.ring.len())).await;
+    }
+}
+
 /// Keeps the node's own address in the map, for ever.
 ///
 /// While the map has another, peers may have moved too, and could then no more find us than we them.
@@ -277,6 +290,7 @@ async fn ask_all(
     .await
     {
         Ok(Ok((_, HelloResponse::NodeInfo(node_info)))) => Some(*node_info),
+        Ok(Ok((_, HelloResponse::Revoked))) => halt(Error::Revoked),
         Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
             warn!(%address, %error, "cannot talk with a node");
             None

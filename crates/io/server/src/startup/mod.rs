@@ -293,6 +293,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(probe::run(node.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
+    runtimes.peers.spawn(joining::report_key(node.clone()));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));
     runtimes.peers.spawn(joining::stop_when_retired(node.clone()));
@@ -312,6 +313,7 @@ async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, ka
         || !node.view.map().advertises(node.id, &kafka)
         || node.view.map().node_at(&address) != Some(node.id)
         || node.view.map().cluster_version < ClusterVersion::LATEST
+        || node.security.is_on() && node.view.map().node_keys.latest(node.id).is_none()
         || is_taking_over(&node, &api).await
     {
         tokio::time::sleep(READY_POLL).await;

@@ -27,7 +27,8 @@ fn a_fixed_set_of_runs_with_backups_passes() {
 /// Partition 0 is on A, B and C, whose snapshots are from before the batch. Its home, partition 3,
 /// is on D, E and A.
 #[test]
-fn disk_snapshots_from_different_moments_tear_a_batch_and_a_replica_says_so() -> Judgement {
+fn disk_snapshots_from_different_moments_tear_a_batch_which_is_reported_until_it_is_cleared()
+-> Judgement {
     let mut world = World::new(Shape::plain(5, 5), 1)?;
     world.recover()?;
     let mut copies: Vec<_> = (0..3).map(|host| world.cluster.copy_disk(HostId(host))).collect();
@@ -46,8 +47,26 @@ fn disk_snapshots_from_different_moments_tear_a_batch_and_a_replica_says_so() ->
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     (0..).map(HostId).zip(&copies).for_each(|(host, copy)| world.cluster.put_back(host, copy));
     world.converge()?;
-    let replicas = world.cluster.status(HostId(1));
-    assert!(replicas.iter().any(|replica| replica.torn_batches > 0), "{replicas:?}");
+    let reporters = |world: &mut World| {
+        let hosts = world.cluster.hosts();
+        let reports =
+            |&host: &HostId| world.cluster.status(host).iter().any(|it| it.torn_batches > 0);
+        hosts.filter(reports).count()
+    };
+    let restart = |world: &mut World| {
+        world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+        world.converge()
+    };
+    assert!(world.cluster.status(HostId(1)).iter().any(|replica| replica.torn_batches > 0));
+    world.run_for(std::time::Duration::from_secs(1))?;
+    assert!((0..5).any(|it| world.cluster.map().tears.is_torn(kore_model::PartitionId(it))));
+    restart(&mut world)?;
+    assert_eq!(reporters(&mut world), 3);
+    assert!(!crate::health::health(&mut world).is_healthy());
+
+    world.alter_cluster(kore_control::MetadataChange::ClearTears, CALL_TIMEOUT)?;
+    restart(&mut world)?;
+    assert_eq!(reporters(&mut world), 0, "the replayed log raised the same tear again");
     Ok(())
 }
 
@@ -63,14 +82,9 @@ fn a_batch_that_arrives_after_the_others_are_settled_is_judged_too() -> Judgemen
 }
 
 #[test]
-#[should_panic(expected = "known issue 591")]
-fn a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut() {
-    let (mut world, _) = with_one_truncated_replica().unwrap();
-    if let Err(violation) = kore_sim::back_up(&mut world) {
-        let why = violation.to_string();
-        assert!(!why.ends_with("has the state at the cut"), "known issue 591: {why}");
-        panic!("{why}");
-    }
+fn a_replica_whose_log_was_truncated_after_a_restart_keeps_the_state_at_a_cut() -> Judgement {
+    let (mut world, _) = with_one_truncated_replica()?;
+    kore_sim::back_up(&mut world).map(drop)
 }
 
 #[test]

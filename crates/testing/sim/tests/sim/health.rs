@@ -303,11 +303,11 @@ fn node(world: &World, host: HostId) -> NodeId {
     world.cluster[host].node().expect("it has joined")
 }
 
-fn causes(world: &mut World) -> Vec<ProblemCause> {
+pub fn causes(world: &mut World) -> Vec<ProblemCause> {
     health(world).problems.into_iter().map(|problem| problem.cause).collect()
 }
 
-fn health(world: &mut World) -> ClusterHealth {
+pub fn health(world: &mut World) -> ClusterHealth {
     let statuses: Vec<_> = world.cluster.hosts().map(|host| status(world, host)).collect();
     let answers: Vec<_> = statuses.iter().map(|status| (status.node, Ok(status))).collect();
     assess(world.cluster.map(), &answers, wall_clock(world.now()))
@@ -333,6 +333,8 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         silent_voters: it.silent_voters,
         lagging_voters: it.lagging_voters,
         promotable_learners: it.promotable_learners,
+        torn_batches: it.torn_batches,
+        recovery: it.recovery,
         ..pb::ReplicaStatus::default().into()
     };
     NodeStatus {

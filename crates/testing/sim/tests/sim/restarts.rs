@@ -189,12 +189,22 @@ fn a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again() -> Judgeme
     it_is_paid_once_all_are_back(world)
 }
 
+/// The bound of an assumption: the voters' old disks lose writes, but the learner keeps them, and says so.
 #[test]
-#[should_panic(expected = "known issue 422")]
-fn a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks() {
-    let mut world = a_learner_that_is_ahead_of_an_old_disk(0).unwrap();
-    assert_eq!(replica(&mut world, B).voters, [node(B)], "known issue 422");
-    finish_only(world).unwrap().converge().unwrap();
+fn a_learner_that_has_what_all_old_voters_lack_reports_it_and_can_be_recovered_from() {
+    for_each_seed(|seed| {
+        let mut world = a_learner_that_is_ahead_of_an_old_disk(seed)?;
+        assert!(replica(&mut world, B).recovery.has_lost_majority);
+        let ahead = kore_health::ProblemCause::AheadOfLeader { node: node(B) };
+        assert!(crate::health::causes(&mut world).contains(&ahead));
+
+        world.cluster.cut_power(A);
+        world.run_for(A_WHILE)?;
+        recover(&mut world, &[node(A)].into())?;
+        assert_eq!(status(&mut world)?, "due");
+        assert!(!replica(&mut world, B).recovery.has_lost_majority);
+        commit(&mut world, "paid")
+    });
 }
 
 #[test]

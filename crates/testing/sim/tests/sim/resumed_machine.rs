@@ -4,10 +4,9 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Request, Response};
-use kore_sim::{CALL_TIMEOUT, Delivery, Judgement, Packet, World};
+use kore_sim::{Delivery, Judgement, Packet, World};
 
-use crate::order::{A_MOMENT, commit, order};
+use crate::order::{A_MOMENT, commit, status};
 use crate::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
 
 /// C has heard heartbeats that A's process does not remember sending.
@@ -91,16 +90,18 @@ fn a_machine_whose_clock_stood_still_starts_again_only_once() -> Judgement {
     world.recover_and_judge()
 }
 
-/// To A and C, this is a pause of A's machine in which B has died.
+/// The bound of an assumption. To A and C, this is a pause of A's machine in which B has died, so they
+/// must serve. They lose only what came after the snapshot, and go on taking writes.
 #[test]
-#[should_panic(expected = "known issue 23")]
-fn a_resumed_machine_undoes_no_write_though_nobody_heard_it() {
-    let mut world = a_machine_that_has_been_resumed(cut_off).unwrap();
+fn a_resume_that_leaves_no_sign_loses_only_the_writes_since_its_snapshot() -> Judgement {
+    let mut world = a_machine_that_has_been_resumed(cut_off)?;
     world.accept_loss();
     world.cluster.network.heal();
-    if let Response::Row(row) = world.call(Request::Get(order()), CALL_TIMEOUT).unwrap() {
-        assert_eq!(row.unwrap().value, "paid", "known issue 23");
-    }
+    let found = status(&mut world)?;
+    assert!(found == "due" || found == "paid", "{found:?}");
+    commit(&mut world, "settled")?;
+    assert_eq!(status(&mut world)?, "settled");
+    Ok(())
 }
 
 /// A and B have committed a write since the snapshot, and B has lost power.

@@ -91,7 +91,7 @@ pub fn find(map: &ClusterMap, name: &str) -> Result<NodeId, Failure> {
     })
 }
 
-fn failure(error: Error) -> Failure {
+pub fn failure(error: Error) -> Failure {
     match error {
         Error::Unknown(unknown_outcome) => Failure::new(Kind::Unknown, unknown_outcome)
             .advise("The change may or may not have been made. It is safe to repeat.")

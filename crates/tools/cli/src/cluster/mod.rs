@@ -7,6 +7,7 @@ mod members;
 mod orders;
 mod recover;
 mod recovery_report;
+mod torn;
 mod trust;
 mod version;
 
@@ -103,6 +104,15 @@ pub enum Verb {
         recover::WARNING
     ))]
     Recover(recover::Recover),
+    /// Declare that the torn batches have been dealt with, so that the cluster is healthy again
+    #[command(after_help = format!(
+        "Warning: {}\n\nExample:\n  kore cluster clear-torn-batches --yes", torn::WARNING
+    ))]
+    ClearTornBatches {
+        /// You have checked the data of the batches that the nodes' logs name
+        #[arg(long)]
+        yes: bool,
+    },
     /// Show the cluster version, and the versions that each node can follow
     #[command(after_help = "Example:\n  kore cluster version")]
     Version,
@@ -146,6 +156,7 @@ impl Verb {
             }
             Self::Forget(order) => order.run(&connection.open().await?, output).await,
             Self::Recover(recover) => recover.run(&connection.open().await?, output).await,
+            Self::ClearTornBatches { yes } => torn::clear(yes, connection, output).await,
             Self::Version => version::show(&connection.open().await?, output).await,
             Self::Upgrade { to, .. } => {
                 version::upgrade(to, &connection.open().await?, output).await

@@ -219,3 +219,33 @@ async fn a_client_sees_a_slow_handshake_through() {
     });
     kore.client.to_builder().with_map(map.into()).get(key("k")).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_nodes_key_loses_its_rights_even_on_a_connection_that_is_open() {
+    let mut kore = Kore::secured(4).await;
+    let certificates = NodeCertificates::load(&kore.nodes.node_certs_dir(3)).unwrap();
+    let address = kore.nodes.address(0).to_owned();
+    let as_node = || Client::builder().tls(certificates.connector());
+    let open = as_node().timeout(crate::support::TEST_TIMEOUT).connect([&address]).await.unwrap();
+    open.put(key("k"), "by the node").await.unwrap();
+
+    kore.client
+        .set_node_state(kore_model::NodeId(4), kore_control::NodeState::Removing)
+        .await
+        .unwrap();
+    let end = tokio::task::block_in_place(|| kore.nodes.await_end(3));
+    assert_eq!(end.and_then(|it| it.code()), Some(1));
+    let open = open.with_timeout(Duration::from_secs(2));
+    until("its open connections are refused", async || open.get(key("k")).await.is_err()).await;
+    until("new ones are", async || as_node().connect([&address]).await.is_err()).await;
+    let answer = ask_who(&address, certificates.connector()).await;
+    assert!(!answer.windows(address.len()).any(|it| it == address.as_bytes()), "it got the map");
+
+    fs::remove_dir_all(kore.nodes.data_dir(3)).unwrap();
+    kore.nodes.restart(3).unwrap();
+    let refusal = kore.nodes.wait_ready().unwrap_err().to_string();
+    assert!(refusal.contains("certificate is revoked"), "{refusal}");
+    kore.nodes.wipe(3).unwrap();
+    kore.nodes.restart(3).unwrap();
+    kore.nodes.wait_ready().unwrap();
+}

@@ -1,0 +1,43 @@
+//! The partitions that have proved a batch to be torn. Their data may be wrong, so the cluster is
+//! unhealthy until an operator clears them.
+//!
+//! A replica finds the same tear again whenever it replays its log. So the map remembers the tears
+//! that it was told of, cleared or not, and only a new one counts.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use kore_model::PartitionId;
+use serde::{Deserialize, Serialize};
+
+/// A replica reports only its latest tear, so this is enough for a few in each of 512 partitions. To
+/// forget one can only raise the alarm again.
+const KNOWN_MAX: usize = 2048;
+
+/// What the map records of torn batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tears {
+    uncleared: BTreeSet<PartitionId>,
+    known: VecDeque<(PartitionId, u64)>,
+}
+
+impl Tears {
+    pub fn is_torn(&self, partition: PartitionId) -> bool {
+        self.uncleared.contains(&partition)
+    }
+
+    pub fn knows(&self, partition: PartitionId, tear: u64) -> bool {
+        self.known.contains(&(partition, tear))
+    }
+
+    pub(crate) fn record(&mut self, partition: PartitionId, tear: u64) {
+        if !self.knows(partition, tear) {
+            self.known.push_front((partition, tear));
+            self.known.truncate(KNOWN_MAX);
+            self.uncleared.insert(partition);
+        }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.uncleared.clear();
+    }
+}
