@@ -24,8 +24,8 @@ use std::time::{Duration, Instant};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::page_policy::purge;
 use self::page_policy::{BLOCK_BYTES, PagePolicy};
+pub use self::page_policy::{purge, purge_all_threads, purge_if_asked};
 pub use self::thread_cache::{Allocator, with_thread_cache};
 
 /// Under a lower memory limit the prefaulter does not start, because its reserve would be too large

@@ -2,7 +2,9 @@
 
 #![expect(unsafe_code, reason = "its options have no safe wrapper")]
 
+use std::cell::Cell;
 use std::ffi::c_long;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::thread::disable_transparent_huge_pages;
@@ -45,6 +47,25 @@ impl PagePolicy {
 pub fn purge() {
     // SAFETY: it may be called at any time, from any thread.
     unsafe { mi_collect(true) }
+}
+
+/// How often [`purge_all_threads`] has been called.
+static PURGES_ASKED: AtomicU64 = AtomicU64::new(0);
+
+/// Like [`purge`], and has each other thread purge at its next [`purge_if_asked`]. A block that
+/// another thread has freed stays resident until the thread that allocated it looks at its page again.
+pub fn purge_all_threads() {
+    PURGES_ASKED.fetch_add(1, Relaxed);
+    purge_if_asked();
+}
+
+/// A thread that allocates for others must call this now and then, even when it is idle.
+pub fn purge_if_asked() {
+    thread_local!(static PURGES_DONE: Cell<u64> = const { Cell::new(0) });
+    let asked = PURGES_ASKED.load(Relaxed);
+    if PURGES_DONE.replace(asked) != asked {
+        purge();
+    }
 }
 
 #[cfg(test)]

@@ -117,6 +117,7 @@ impl Flusher {
 
     fn run(mut self) {
         loop {
+            kore_heap::purge_if_asked();
             match self.queue.take(self.next_start()) {
                 FlusherWork::Synced(task) => self.finish_in_order(*task),
                 FlusherWork::Chunks { chunks, writers, repaired } => {

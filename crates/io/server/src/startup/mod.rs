@@ -339,7 +339,11 @@ async fn is_taking_over(node: &Node, api: &Api) -> bool {
 fn runtime(name: &str, threads: usize, on_park: fn()) -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
-    builder.on_thread_park(on_park).enable_all().build().map_err(Error::Thread)
+    builder.on_thread_park(move || {
+        kore_heap::purge_if_asked();
+        on_park();
+    });
+    builder.enable_all().build().map_err(Error::Thread)
 }
 
 fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskState) -> NodeConfig {

@@ -25,6 +25,8 @@ const SLOW_ITERATION: Duration = Duration::from_millis(200);
 /// The tick of an idle node. Raft's timers count ticks of at least 50 ms, so they then run at half
 /// speed. Heartbeats still come three times within a busy follower's election timeout.
 const IDLE_TICK: Duration = Duration::from_millis(100);
+/// A thread with no shard wakes this often, in case it must give back memory that others have freed.
+const PARKED_TICK: Duration = Duration::from_secs(3);
 
 /// One thread's workers, and all that they share.
 pub struct EventLoop {
@@ -70,6 +72,7 @@ impl EventLoop {
         self.attach_task(first);
         loop {
             self.wait();
+            kore_heap::purge_if_asked();
             let began = Instant::now();
             let is_tick = began >= self.next_tick;
             let inputs = self.iterate(began, is_tick);
@@ -111,7 +114,8 @@ impl EventLoop {
 
     fn wait(&mut self) {
         let Self { thread, pool, tasks, out, .. } = self;
-        let until = (!tasks.is_empty()).then_some(self.next_tick);
+        let until =
+            Some(if tasks.is_empty() { Instant::now() + PARKED_TICK } else { self.next_tick });
         let has_work = || {
             pool.has_arrivals(*thread)
                 || tasks
