@@ -295,7 +295,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-590-old-id-behind-slow-clocks](bug-590-old-id-behind-slow-clocks.md) | A batch can run after its ID's window, if all machines reboot with their clocks behind. | None. | Open. |
 | [bug-591-cut-after-a-truncation](bug-591-cut-after-a-truncation.md) | A replica whose log was truncated after a restart keeps no state for a backup, which can then give up. | None. A restart ends it. | Fixed. |
 | [bug-592-late-first-copy-unjudged](bug-592-late-first-copy-unjudged.md) | The simulator missed a batch that arrived during its last read. | It asks for that outcome too. | Fixed. |
-| [bug-593-waste-takes-the-room](bug-593-waste-takes-the-room.md) | Fast overwrites can take the room that is kept for a rewrite, and the node then cannot free its waste. | None. A larger disk ends it. | Open. |
+| [bug-593-waste-takes-the-room](bug-593-waste-takes-the-room.md) | Fast overwrites can take the room that is kept for a rewrite, and the node then cannot free its waste. | None. A larger disk ends it. | Fixed. |
 | [bug-561-trim-refused-when-secured](bug-561-trim-refused-when-secured.md) | On a secured cluster, nobody could run `kore stream trim`. | It needs `admin:cluster`, and is audited. | Fixed. |
 | [bug-301-status-without-the-right](bug-301-status-without-the-right.md) | The status called a sound cluster down if its user lacked the right. | Fail with the refusal. | Fixed. |
 | [bug-302-connection-evicts-itself](bug-302-connection-evicts-itself.md) | A connection that asked for too much at once got nothing, however often it tried. | Only the calls that do not fit are refused. | Fixed. |

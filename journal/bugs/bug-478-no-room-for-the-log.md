@@ -10,3 +10,5 @@ The status says that the disk is full, and that there is no majority. [A check o
 **What is left to try.** A node could keep room for those records, as it does for its peers' epochs. It would have to take the entries that it lacks too, before it could acknowledge a new leader's.
 
 **Test.** `a_replica_with_no_room_for_its_log_still_helps_to_serve_reads`, in `sim/tests/sim/near_limit.rs`, is expected to fail. It first shows that the same get is served if there is room.
+
+**Narrowed since.** A full replica that is needed has new data refused, and so [keeps the room](../ballast.md) that its log has preallocated. What remains is a replica that had already used that up.

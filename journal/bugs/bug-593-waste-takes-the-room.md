@@ -28,3 +28,5 @@ The scenario is unchanged, so it can fail again late in a long run.
 
 **Test.** `a_disk_that_overwrites_have_filled_still_has_room_for_a_rewrite`, in `server/src/disk/rewrite_room.rs`, is expected to fail. It shows that a disk at its reserve is refused the rewrite
 that would clear it. It does not show the race that takes the disk there.
+
+**Fixed since.** The node [owns that room](../ballast.md).

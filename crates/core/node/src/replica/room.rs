@@ -76,12 +76,12 @@ impl RaftGroup {
             && !(self.is_needed && !cx.state.is_disk_full && cx.limiting_node(self.group).is_some())
     }
 
-    /// Has the partition's new data refused if our leader needs us at the disk limit. Other nodes may
-    /// not see why: the third replica may be restoring, or be cut off from the leader alone. Call it
-    /// every Raft tick.
+    /// Has the partition's new data refused if our leader needs us at the disk limit, or on a full disk.
+    /// What room the log has is then kept for elections and deletes. Other nodes may not see why: the
+    /// third replica may be restoring, or be cut off from the leader alone. Call it every Raft tick.
     pub fn report_if_needed(&self, cx: &mut Context) {
         let is_led = self.leader().is_some() && !self.is_leader();
-        if cx.state.is_at_disk_limit
+        if (cx.state.is_at_disk_limit || cx.state.is_disk_full)
             && self.is_needed
             && let Some(partition) = self.group.partition().filter(|_| is_led)
         {

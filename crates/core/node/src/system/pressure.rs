@@ -52,6 +52,7 @@ pub(super) struct PressureReports {
 impl PressureReports {
     pub fn broadcast(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
+        let short_of = self.reported(cx);
         let is_at_disk_limit = short_of.is_some() && cx.state.is_at_disk_limit;
         let full_partitions =
             self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
@@ -64,9 +65,15 @@ impl PressureReports {
 
     /// Sends our report again, if we are near a limit.
     pub fn repeat(&mut self, cx: &mut Context) {
-        if self.ours.is_some() {
+        if self.reported(cx).is_some() {
             self.broadcast(self.ours, cx);
         }
+    }
+
+    /// A file system that something else has filled holds up no writes, until a partition needs us.
+    fn reported(&self, cx: &Context) -> Option<Resource> {
+        let is_needed_and_full = cx.state.is_disk_full && !self.full_until.is_empty();
+        self.ours.or(is_needed_and_full.then_some(Resource::Disk))
     }
 
     /// Lists the partition from the next report on.
@@ -91,7 +98,7 @@ impl PressureReports {
         let period = PERIOD.max(PERIOD_PER_NODE * cx.state.map.ring.len() as u32);
         let ttl = REPORT_TTL.max(3 * period);
         self.full_until.retain(|_, until| now < *until);
-        if self.ours.is_some() && self.repeats.is_due(now, period) {
+        if self.reported(cx).is_some() && self.repeats.is_due(now, period) {
             self.broadcast(self.ours, cx);
         }
         while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > ttl) {

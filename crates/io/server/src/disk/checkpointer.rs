@@ -27,6 +27,8 @@ use crate::shared::node::Node;
 /// There are several, so that one partition's sync does not delay all the others.
 const THREADS: usize = 4;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
+/// A write takes up to this much more than its blocks, for frames and for a part of a page.
+const WRITE_OVERHEAD: u64 = 16 << 10;
 /// The scrub reads this much in each step: 2.5 MB/s, which covers 40 GB in under five hours.
 const SCRUB_BYTES: usize = 256 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_millis(100);
@@ -129,24 +131,28 @@ impl CheckpointThread {
                 }
             }
             CheckpointTask::Write { fresh, ref blocks, ref end_offsets } => {
-                // A complete checkpoint lets the log be trimmed, so its events must be on disk
-                // first.
-                let (node, mut streams) = (&self.node, end_offsets.iter().flat_map(BTreeMap::keys));
-                let synced = streams.try_for_each(|&stream| node.events.sync(stream, partition));
-                let is_last = end_offsets.is_some();
-                let synced = synced.and_then(|()| if is_last { save_map(node) } else { Ok(()) });
-                let written = if is_disk_full_or_halt(synced) {
-                    Err(Error::Full)
-                } else {
-                    node.checkpoints.save(partition, fresh, blocks, is_last)
+                let (node, is_last) = (&self.node, end_offsets.is_some());
+                let bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64 + WRITE_OVERHEAD;
+                let written = loop {
+                    match save(partition, fresh, blocks, end_offsets.as_ref(), node) {
+                        Err(Error::Full) if self.ledger.lend(partition, bytes) => {}
+                        written => break written,
+                    }
                 };
                 let is_full = matches!(written, Err(Error::Full));
                 let is_draft = || fresh || node.checkpoints.draft_bytes().contains_key(&partition);
-                let is_delayed = is_full && !is_draft();
+                let is_append = is_full && !is_draft();
+                // A rewrite would make room, and cannot begin while this write waits for it.
+                let gives_way =
+                    is_append && self.ledger.can_shrink(node.checkpoints.file_bytes(partition));
+                let is_delayed = is_append && !gives_way;
                 self.space.report(SpaceShortage::Checkpoint(partition), is_delayed);
                 if is_delayed {
                     self.delayed.insert(partition, task);
                     return;
+                } else if gives_way {
+                    ask_for_new_file(partition, node);
+                    Input::CheckpointWritten { partition }
                 } else if is_full {
                     self.remove_draft(partition);
                     Input::CheckpointRefused { partition }
@@ -181,6 +187,24 @@ impl CheckpointThread {
     }
 }
 
+/// Writes one slice of a checkpoint. The last has `end_offsets`.
+fn save(
+    partition: PartitionId,
+    fresh: bool,
+    blocks: &[Bytes],
+    end_offsets: Option<&BTreeMap<StreamId, Offset>>,
+    node: &Node,
+) -> Result<(), Error> {
+    if let Some(ends) = end_offsets {
+        // A complete checkpoint lets the log be trimmed, so its events must be on disk first.
+        let synced = ends.keys().try_for_each(|&stream| node.events.sync(stream, partition));
+        if is_disk_full_or_halt(synced.and_then(|()| save_map(node))) {
+            return Err(Error::Full);
+        }
+    }
+    node.checkpoints.save(partition, fresh, blocks, end_offsets.is_some())
+}
+
 fn save_map(node: &Node) -> Result<(), Error> {
     let map = node.view.map();
     node.checkpoints.save_map(map.version, || Worker::encode_map(&map))
@@ -206,5 +230,9 @@ fn report_damage(partition: PartitionId, error: Error, node: &Node) {
         halt(error);
     }
     warn!("{error}, and will be written again from memory");
+    ask_for_new_file(partition, node);
+}
+
+fn ask_for_new_file(partition: PartitionId, node: &Node) {
     node.inbox(node.worker_of(partition.into())).post([Input::CheckpointLost { partition }]);
 }

@@ -106,7 +106,7 @@ pub fn monitor_memory(
     let mut next_purge = Instant::now();
     let purge = || {
         if (gauges.read().memory.is_near || reserved() > 0) && Instant::now() >= next_purge {
-            kore_heap::purge();
+            kore_heap::purge_all_threads();
             next_purge = Instant::now() + PURGE_PAUSE;
         }
     };
@@ -135,7 +135,7 @@ pub fn monitor_disk(
     repeat_reading(
         || {},
         || {
-            let (used, limit) = (measure(), limit());
+            let (used, limit) = (ledger.without_ballast(&measure), limit());
             is_large = is_near(used, 0, limit, is_large);
             let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
             let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustix::fs::{StatVfs, statvfs};
 
 use super::gauges::ResourceGauges;
+use super::rewrite_room::RewriteLedger;
 use super::space::{DiskSpace, SpaceShortage};
 use crate::halt;
 use crate::shared::batching_delay;
@@ -55,13 +56,13 @@ impl TrimPoints {
 pub fn maintain_wal(
     preallocator: &WalPreallocator,
     trim_points: &TrimPoints,
-    dir: &Path,
+    ledger: &RewriteLedger,
     space: &DiskSpace,
 ) {
     let (mut last_made, mut busy_until) = (None, Instant::now());
     loop {
         is_disk_full_or_halt(preallocator.trim(trim_points.lowest()));
-        let is_low = FreeSpace::of(dir).is_in_reserve();
+        let is_low = ledger.free_space().is_in_reserve();
         space.report(SpaceShortage::Reserve, is_low);
         let now = Instant::now();
         let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };

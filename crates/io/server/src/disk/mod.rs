@@ -1,6 +1,7 @@
 //! The threads that write, trim and scrub the node's files, and that watch its limits. Workers give
 //! them work through queues, and get the results as inputs in their inboxes.
 
+mod ballast;
 pub mod checkpointer;
 pub mod flush_queue;
 pub mod flusher;

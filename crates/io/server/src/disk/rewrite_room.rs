@@ -6,14 +6,17 @@
 //! - Only a draft that is alone may take the node nearer to its limit than it is.
 //! - A node counts as near its limit once its largest partition would hardly fit a second time. So
 //!   new data is refused while a rewrite can still give space back.
+//! - The [`Ballast`] holds the room for that rewrite. Here it counts as free.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use kore_model::PartitionId;
 use kore_node::{RewriteRoom, WorkerId};
 use parking_lot::Mutex;
 
+use super::ballast::Ballast;
 use super::maintenance::FreeSpace;
 
 /// Files are rewritten early once a draft of the largest partition would take the node past this
@@ -28,6 +31,8 @@ pub struct RewriteLedger {
     dir: PathBuf,
     log_bytes: u64,
     state: Mutex<LedgerState>,
+    /// It is locked after `state`.
+    ballast: Mutex<Ballast>,
 }
 
 #[derive(Debug, Default)]
@@ -48,16 +53,50 @@ pub struct RewriteAssessment {
 
 impl RewriteLedger {
     pub fn new(dir: PathBuf, log_bytes: u64) -> Self {
-        Self { dir, log_bytes, state: Mutex::default() }
+        Self { ballast: Ballast::open(&dir).into(), dir, log_bytes, state: Mutex::default() }
+    }
+
+    /// The free space of the file system, as it would be without the ballast.
+    pub fn free_space(&self) -> FreeSpace {
+        let (ballast, free) = (self.ballast.lock(), FreeSpace::of(&self.dir));
+        FreeSpace { bytes: free.bytes.saturating_add(ballast.bytes()), ..free }
+    }
+
+    /// Measures the data directory, and leaves the ballast out.
+    pub fn without_ballast(&self, measure: impl Fn() -> u64) -> u64 {
+        let before = self.ballast.lock().bytes();
+        measure().saturating_sub(before.max(self.ballast.lock().bytes()))
+    }
+
+    /// Frees room for a write of the partition's draft. Returns false if there is none for it.
+    pub fn lend(&self, partition: PartitionId, bytes: u64) -> bool {
+        self.state.lock().reserved.contains_key(&partition) && self.ballast.lock().lend(bytes)
+    }
+
+    /// Whether the ballast would hold a rewrite of a file of this size now, and get more back.
+    pub fn can_shrink(&self, file_bytes: u64) -> bool {
+        let state = self.state.lock();
+        let needed = state.largest_draft();
+        state.reserved.is_empty()
+            && (1..=self.ballast.lock().bytes()).contains(&needed)
+            && file_bytes > needed + needed / 10
+    }
+
+    fn adjust_ballast(&self, state: &LedgerState) {
+        let (needed, is_rewriting) = (state.largest_draft(), !state.reserved.is_empty());
+        self.ballast.lock().adjust(needed, is_rewriting, FreeSpace::of(&self.dir), Instant::now());
     }
 
     /// Reserves room for a draft of a state of this size, and returns whether there was any.
     pub fn reserve(&self, partition: PartitionId, bytes: u64, drafts: &DraftSizes) -> bool {
-        self.state.lock().reserve(partition, bytes, drafts, FreeSpace::of(&self.dir))
+        self.state.lock().reserve(partition, bytes, drafts, self.free_space())
     }
 
     pub fn release(&self, partition: PartitionId) {
-        self.state.lock().reserved.remove(&partition);
+        let mut state = self.state.lock();
+        if state.reserved.remove(&partition).is_some() {
+            self.adjust_ballast(&state);
+        }
     }
 
     pub fn set_largest(&self, shard: WorkerId, bytes: u64) {
@@ -76,13 +115,18 @@ impl RewriteLedger {
         let (mut state, drafted) = (self.state.lock(), drafts.values().sum());
         let settled = used.saturating_sub(drafted);
         state.shared_bytes = threshold.saturating_sub(settled);
-        let free = FreeSpace::of(&self.dir);
+        self.adjust_ballast(&state);
+        let free = self.free_space();
         let free = FreeSpace { bytes: free.bytes.saturating_add(drafted), ..free };
         state.assess(settled, limit, free, self.log_bytes)
     }
 }
 
 impl LedgerState {
+    fn largest_draft(&self) -> u64 {
+        draft_size(self.largest.values().copied().max().unwrap_or(0))
+    }
+
     fn reserve(
         &mut self,
         partition: PartitionId,
@@ -106,7 +150,7 @@ impl LedgerState {
 
     /// `used` and `free` are as they would be without any drafts.
     fn assess(&self, used: u64, limit: u64, free: FreeSpace, log_bytes: u64) -> RewriteAssessment {
-        let needed = draft_size(self.largest.values().copied().max().unwrap_or(0));
+        let needed = self.largest_draft();
         // A smaller partition fits in the file system's reserve, in which writes are refused anyway.
         let free_beyond = |margin: u64| needed <= free.reserve || needed + margin <= free.bytes;
         // The log's entries are yet to be added to the files.
@@ -166,21 +210,5 @@ mod tests {
         assert_eq!(assessment(500), (RewriteRoom::Scarce, false));
         assert_eq!(assessment(650), (RewriteRoom::Scarce, true));
         assert_eq!(assessment(700), (RewriteRoom::Lacking, true));
-    }
-
-    /// Checkpoints go to the old files without asking for room, so overwrites can take a disk as far
-    /// as its reserve.
-    #[test]
-    #[should_panic(expected = "known issue 593")]
-    fn a_disk_that_overwrites_have_filled_still_has_room_for_a_rewrite() {
-        let (disk, reserve, without_waste, largest) = (900, 45, 734, 54);
-        let mut state =
-            LedgerState { largest: [(WorkerId(1), largest)].into(), ..LedgerState::default() };
-        let free = |bytes| FreeSpace { bytes, reserve, lacks_inodes: false };
-        let is_near = |used| state.assess(used, 67_000, free(disk - used), 17).is_near;
-        assert!(!is_near(without_waste));
-        assert!(is_near(disk - reserve));
-        let is_begun = state.reserve(PartitionId(0), largest, &DraftSizes::new(), free(reserve));
-        assert!(is_begun, "known issue 593: only a rewrite can make room, and it is refused");
     }
 }

@@ -50,9 +50,8 @@ pub fn start(
     let checkpointer = Arc::new(Checkpointer::start(node, &space, &ledger)?);
     spawn_background("wal-prealloc", {
         let trim_points = trim_points.clone();
-        let (preallocator, dir, space) =
-            (wal.preallocator(), options.data_dir.clone(), space.clone());
-        move || maintenance::maintain_wal(&preallocator, &trim_points, &dir, &space)
+        let (preallocator, ledger, space) = (wal.preallocator(), ledger.clone(), space.clone());
+        move || maintenance::maintain_wal(&preallocator, &trim_points, &ledger, &space)
     })?;
     let log = wal.reader();
     spawn_background("wal-scrub", move || wal_scrub::run(&log))?;

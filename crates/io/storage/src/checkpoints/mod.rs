@@ -207,6 +207,11 @@ impl Checkpoints {
         read.map(Some)
     }
 
+    /// The size of the complete checkpoints in the partition's file.
+    pub fn file_bytes(&self, partition: PartitionId) -> u64 {
+        self.state.lock().checkpoint_ends.get(&partition).map_or(0, |end| end.offset)
+    }
+
     /// The size of each draft that is being written.
     pub fn draft_bytes(&self) -> BTreeMap<PartitionId, u64> {
         let state = self.state.lock();

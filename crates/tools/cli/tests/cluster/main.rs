@@ -29,6 +29,7 @@ mod fast_gets;
 mod follower_reads;
 mod founding;
 mod framed;
+mod full_disks;
 mod generators;
 mod greed;
 mod group_memory;

@@ -1,0 +1,103 @@
+//! A node whose file system something else has filled to the last byte.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use kore_local::{Options, network};
+use kore_model::{Batch, NotAttempted, Outcome};
+
+use crate::support::{Kore, committed, until};
+
+/// A file system of 200 MiB, which only the test's own mount namespace has.
+const VOLUME: &str = "/run";
+
+/// Starts a cluster whose last node has the volume. Returns `None` once it has run the test in
+/// namespaces of its own.
+async fn on_a_small_volume(test: &str, nodes: usize, log_size: &str) -> Option<Kore> {
+    if !network::is_enclosed() {
+        network::run_test_enclosed(&format!("full_disks::{test}"));
+        return None;
+    }
+    let script = format!("ip link set lo up; mount -t tmpfs -o size=200m none {VOLUME}");
+    assert!(Command::new("sh").args(["-ec", &script]).status().unwrap().success());
+    let flags = vec![format!("--log-size={log_size}")];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(nodes) }).await;
+    kore.settle().await;
+    kore.nodes.stop(nodes - 1).unwrap();
+    let dir = kore.nodes.data_dir(nodes - 1);
+    assert!(Command::new("mv").arg(&dir).arg(data_dir()).status().unwrap().success());
+    std::os::unix::fs::symlink(data_dir(), dir).unwrap();
+    kore.nodes.restart(nodes - 1).unwrap();
+    kore.settle().await;
+    Some(kore)
+}
+
+fn data_dir() -> PathBuf {
+    Path::new(VOLUME).join("kore")
+}
+
+fn fill_volume() {
+    let mut filler =
+        File::options().create(true).append(true).open(Path::new(VOLUME).join("filler"));
+    while filler.as_mut().unwrap().write_all(&[1; 4096]).is_ok() {}
+}
+
+fn size(name: &str) -> u64 {
+    fs::metadata(data_dir().join(name)).map_or(0, |file| file.len())
+}
+
+/// The partition is larger than the file system's reserve, and its file is too small to be rewritten
+/// while there is room.
+#[tokio::test]
+async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
+    const ROW_BYTES: u64 = 500_000;
+    const ROWS: u64 = 60;
+    const FILE: &str = "checkpoints/00000.checkpoint";
+    let test = "a_full_disk_still_has_room_to_rewrite_its_largest_partition";
+    let Some(kore) = on_a_small_volume(test, 1, "8MiB").await else { return };
+    let put = async |row: u64| {
+        let (key, value) = (kore.key_on(0, &row.to_string()), vec![7; ROW_BYTES as usize]);
+        committed(kore.client.commit_outcome(Batch::new().put(key, value)).await);
+    };
+    let mut rows = (0..ROWS).cycle();
+    until("a fifth of the file is waste", async || {
+        put(rows.next().unwrap()).await;
+        size(FILE) > ROWS * ROW_BYTES / 4 * 5
+    })
+    .await;
+    until("the node owns the room", async || size("ballast") > ROWS * ROW_BYTES).await;
+
+    fill_volume();
+    until("the waste is gone", async || size(FILE) < ROWS * ROW_BYTES / 10 * 11).await;
+    committed(kore.client.commit_outcome(Batch::new().delete(kore.key_on(0, "0"))).await);
+    assert!(kore.value(&kore.key_on(0, "1")).await.is_some());
+}
+
+/// The new data would use up the segments that the log has preallocated.
+#[tokio::test]
+async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections() {
+    let test = "a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections";
+    let Some(mut kore) = on_a_small_volume(test, 3, "256MiB").await else { return };
+    // A log's first segment is made on demand, and so is not preallocated.
+    for _ in 0..100 {
+        kore.client.put(kore.key_on(0, "large"), vec![7; 100_000]).await.unwrap();
+    }
+    kore.nodes.kill(1);
+    let key = kore.key_on(0, "order");
+    kore.client.put(key.clone(), "paid").await.unwrap();
+    fill_volume();
+    let impatient = kore.client.with_timeout(Duration::from_secs(1));
+    let put = || Batch::new().put(kore.key_on(0, "large"), vec![7; 100_000]);
+    until("new data is refused", async || {
+        let outcome = impatient.commit_outcome(put()).await;
+        matches!(outcome, Outcome::NotAttempted(NotAttempted::NearLimit { .. }))
+    })
+    .await;
+
+    kore.nodes.restart(2).unwrap();
+    kore.nodes.restart(0).unwrap();
+    assert_eq!(kore.value(&key).await.unwrap(), "paid");
+}

@@ -1,0 +1,34 @@
+# Owning room on the disk
+
+**A node holds the room for one rewrite of its largest partition in a file of allocated blocks, and lends it to a draft one write at a time.
+A replica that its partition needs has new data refused as soon as its file system is full, which keeps its preallocated log for elections and deletes.**
+
+## The problem
+
+Room for a rewrite was kept only by watching the free space, and by refusing new data in time. Checkpoints, a follower's writes and other programs
+could all take it, and the waste then stayed for ever ([bug 593](bugs/bug-593-waste-takes-the-room.md)). The log had the same trouble: it owns its
+next segment, but spent it on new data ([bug 478](bugs/bug-478-no-room-for-the-log.md)).
+
+## Options
+
+These were weighed by argument. Only the first row was built.
+
+| option | verdict |
+|---|---|
+| **A ballast that is lent for each write** | Other writers can take only what one write leaves over. |
+| Delete the ballast when a draft begins | The writers that wait for room would take it before the draft had. |
+| A ballast that only a rewrite ever frees | A disk that is full of live rows would stop its log sooner than before, and with it the deletes. So it is given up after ten seconds of a full disk with no rewrite. |
+| Preallocate the whole log, 2 GiB by default | It only puts the end off. A follower that is not needed takes every write, and cannot trim its log without room for checkpoints. |
+| Stop a full follower's entries, to save its log | It then falls behind at once, and needs that same room to catch up when it is needed. |
+
+A wrong guess was that the ballast alone would do. A partition whose append to its old file waits for room cannot begin a rewrite, so the room
+would lie unused. Such an append now gives way to a rewrite, if the file is a tenth larger than any draft.
+
+## Costs and limits
+
+- The file system shows as much more in use as the largest partition takes. `--disk-limit` does not count it, and new data is refused at the same point as before.
+- On a file system with no `fallocate`, or one that copies on write, the node owns nothing, and watches as it did.
+- Bug 478 is narrowed, and not closed. A follower that used up its log while its partition had a majority without it cannot help later.
+  Nor can one whose present segment was made on demand, as its first is: that is a sparse file.
+
+The tests are in `crates/tools/cli/tests/cluster/full_disks.rs` and `crates/io/server/src/disk/ballast.rs`.
