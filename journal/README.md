@@ -60,7 +60,8 @@ Read these five first:
 | [identity](identity.md) | Who is at an address? | Epochs fence clones, clients name the node that they mean, and an empty disk replaces only a member that can be spared. | Stands, but an empty disk now waits for a command. |
 | [member-is-its-disk](member-is-its-disk.md) | What does an empty directory mean? | Silence. Only a command or the control group founds, replaces or retires a member, and no timer ends a wait. | Stands. |
 | [time](time.md) | What if one clock is wrong? | Entries carry bounds on the time, taken from the clocks of a node and its neighbours. A lifetime starts at the upper bound and ends by the lower. | Stands. `cluster-time` changes which clocks are compared. |
-| [cluster-time](cluster-time.md) | What if most clocks jump? | Cluster time runs with the monotonic clocks. | Stands. |
+| [cluster-time](cluster-time.md) | What if most clocks jump? | Cluster time runs with the monotonic clocks. | Stands. `one-rule-for-time` replaces its rules for stops and pauses. |
+| [one-rule-for-time](one-rule-for-time.md) | How do stops and pauses count, with no operator and no round trip? | A lifetime ages only by measured time, and a key also by a stop that synchronised clocks show. | Stands. |
 
 ## Storage and memory
 

@@ -10,7 +10,7 @@ That the time itself is too early is [bug 496](bug-496-commit-time-after-a-pause
 
 ## Fix
 
-Retention may be late, so the rule is on the deleting side, and costs no round trip. It is in `storage/src/events/arrivals.rs`, holds for `min_lag` too, and changes no format.
+Retention may be late, so the rule is on the deleting side, and costs no round trip. It was in the event store, holds for `min_lag` too, and changes no format.
 
 - **Once a second, the store notes where each log ends.** A segment ages from the first note that covers it. The note has the furthest time that the node knows to have been reached, which a woken peer cannot hold back.
 - **A node that finds a pause of its own moves its last notes,** by the leap. It also [allows for that pause](bug-471-events-aged-by-a-pause.md) as before.

@@ -10,8 +10,7 @@ const CONTINUATIONS: [&str; 18] = [
 
 pub fn violations(tree: &Tree) -> Vec<String> {
     let mut violations = Vec::new();
-    let files = tree.files().filter(|(file, _)| !file.contains("sim/tests/sim/clocks"));
-    for (file, text) in files.filter(|(file, _)| file.ends_with(".rs")) {
+    for (file, text) in tree.files().filter(|(file, _)| file.ends_with(".rs")) {
         for name in test_names(text) {
             if let Some(word) = name.split('_').next().filter(|it| CONTINUATIONS.contains(it)) {
                 violations.push(format!("{file}: `{name}` begins with \"{word}\": say what holds"));

@@ -257,7 +257,7 @@ impl<C> Coordinator<C> {
             DecideResult::Final(outcome) => {
                 Some(TxnRecord::resolving(batch.participants(), outcome))
             }
-            DecideResult::Duplicate(_) | DecideResult::Conflict => None,
+            DecideResult::Duplicate(_) | DecideResult::Conflict | DecideResult::InDoubt => None,
             DecideResult::AwaitingOffsets | DecideResult::Queued | DecideResult::Reserved => {
                 return None;
             }

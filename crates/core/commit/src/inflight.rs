@@ -40,6 +40,7 @@ const EXCLUSIVE_ADDS_PERIOD: u32 = 8;
 /// How long a remote coordinator waits for the result of a Decide. Either message may be lost.
 const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(40);
+const DOUBT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// A batch that its coordinator has started, and not yet answered.
 #[derive(Clone, Debug, Hash)]
@@ -69,6 +70,8 @@ pub(crate) struct InflightBatch<C> {
     /// A participant that did not vote in time. The next attempt prepares it first, and alone, so
     /// that an outage there locks nothing elsewhere.
     suspect: Option<PartitionId>,
+    /// A partition that could not say whether something of the batch has expired.
+    doubtful: Option<PartitionId>,
 }
 
 /// How far the current attempt has got.
@@ -120,6 +123,7 @@ impl<C> InflightBatch<C> {
             shares_adds: true,
             timeouts: 0,
             suspect: None,
+            doubtful: None,
         }
     }
 
@@ -220,6 +224,7 @@ impl<C> InflightBatch<C> {
         let slot = &mut self.votes[index];
         match vote {
             Vote::Conflict => return self.on_conflict(cx),
+            Vote::InDoubt => return self.on_doubt(from, cx),
             Vote::Duplicate(duplicate) => return self.on_duplicate(duplicate, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
@@ -301,6 +306,7 @@ impl<C> InflightBatch<C> {
             }
             (_, DecideResult::Duplicate(duplicate)) => return self.on_duplicate(duplicate, cx),
             (_, DecideResult::Conflict) => return self.on_conflict(cx),
+            (_, DecideResult::InDoubt) => return self.on_doubt(self.plan.home(), cx),
             (_, DecideResult::AwaitingOffsets) => {}
             (Stage::Deciding, DecideResult::Queued) => {
                 self.stage = Stage::Queued { until: cx.now + self.vote_timeout() };
@@ -373,7 +379,9 @@ impl<C> InflightBatch<C> {
         }
         match self.missing_vote().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
             Some(partition) => NotAttempted::Unavailable { partition: Some(partition) },
-            None => NotAttempted::Contended,
+            None => self.doubtful.map_or(NotAttempted::Contended, |partition| {
+                NotAttempted::ClocksInDoubt { partition }
+            }),
         }
     }
 
@@ -439,7 +447,9 @@ impl<C> InflightBatch<C> {
                 let position = match *vote {
                     Vote::Yes { position, .. } => position,
                     Vote::No { position, .. } => position?,
-                    Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
+                    Vote::Duplicate(_) | Vote::Conflict | Vote::InDoubt => {
+                        unreachable!("these end the voting")
+                    }
                 };
                 Some(Participant { partition, position, has_id, has_events })
             };
@@ -454,7 +464,9 @@ impl<C> InflightBatch<C> {
             match vote {
                 Vote::Yes { results: theirs, .. } => results.merge(theirs),
                 Vote::No { reason, .. } => _ = first_reason.get_or_insert(reason),
-                Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
+                Vote::Duplicate(_) | Vote::Conflict | Vote::InDoubt => {
+                    unreachable!("these end the voting")
+                }
             }
         }
         let (combined, sub_batch) = match first_reason {
@@ -474,6 +486,19 @@ impl<C> InflightBatch<C> {
             return NextStep::Answer(redirect_to_home(self.plan.home()));
         }
         if self.conflicts > EAGER_RETRIES { self.back_off(cx.now) } else { NextStep::Retry }
+    }
+
+    /// A doubt may last for hours. No attempt begins just before the deadline, which would leave the
+    /// caller with an unknown outcome in place of the reason.
+    fn on_doubt(&mut self, partition: PartitionId, cx: &mut TxnContext<C>) -> NextStep {
+        self.doubtful = Some(partition);
+        let next = self.on_conflict(cx);
+        if let (NextStep::BackOff, Stage::Backoff { until }) = (&next, &mut self.stage) {
+            let deadline = self.callers.iter().map(|&(_, deadline)| deadline).min();
+            let near = deadline.filter(|&it| it < cx.now + 3 * DOUBT_BACKOFF);
+            *until = near.unwrap_or(cx.now) + DOUBT_BACKOFF;
+        }
+        next
     }
 
     fn count_conflict(&mut self, now: Instant) {

@@ -169,7 +169,8 @@ impl<C> TxnLeader<C> {
             | ApplyOutput::Cut(_)
             | ApplyOutput::Snapshot(_)
             | ApplyOutput::SweepCutShort
-            | ApplyOutput::Retimed(_)
+            | ApplyOutput::EventsAged(_)
+            | ApplyOutput::Leapt
             | ApplyOutput::DeletedBefore { .. } => {}
         }
     }

@@ -7,9 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::forgetting::{FORGETTING, FORGETTING_ID};
 use crate::start_offsets::{START_OFFSETS, START_OFFSETS_ID};
-use crate::{
-    Invalid, PartitionId, SkippedTime, StreamId, StreamPartition, TableId, Timestamp, limits,
-};
+use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId, limits};
 
 /// The name of a table, stream, group, member or user. It is cheap to clone.
 pub type Name = smol_str::SmolStr;
@@ -83,28 +81,6 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 
 impl Retention {
     pub const FOR_EVER: Self = Self { age: limits::LIFETIME, bytes: None, compaction: None };
-
-    /// Stretches its ages by any time that an operator has skipped. See [`SkippedTime::stretch`].
-    pub fn stretched(self, skipped: SkippedTime, now: Timestamp) -> Self {
-        self.map_ages(|age| skipped.stretch(age, now))
-    }
-
-    /// Changes each age before which something must not be removed.
-    pub fn map_ages(self, change: impl Fn(Duration) -> Duration) -> Self {
-        let compaction = self.compaction.map(|it| Compaction {
-            tombstone_age: change(it.tombstone_age),
-            min_lag: change(it.min_lag),
-            ..it
-        });
-        Self { age: change(self.age), compaction, ..self }
-    }
-
-    /// Lets no tombstone come of age while a node doubts a stop. The leap that ends the doubt would
-    /// cut short a wait that began in it.
-    pub fn keeping_tombstones_if(self, is_in_doubt: bool) -> Self {
-        let keep = |it| Compaction { tombstone_age: limits::LIFETIME, ..it };
-        if is_in_doubt { Self { compaction: self.compaction.map(keep), ..self } } else { self }
-    }
 }
 
 impl Default for Retention {

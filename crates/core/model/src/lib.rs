@@ -8,6 +8,7 @@ mod catalog;
 pub mod changes;
 mod compaction;
 mod cut;
+mod event_ages;
 pub mod forgetting;
 pub mod group;
 mod ids;
@@ -35,6 +36,7 @@ pub use catalog::{
 };
 pub use compaction::CompactionProgress;
 pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd};
+pub use event_ages::EventAges;
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,
     Version,
@@ -55,6 +57,5 @@ pub use scan::{Scan, ScanDetail, ScanPage, ScanView, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
 pub use snapshot::{SnapshotAnswer, SnapshotId, SnapshotReport, SnapshotRequest, SnapshotStep};
 pub use time::{
-    ClockState, ClockStatus, CopyDate, EventClock, Instant, LeapSums, SkippedTime, TimeOrigin,
-    Timestamp,
+    ClockState, ClockStatus, CopyDate, Instant, LeapSums, SkippedTime, TimeOrigin, Timestamp,
 };

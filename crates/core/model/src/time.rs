@@ -115,17 +115,6 @@ pub struct SkippedTime {
     pub total: Duration,
 }
 
-/// What a partition's log knows of the time by which its events were stamped.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EventClock {
-    /// A time that the log has had.
-    pub time: Timestamp,
-    /// Whether that time may leave out a stop. A node's time may not, so events then age only by the log's.
-    pub is_in_doubt: bool,
-    /// The leaps by which the log's time has made up for a stop or a pause.
-    pub skipped: SkippedTime,
-}
-
 /// What [`SkippedTime`] leaves out about the jumps. The first two sums may be too small, because that
 /// ends no lifetime early.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,27 +151,8 @@ pub struct TimeOrigin {
 
 impl TimeOrigin {
     pub const IN_DOUBT: Duration = Duration::MAX;
-}
-
-impl SkippedTime {
-    /// Returns how old an event must appear before it is certainly `age` old. An event that was
-    /// written just before a jump appears older by the whole jump, and retention must not remove it
-    /// for that.
-    pub fn stretch(self, age: Duration, now: Timestamp) -> Duration {
-        if now <= self.until + age { age.saturating_add(self.total) } else { age }
-    }
-}
-
-impl EventClock {
-    /// Returns how old an event of the log must appear at a node's `now` before it is certainly `age` old.
-    pub fn stretch(self, age: Duration, now: Timestamp) -> Duration {
-        let counted = if self.is_in_doubt { self.time.min(now) } else { now };
-        if age.is_zero() {
-            age
-        } else {
-            self.skipped.stretch(age, counted).saturating_add(now - counted)
-        }
-    }
+    /// Cluster time was following clocks that were not known to be synchronised.
+    pub const UNSYNCHRONISED: Duration = Duration::from_secs(u64::MAX - 1);
 }
 
 macro_rules! saturating_arithmetic {

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, ReadBudget};
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Resource, Response, Timestamp};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Resource, Response};
 use kore_partition::TimeBounds;
+use kore_time::NodeTime;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -16,7 +17,7 @@ use crate::local_message::LocalMessage;
 use crate::memory::{MemoryBudget, MemoryRoom};
 use crate::replica::CatchUpBudget;
 use crate::shard::ScanBudget;
-use crate::system::{DiskEvidence, NodeClocks, Pressure, returned_groups};
+use crate::system::{DiskEvidence, Pressure, returned_groups};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
     Caller, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LocalEnvelope, NodeConfig, Now,
@@ -37,7 +38,7 @@ pub(crate) struct WorkerState {
     pub worker: WorkerId,
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
-    pub clock: Option<NodeClocks>,
+    pub clock: Option<NodeTime>,
     /// Whether the disk is new, or an operator has declared that it is to be trusted.
     pub is_disk_trusted: bool,
     pub disk: Arc<DiskEvidence>,
@@ -223,14 +224,7 @@ impl Context<'_> {
 
     /// Bounds on cluster time, or `None` until our clock has been compared with a peer's.
     pub fn cluster_time(&self) -> Option<TimeBounds> {
-        self.state.clock.map(|clocks| clocks.cluster.time_at(self.now.instant))
-    }
-
-    /// The latest time that a client's correct clock may show. The nodes' wall clocks count even
-    /// while cluster time disagrees with them, because they may be the ones that are right.
-    pub fn latest_client_time(&self) -> Option<Timestamp> {
-        let (clocks, now) = (self.state.clock?, self.now.instant);
-        Some(clocks.cluster.latest.max(clocks.walls.latest).at(now).max(clocks.id_time(now)))
+        self.state.clock.map(|clocks| clocks.at(self.now.instant))
     }
 
     /// Whether a write to the log has waited so long that the disk counts as hung.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CopyDate, CutId, Event, EventClock, Instant, NodeId, Offset,
-    PartitionId, Resource, Response, SkippedTime, StreamId, Term, TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, CopyDate, CutId, Event, EventAges, Instant, NodeId, Offset,
+    PartitionId, Resource, Response, StreamId, Term, TimeOrigin, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -326,11 +326,10 @@ pub enum Effect {
         partition: PartitionId,
         epoch: u64,
     },
-    /// Retention is to age the partition's events by this clock. It comes before the
-    /// [`Effect::Publish`] or [`Effect::Resume`] of any event that needs it.
-    EventClock {
+    /// Retention is to age the partition's events by these, in place of any earlier ones.
+    EventAges {
         partition: PartitionId,
-        clock: EventClock,
+        ages: EventAges,
     },
     /// Committed events, for consumers. Their offsets follow those last published, or the last
     /// [`Effect::Resume`], or else start at 0. A restart may therefore publish events again, but
@@ -379,9 +378,9 @@ pub enum Effect {
     /// a second.
     Time {
         now: Timestamp,
-        /// The furthest that the time has come. Unlike `now`, a peer that has just woken cannot hold it back.
-        reached: Timestamp,
-        skipped: SkippedTime,
+        /// The measured time that a majority of the nodes has reached, if they have lately agreed on
+        /// it. Retention goes by this.
+        age: Option<Timestamp>,
         /// The time by which to date new request IDs. It is later than `now` while the length of a
         /// stop is in doubt, and after cluster time has been set back.
         id_time: Timestamp,

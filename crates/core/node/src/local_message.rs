@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId};
+use kore_time::NodeTime;
 
-use crate::system::{DiskEvidence, NodeClocks, Pressure};
+use crate::system::{DiskEvidence, Pressure};
 use crate::{Incarnation, WorkerId};
 
 /// A message from one worker to another on the same node. Its contents are hidden from the driver.
@@ -25,7 +26,7 @@ pub(crate) enum LocalMessage {
     /// The node has a newer cluster map.
     Map(Arc<ClusterMap>),
     /// The node has new bounds on cluster time.
-    Clock(Box<NodeClocks>),
+    Clock(Box<NodeTime>),
     /// The peer's process is known not to be running.
     PeerDown(NodeId),
     /// The peer has stopped answering pings. That holds until `PeerHeard`.

@@ -13,11 +13,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::{GroupId, frozen};
 use kore_model::Instant;
+use kore_time::SavedClock;
+use kore_time::legacy::{Pause, SavedStanding, SavedTime};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::replica::{EpochGap, LogEntry, TruncationPoint};
-use crate::system::{MarkScope, Pause, SavedStanding, SavedTime, StopRecord, WalMark};
+use crate::system::{MarkScope, StopRecord, WalMark};
 use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking
@@ -60,7 +62,7 @@ pub(crate) enum WalRecord {
     TruncationPoint(Box<TruncationPoint>),
     /// The replica has been removed, and its earlier records are void.
     Discard,
-    /// Cluster time, for the next incarnation to start from.
+    /// What earlier releases wrote in place of [`Self::Clock`].
     Time(SavedTime),
     /// The replica had committed an entry in this gap. Its earlier records are void, and so is any
     /// checkpoint from before the gap's end.
@@ -71,16 +73,14 @@ pub(crate) enum WalRecord {
     TimeOrigin(kore_model::TimeOrigin),
     /// Which replicas the mark after it does not speak for.
     MarkScope(Box<MarkScope>),
-    /// The last pause of our machine, in the clock epoch of the time before it. It needs
-    /// [`kore_control::ClusterVersion::SAVED_PAUSES`].
+    /// Earlier releases wrote these three after a [`Self::Time`].
     Pause(Pause),
-    /// The sums of the time before it. They are zero, and are not written, below
-    /// [`kore_control::ClusterVersion::LIFETIMES`].
     Leaps(kore_model::LeapSums),
-    /// The reasons to doubt the time before it. It needs [`kore_control::ClusterVersion::SAVED_PAUSES`].
     TimeStanding(SavedStanding),
     /// The newest cluster map that the node knows, as [`crate::stored::encode_map`] gives it.
     Map(Bytes),
+    /// Cluster time, for the next incarnation to start from.
+    Clock(Box<SavedClock>),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

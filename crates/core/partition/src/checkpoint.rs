@@ -14,13 +14,15 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{LogIndex, Offset, PartitionId, Reservations, StreamId, TableId, Term};
+use kore_time::Starts;
 use serde::{Deserialize, Serialize};
 
+use crate::event_ages::EventAging;
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
 use crate::request_ids::RequestIdDelta;
-use crate::retime::Timeline;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
+use crate::time::Timeline;
 use crate::{
     ApplyPosition, Attempt, Collection, EpochStart, Partition, TimeBounds, TxnRecord, Unordered,
 };
@@ -53,6 +55,8 @@ pub(crate) enum Item<'a> {
     Reservations(Reservations),
     /// An operator has given up the chosen IDs that had more than this left.
     IdsGivenUp(Duration),
+    EventAging(EventAging),
+    Starts(Starts),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -212,7 +216,11 @@ impl Partition {
         if let Some(over) = self.request_ids.given_up_over {
             slice.push(&Item::IdsGivenUp(over));
         }
-        let timeline = self.timeline.map(Item::Timeline);
+        if self.event_aging != EventAging::default() {
+            slice.push(&Item::EventAging(self.event_aging.clone()));
+        }
+        let timeline =
+            self.timeline.map(Item::Timeline).into_iter().chain(self.starts.map(Item::Starts));
         for item in intents.chain(locks).chain(records).chain(timeline).chain([end]) {
             slice.push(&item);
         }
@@ -259,6 +267,8 @@ impl CheckpointLoader {
                 Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
                 Item::IdsGivenUp(over) => self.partition.request_ids.given_up_over = Some(over),
+                Item::EventAging(aging) => self.partition.event_aging = aging,
+                Item::Starts(starts) => self.partition.starts = Some(starts),
                 Item::End(end) => self.load_end(end),
             }
         }
@@ -276,8 +286,7 @@ impl CheckpointLoader {
     }
 
     /// Returns the partition, or `None` if the blocks stopped in the middle of a checkpoint.
-    pub fn finish(mut self) -> Option<Partition> {
-        self.partition.note_unknown_lifetime_starts();
+    pub fn finish(self) -> Option<Partition> {
         self.is_complete.then_some(self.partition)
     }
 

@@ -1,22 +1,16 @@
 //! The commands in a partition's log, and the identifiers that they carry.
 //!
-//! Each entry holds one [`TimeBounds`] and any number of commands.
+//! Each entry holds one [`crate::TimeBounds`] and any number of commands.
 
 use std::fmt;
 
 use derive_more::Display;
 use kore_model::{AbortReason, CutId, PartitionId, Receipt, Reservations, Term, Timestamp};
+use kore_time::legacy::Retime;
+use kore_time::{Confirm, Leap};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, PartResults, Participants, Retime, SnapshotCommand, SubBatch};
-
-/// The leader's lower and upper bound on the true time. A lifetime starts from `latest`, and is
-/// over only when `earliest` has passed its end. So clock uncertainty can only make it longer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TimeBounds {
-    pub earliest: Timestamp,
-    pub latest: Timestamp,
-}
+use crate::{Collection, PartResults, Participants, SnapshotCommand, SubBatch};
 
 /// Identifies one try at committing a batch. Only the leader that `home` had in `term` can decide
 /// it.
@@ -128,12 +122,18 @@ pub enum PartitionCommand<S = SubBatch> {
     Cut(CutId),
     /// Delete the rows and request IDs that have expired.
     Sweep,
-    /// Follow a leap of cluster time, or a change in what is known of it.
+    /// What leaders logged before [`Self::Leap`].
     Retime(Box<Retime>),
     /// Take the map's reservations, and drop what was numbered after any that they lack.
     SetReservations(Reservations),
     /// Change no row, and tell every replica what to do about table snapshots.
     Snapshot(Box<SnapshotCommand>),
+    /// Follow a leap of cluster time, or a change in what is known of it. It has an entry to itself.
+    Leap(Box<Leap>),
+    /// A majority of the nodes has agreed with the times at which some lifetimes began.
+    Confirm(Confirm),
+    /// A Prepare whose entry's time no quorum has checked. It is a conflict if its vote would depend on that time.
+    UncheckedPrepare { attempt: Attempt, priority: Priority, sub_batch: S },
 }
 
 /// The command that decides a batch at its home.

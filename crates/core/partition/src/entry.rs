@@ -5,7 +5,7 @@ use kore_model::{Term, Timestamp};
 
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
-use crate::{ApplyOutput, Decide, Partition, PartitionCommand, TimeBounds, epoch};
+use crate::{ApplyOutput, Decide, Partition, PartitionCommand, TimeBounds, Vote, epoch};
 
 /// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;
@@ -97,6 +97,14 @@ impl Partition {
                 let vote = self.prepare(attempt, priority, &SubBatchRef::open(sub_batch, entry)?);
                 out.push(ApplyOutput::Prepared { attempt, vote });
             }
+            PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
+                let sub_batch = &SubBatchRef::open(sub_batch, entry)?;
+                let vote = match !self.has_intent(attempt) && self.depends_on_time(sub_batch) {
+                    true => Some(Vote::Conflict),
+                    false => self.prepare(attempt, priority, sub_batch),
+                };
+                out.push(ApplyOutput::Prepared { attempt, vote });
+            }
             PartitionCommand::Decide(decide @ Decide { attempt, sub_batch, .. }) => {
                 let result = self.decide(decide, &SubBatchRef::open(sub_batch, entry)?, out);
                 out.push(ApplyOutput::Decided { attempt, result });
@@ -116,10 +124,12 @@ impl Partition {
             }
             PartitionCommand::Expire => self.expire_unlocked(),
             PartitionCommand::Sweep => self.sweep(out),
-            PartitionCommand::Retime(retime) => {
-                self.retime(*retime);
-                out.push(ApplyOutput::Retimed(self.event_clock()));
+            PartitionCommand::Retime(retime) => self.retime(*retime),
+            PartitionCommand::Leap(leap) => {
+                self.leap(*leap, out);
+                out.push(ApplyOutput::Leapt);
             }
+            PartitionCommand::Confirm(confirm) => self.confirm(confirm, out),
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
             PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
@@ -137,6 +147,7 @@ impl Partition {
 fn estimated_bytes(command: &PartitionCommand) -> usize {
     match command {
         PartitionCommand::Prepare { sub_batch, .. }
+        | PartitionCommand::UncheckedPrepare { sub_batch, .. }
         | PartitionCommand::Decide(Decide { sub_batch, .. }) => COMMAND_BYTES + sub_batch.len(),
         _ => COMMAND_BYTES,
     }

@@ -17,9 +17,7 @@ use crate::part::{ChangeRef, ExpectRef};
 use crate::results::PartResult;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{
-    ApplyPosition, Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare,
-};
+use crate::{Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare};
 
 /// Why a sub-batch cannot be applied.
 #[derive(Debug, From)]
@@ -28,8 +26,10 @@ pub(crate) enum EvalError {
     Abort(AbortReason),
     /// The request ID stops the batch from running.
     Duplicate(Duplicate),
-    /// The result depends on how undecided batches end, or on a time that is in doubt, so the batch must be tried again.
+    /// The result depends on how undecided batches end, so the batch must be tried again.
     Conflict,
+    /// So it must if the result depends on a time that is in doubt.
+    InDoubt,
 }
 
 impl Partition {
@@ -55,7 +55,7 @@ impl Partition {
             return Err(AbortReason::Cancelled.into());
         }
         if sub_batch.id.is_some_and(|id| self.may_be_too_old(&id)) {
-            return Err(EvalError::Conflict);
+            return Err(EvalError::InDoubt);
         }
         if !self.dropped.is_empty()
             && sub_batch.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
@@ -213,7 +213,7 @@ impl Partition {
 
     fn write(&mut self, key: KeyRef, change: ChangeRef, version: Version) {
         if let ChangeRef::Put { ttl: Some(_), .. } = change {
-            self.lifetime_starts.note(self.time(), ApplyPosition(version.0 - 1), self.position);
+            self.note_start();
         }
         let sum;
         let (value, expires) = match change {

@@ -18,7 +18,8 @@ use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{ApplyOutput, BatchPart, KeyRef, Partition, rare};
+use crate::time::may_have_expired;
+use crate::{ApplyOutput, BatchPart, KeyRef, Partition, SubBatch, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
 /// This affects the replicated state, so all replicas must use the same value.
@@ -33,6 +34,16 @@ impl Partition {
     pub fn has_ttl(&self, key: KeyRef) -> bool {
         let rows = self.tables.get(&key.table);
         rows.is_some_and(|rows| rows.is_expired(key.bytes, Timestamp(u64::MAX)))
+    }
+
+    /// Whether a Prepare of the sub-batch needs an entry whose time a quorum has checked.
+    pub fn needs_checked_time(&self, sub_batch: &SubBatch) -> bool {
+        self.depends_on_time(&sub_batch.open())
+    }
+
+    pub(crate) fn depends_on_time(&self, sub_batch: &SubBatchRef) -> bool {
+        let mut observed = sub_batch.parts().filter_map(|(_, part)| row_observed(&part));
+        sub_batch.id.is_some() || observed.any(|key| self.has_ttl(key))
     }
 
     /// The tables with rows that a sweep would delete.
@@ -73,14 +84,13 @@ impl Partition {
     /// later. So it is if a row may have expired during a stop of unknown length.
     pub(crate) fn expire_for(&mut self, sub_batch: &SubBatchRef) -> Result<(), EvalError> {
         let now = self.time_bounds.earliest;
-        let in_doubt = self.time_basis().filter(|basis| !basis.is_exact());
         for (_, part) in sub_batch.parts() {
             let Some(key) = row_observed(&part) else { continue };
             if !self.tables.get(&key.table).is_some_and(|rows| rows.is_expired(key.bytes, now)) {
-                if in_doubt.is_some_and(|it| {
-                    self.row(key).is_some_and(|row| it.may_have_expired(row, now))
+                if self.doubts_of(key.table).is_some_and(|it| {
+                    self.row(key).is_some_and(|row| may_have_expired(it, row, now))
                 }) {
-                    return Err(EvalError::Conflict);
+                    return Err(EvalError::InDoubt);
                 }
                 continue;
             }

@@ -56,7 +56,7 @@ impl Partition {
         // Another copy of a late one may have committed, so a vote against it is no outcome.
         let on_abort = |reason| match sub_batch.id {
             Some(id) if self.is_misdated(&id) => EvalError::Duplicate(Duplicate::TooOld),
-            Some(id) if self.may_be_too_old(&id) => EvalError::Conflict,
+            Some(id) if self.may_be_too_old(&id) => EvalError::InDoubt,
             _ => EvalError::Abort(reason),
         };
         let evaluated = votes.map_err(on_abort).and_then(|away| {
@@ -94,6 +94,10 @@ impl Partition {
             Err(EvalError::Conflict) => {
                 self.release(attempt);
                 return DecideResult::Conflict;
+            }
+            Err(EvalError::InDoubt) => {
+                self.release(attempt);
+                return DecideResult::InDoubt;
             }
         };
         self.release(attempt);

@@ -11,6 +11,7 @@ use kore_model::{Offset, Row, StreamId, TableId, Timestamp};
 
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::table::RowRef;
+use crate::time::may_have_expired;
 use crate::{
     ApplyPosition, Collection, Duplicate, KeyRef, Partition, RequestIdPart, RowKey, TimeBasis,
 };
@@ -38,13 +39,22 @@ pub struct ReadTime {
 }
 
 impl ReadTime {
+    /// The time of a leader that has a leap to log. Any row with a TTL may have expired, or be about to move.
+    pub fn unsettled() -> Self {
+        Self { now: Timestamp(u64::MAX), basis: TimeBasis::default() }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.now != Timestamp(u64::MAX)
+    }
+
     pub(crate) fn is_overdue(&self, row: RowRef) -> bool {
-        self.basis.may_have_expired(row, self.now)
+        may_have_expired(&self.basis, row, self.now)
     }
 
     /// No row that expires later than this is overdue.
     pub(crate) fn latest(&self) -> Timestamp {
-        self.basis.latest(self.now, true, self.basis.late.total())
+        self.basis.latest(self.now)
     }
 }
 
@@ -70,11 +80,22 @@ impl Partition {
         }
         let row = self.read(key);
         let expires = row.as_ref().and_then(|row| row.expires).filter(|&it| it <= time.latest());
-        if expires.is_some() && self.row(key).is_some_and(|row| time.is_overdue(row)) {
-            let may_go = expires <= Some(time.now) && self.locks.is_free(key);
+        let has_expired = expires.is_some_and(|it| it <= time.now);
+        let is_in_doubt = || {
+            self.doubts_of(key.table).is_some()
+                && self.row(key).is_some_and(|it| time.is_overdue(it))
+        };
+        if has_expired || expires.is_some() && is_in_doubt() {
+            let may_go = has_expired && time.is_settled() && self.locks.is_free(key);
             return if may_go { LocalRead::Lock } else { LocalRead::Wait };
         }
         LocalRead::Found(row)
+    }
+
+    /// Whether a get waits because the row may have expired in a doubt.
+    pub fn is_in_doubt(&self, key: &RowKey, time: ReadTime) -> bool {
+        let is_doubtful = |row: RowRef| row.expires > Some(time.now) && time.is_overdue(row);
+        self.doubts_of(key.table).is_some() && self.row(key.into()).is_some_and(is_doubtful)
     }
 
     /// Reads the offset that the stream's next event will get. `began` is as for [`Self::get`].

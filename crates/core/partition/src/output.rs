@@ -1,9 +1,7 @@
 //! The outputs of applying a command. Every replica publishes the events, and only the leader acts
 //! on the rest.
 
-use kore_model::{
-    AbortReason, CutId, Event, EventClock, FinalOutcome, Offset, StreamId, Timestamp,
-};
+use kore_model::{AbortReason, CutId, Event, EventAges, FinalOutcome, Offset, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -30,8 +28,10 @@ pub enum ApplyOutput {
     Cut(CutId),
     /// The stream's events before `offset` are to be deleted.
     DeletedBefore { stream: StreamId, offset: Offset },
-    /// A Retime was applied.
-    Retimed(EventClock),
+    /// More of the events have begun to age.
+    EventsAged(EventAges),
+    /// A Leap was applied.
+    Leapt,
     /// A sweep stopped at its limit, so more may be due.
     SweepCutShort,
     /// A command about table snapshots was applied. Every replica acts on it.
@@ -52,6 +52,8 @@ pub enum Vote {
     /// An older batch holds a conflicting lock. This says nothing about the conditions, because
     /// that batch may still abort.
     Conflict,
+    /// The same, but the batch waits for time: a row or its ID may have expired in a doubt.
+    InDoubt,
 }
 
 /// The result of applying a Decide or a Complete at home.
@@ -71,6 +73,8 @@ pub enum DecideResult {
     Queued,
     /// The queued command has got its locks. The coordinator must propose it again.
     Reserved,
+    /// The command did nothing, because a row or the request ID may have expired in a doubt.
+    InDoubt,
 }
 
 /// A participant's answer to a Resolve.

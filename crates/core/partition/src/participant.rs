@@ -70,6 +70,7 @@ impl Partition {
             }
             Err(EvalError::Duplicate(duplicate)) => Vote::Duplicate(duplicate),
             Err(EvalError::Conflict) => Vote::Conflict,
+            Err(EvalError::InDoubt) => Vote::InDoubt,
         };
         match vote {
             Vote::Yes { .. } => {}

@@ -8,17 +8,18 @@ use kore_model::{
     Event, FinalOutcome, GroupTable, LogIndex, Offset, PartitionId, Reservations, Row, StreamId,
     TableId, Term, Timestamp,
 };
+use kore_time::Starts;
 
 use crate::changes::PendingChanges;
+use crate::event_ages::EventAging;
 use crate::intent::{IntentState, Intents};
-use crate::lifetime_starts::LifetimeStarts;
 use crate::locks::{Lock, Locks};
 use crate::output::Outputs;
 use crate::request_ids::RequestIds;
-use crate::retime::Timeline;
 use crate::snapshots::Snapshots;
 use crate::table::{RowRef, Table};
 use crate::tears::TearDetector;
+use crate::time::Timeline;
 use crate::unload::LoadedSize;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, BatchPart, ChangeRef, Collection, Duplicate, EpochStart,
@@ -32,14 +33,15 @@ pub struct Partition {
     /// The index and term of the entry being applied, or of the last one.
     pub(crate) index: LogIndex,
     pub(crate) term: Term,
-    /// That entry's time bounds, except that `earliest` decreases only by a [`crate::Retime`].
+    /// That entry's time bounds, except that `earliest` decreases only by a leap.
     pub(crate) time_bounds: TimeBounds,
     pub(crate) timeline: Option<Timeline>,
-    pub(crate) lifetime_starts: LifetimeStarts,
+    pub(crate) starts: Option<Starts>,
     /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
     pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
+    pub(crate) event_aging: EventAging,
     pub(crate) dropped: BTreeSet<Collection>,
     pub(crate) reservations: Reservations,
     pub(crate) request_ids: RequestIds,
@@ -86,10 +88,11 @@ impl Partition {
             term: Term(0),
             time_bounds: TimeBounds::default(),
             timeline: None,
-            lifetime_starts: LifetimeStarts::default(),
+            starts: None,
             position: ApplyPosition::default(),
             tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),
+            event_aging: EventAging::default(),
             dropped: BTreeSet::new(),
             reservations: Reservations::default(),
             request_ids: RequestIds::new(id_window),
@@ -183,9 +186,7 @@ impl Partition {
     }
 
     pub(crate) fn remember(&mut self, id: &RequestIdPart, outcome: &FinalOutcome) {
-        if id.lifetime.is_chosen() {
-            self.lifetime_starts.note(self.time(), self.position, self.position);
-        }
+        self.note_start();
         self.request_ids.remember(id, outcome, self.time_bounds);
     }
 
@@ -293,7 +294,9 @@ impl Partition {
     }
 
     pub(crate) fn publish(&mut self, to: StreamId, event: Event, out: &mut Outputs) -> Offset {
+        self.note_start();
         let time = self.highest_time();
+        self.event_aging.on_event(time);
         let next = self.next_offsets.entry(to).or_default();
         let offset = std::mem::replace(next, Offset(next.0 + 1));
         out.push(ApplyOutput::Published { stream: to, offset, time, event });

@@ -127,6 +127,11 @@ impl BucketKey {
     fn after(time: Timestamp) -> Self {
         Self(Timestamp((time.0 - time.0 % BUCKET_MILLIS).saturating_add(BUCKET_MILLIS)))
     }
+
+    /// A key must stay a multiple of the bucket's length, so it is rounded up.
+    fn moved(self, millis: i64) -> Self {
+        Self::after(self.0.moved(millis).moved(-1))
+    }
 }
 
 impl Hash for RequestIds {
@@ -159,10 +164,6 @@ impl RequestIds {
 
     pub fn len(&self) -> usize {
         self.len
-    }
-
-    pub fn has_chosen(&self) -> bool {
-        !self.chosen.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
@@ -230,9 +231,20 @@ impl RequestIds {
 
     /// Moves the time until which each chosen ID is kept.
     pub fn move_chosen(&mut self, millis: i64) {
-        // A key must stay a multiple of the bucket's length, so it is rounded up.
-        let moved = |key: BucketKey| BucketKey::after(key.0.moved(millis).moved(-1));
-        self.rewrite_chosen(Timestamp(0), |key, until, _| (moved(key), until.moved(millis)));
+        self.rewrite_chosen(Timestamp(0), |key, until, _| (key.moved(millis), until.moved(millis)));
+    }
+
+    /// The same for generated IDs too. Their buckets' keys must stay, because they are found by those.
+    pub fn move_all(&mut self, millis: i64) {
+        let keys = self.keys.clone().into_iter();
+        let buckets: Vec<_> = keys.map(|key| (key, self.take_bucket(key))).collect();
+        for (key, (until, outcomes)) in buckets {
+            for (stored, is_chosen) in outcomes {
+                let key = if is_chosen { key.moved(millis) } else { key };
+                self.insert(key, until.moved(millis), is_chosen, stored);
+                self.dirty.insert(key);
+            }
+        }
     }
 
     /// Whether an operator may have given up an ID that was to be kept for this long.
@@ -269,21 +281,23 @@ impl RequestIds {
         rewrite: impl Fn(BucketKey, Timestamp, &mut StoredOutcome) -> (BucketKey, Timestamp),
     ) {
         let keys: BTreeSet<_> = self.chosen.values().copied().filter(|it| it.0 > after).collect();
-        let mut taken = Vec::new();
-        for key in keys {
-            let outcomes = self.buckets[&key].outcomes.iter();
-            let are_chosen: Vec<_> =
-                outcomes.map(|it| self.chosen.contains_key(&it.digest)).collect();
-            taken.push((key, are_chosen, self.remove_with_tombstone(key)));
-        }
-        for (key, are_chosen, TimeBucket { until, outcomes, .. }) in taken {
-            for (mut stored, is_chosen) in outcomes.into_iter().zip(are_chosen) {
+        let buckets: Vec<_> = keys.into_iter().map(|key| (key, self.take_bucket(key))).collect();
+        for (key, (until, outcomes)) in buckets {
+            for (mut stored, is_chosen) in outcomes {
                 let (key, until) =
                     if is_chosen { rewrite(key, until, &mut stored) } else { (key, until) };
                 self.insert(key, until, is_chosen, stored);
                 self.dirty.insert(key);
             }
         }
+    }
+
+    /// Removes a bucket. Returns its `until`, and its outcomes, each with whether its ID is chosen.
+    fn take_bucket(&mut self, key: BucketKey) -> (Timestamp, Vec<(StoredOutcome, bool)>) {
+        let outcomes = self.buckets[&key].outcomes.iter();
+        let are_chosen: Vec<_> = outcomes.map(|it| self.chosen.contains_key(&it.digest)).collect();
+        let TimeBucket { until, outcomes, .. } = self.remove_with_tombstone(key);
+        (until, outcomes.into_iter().zip(are_chosen).collect())
     }
 
     fn remove_with_tombstone(&mut self, key: BucketKey) -> TimeBucket {

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::forgetting::{FORGETTING_ID, Forget, ForgetOrder};
-use kore_model::{Catalog, CopyDate, Mutation, PartitionId, TableId, Term, Timestamp};
+use kore_model::{Catalog, CopyDate, Mutation, PartitionId, TableId, Term, Timestamp, Version};
 use kore_partition::{
     ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
     LocalRead, PartResults, Participants, Partition, PartitionCommand, Priority, RequestIdPart,
-    Retime, RowKey, SubBatch, SubBatchHeader, TimeBounds,
+    RowKey, SubBatch, SubBatchHeader, TimeBounds,
 };
+use kore_time::legacy::Retime;
 use proptest::prelude::*;
 
 const ID: PartitionId = PartitionId(0);
@@ -107,7 +108,7 @@ proptest! {
                 }
                 Step::Retime { by_ms, since } => {
                     now = now.moved(by_ms);
-                    let (time, since) = (TimeBounds { earliest: now, latest: now }, ApplyPosition(since));
+                    let (time, since) = (TimeBounds { earliest: now, latest: now }, Version(since));
                     let (basis, older_ms) = (Default::default(), by_ms.min(0));
                     PartitionCommand::Retime(Retime { basis, time, since, older_ms, newer_ms: by_ms }.into())
                 }

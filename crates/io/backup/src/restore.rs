@@ -5,11 +5,13 @@
 //! directory gets its identity last, and a node refuses to start in one that has data but none.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
-use kore_model::{NodeId, Offset, PartitionId, Timestamp};
-use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Wal, WalConfig};
+use kore_model::{NodeId, Offset, PartitionId, TimeOrigin, Timestamp};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, StoreTime, Wal, WalConfig};
 
 use crate::load::{load_events, load_state};
 use crate::{Error, Manifest, Repository, Verified};
@@ -34,6 +36,8 @@ pub struct Restore<'a> {
     manifest: &'a Manifest,
     map: &'a ClusterMap,
     nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
+    /// The latest time of the partitions that have been written.
+    last_time: AtomicU64,
 }
 
 /// The first map of the new cluster. `nodes` has the address and the rack of each, and they become
@@ -87,12 +91,12 @@ impl<'a> Restore<'a> {
             // This deletes nothing. It saves each log start offset, and sets the size of segments.
             let streams = || manifest.catalog.streams.values();
             let retention = |id| streams().find(|it| it.id == id).map(|it| it.retention);
-            events.apply_retention(Timestamp(0), retention)?;
+            events.apply_retention(StoreTime::default(), retention)?;
             let checkpoints = Checkpoints::open(disks.disk.clone())?;
             checkpoints.claim(map.cluster.0)?;
             nodes.push((disks, checkpoints, events));
         }
-        Ok(Self { repository, manifest, map, nodes })
+        Ok(Self { repository, manifest, map, nodes, last_time: 0.into() })
     }
 
     /// The partitions of which these nodes hold a replica.
@@ -105,6 +109,7 @@ impl<'a> Restore<'a> {
     /// at length, so give each concurrent call a thread.
     pub async fn write_partition(&self, partition: PartitionId) -> Result<Verified, Error> {
         let (state, verified) = load_state(self.repository, self.manifest, partition).await?;
+        self.last_time.fetch_max(state.time().0, Relaxed);
         let (mut state, mut is_first, mut is_complete) = (state.into_restored(), true, false);
         while !is_complete {
             let slice = state.checkpoint_slice(SLICE_BYTES);
@@ -135,9 +140,13 @@ impl<'a> Restore<'a> {
     /// the caller to give each directory its identity.
     pub fn finish(self) -> Result<(), Error> {
         let term_of = |id: PartitionId| self.manifest.partitions[id.0 as usize].after.term;
+        // A cluster that began its time from the wall clocks would age everything by the time since the cut.
+        let reached = Timestamp(self.last_time.load(Relaxed));
+        let by_logs = TimeOrigin { reached, behind: TimeOrigin::IN_DOUBT, ..TimeOrigin::default() };
+        let time = self.manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
         for (disks, _, events) in &self.nodes {
             assert!(events.holes().is_empty(), "every partition has been written");
-            let chunk = kore_node::restored_log(self.map, disks.node, self.manifest.time, term_of);
+            let chunk = kore_node::restored_log(self.map, disks.node, time, term_of);
             Wal::open(disks.disk.clone(), disks.wal)?.flush(chunk.as_slice())?;
         }
         Ok(())

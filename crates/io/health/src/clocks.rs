@@ -9,6 +9,8 @@ use crate::ProblemCause;
 
 /// A node's own clock is mentioned once it is this far off, which NTP would never leave it.
 const OWN_ERROR_MAX_MS: u64 = 2000;
+/// A shorter stop in doubt leaves the dates as near to the clocks as they are while they follow them.
+const STOP_HARMLESS_MS: u64 = 10_000;
 const ACCEPT: &str = "`kore cluster accept-clocks`";
 
 /// Milliseconds ahead, shown as "5m ahead of" or "5m behind".
@@ -21,6 +23,9 @@ pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<ProblemCause> {
         ClockState::Unknown => None,
         ClockState::Following => (own_ahead_ms.unsigned_abs() >= OWN_ERROR_MAX_MS)
             .then_some(ProblemCause::WrongClock { node, ahead_seconds: seconds(own_ahead_ms) }),
+        ClockState::Unconfirmed if median_ahead_ms.unsigned_abs() <= STOP_HARMLESS_MS => {
+            Some(ProblemCause::ShortStopInDoubt { node, seconds: seconds(median_ahead_ms) })
+        }
         _ => Some(ProblemCause::ClocksDisagree {
             node,
             state,
@@ -33,8 +38,9 @@ pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
     match state {
         ClockState::Unconfirmed => write!(
             f,
-            "Every machine has rebooted. Writes go on, but keys that may have expired in the stop wait.\n  \
-             Correct the clocks, or if they are right, see {ACCEPT}."
+            "Every machine has rebooted, and most clocks were not synchronised before that, or are not now.\n  \
+             Writes go on, but keys that may have expired in the stop wait, and events are dated too early.\n  \
+             Wait for NTP, or check the clocks and see {ACCEPT}."
         ),
         ClockState::Behind => write!(
             f,

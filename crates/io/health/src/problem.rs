@@ -101,6 +101,11 @@ pub enum ProblemCause {
         state: ClockState,
         ahead_seconds: i64,
     },
+    /// Every machine has rebooted, and the wall clocks say that it took seconds, but are not believed.
+    ShortStopInDoubt {
+        node: NodeId,
+        seconds: i64,
+    },
     /// The node's own wall clock is off, and is outvoted.
     WrongClock {
         node: NodeId,
@@ -158,6 +163,7 @@ impl Problem {
         !matches!(
             self.cause,
             ProblemCause::KeysInDoubt
+                | ProblemCause::ShortStopInDoubt { .. }
                 | ProblemCause::LostDrop { .. }
                 | Draining { .. }
                 | Moving
@@ -277,6 +283,10 @@ impl Display for Problem {
                 write!(f, "Node {node} finds most wall clocks {offset} cluster time.\n  ")?;
                 clocks::explain(f, *state)
             }
+            ProblemCause::ShortStopInDoubt { node, seconds } => {
+                write!(f, "Node {node} doubts a stop of about {seconds}s, by the clocks.\n  ")?;
+                clocks::explain(f, ClockState::Unconfirmed)
+            }
             ProblemCause::WrongClock { node, ahead_seconds } => {
                 let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
                 write!(f, "Node {node}'s wall clock is {offset} cluster time. Check its NTP.")
@@ -312,7 +322,10 @@ impl Display for Problem {
             }
             ProblemCause::KeysInDoubt => {
                 writeln!(f, "Some keys may have expired in a pause or a stop, in {groups}.")?;
-                write!(f, "  Requests for them wait until their TTLs have surely ended.")
+                write!(
+                    f,
+                    "  The clocks do not show when, so requests for them wait until their TTLs have surely ended."
+                )
             }
             ProblemCause::CatchingUp { node } => {
                 write!(f, "Node {node} is catching up in {groups}.")

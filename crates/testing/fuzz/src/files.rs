@@ -10,7 +10,8 @@ use arbitrary::Unstructured;
 use bytes::Bytes;
 use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
 use kore_storage::{
-    Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Result, Wal, WalConfig, identity,
+    Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Result, StoreTime, Wal, WalConfig,
+    identity,
 };
 
 const WAL: WalConfig = WalConfig { segment_bytes: 4096 };
@@ -57,7 +58,7 @@ fn fill() -> Result<MemoryDisk> {
         events.append(STREAM, PARTITION, Offset(round), Timestamp(round), &[event])?;
         if round % 3 == 0 {
             events.sync(STREAM, PARTITION)?;
-            events.apply_retention(Timestamp(round), |_| None)?;
+            events.apply_retention(StoreTime::steady(Timestamp(round)), |_| None)?;
         }
     }
     Ok(disk.copy())
@@ -130,5 +131,5 @@ fn use_events(disk: Arc<MemoryDisk>) -> Result<()> {
     events.sync(STREAM, PARTITION)?;
     let retention =
         Retention { age: Duration::from_millis(ROUNDS / 2), bytes: Some(1500), compaction: None };
-    events.apply_retention(Timestamp(ROUNDS), |_| Some(retention))
+    events.apply_retention(StoreTime::steady(Timestamp(ROUNDS)), |_| Some(retention))
 }

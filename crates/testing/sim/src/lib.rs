@@ -48,7 +48,7 @@ pub use run::{
     run_with_recovery, run_with_snapshots, run_with_timers, run_with_timers_in_doubt,
 };
 pub use schedule::{Time, wall_clock};
-pub use shape::Shape;
+pub use shape::{Ntp, Shape};
 pub use traffic::Traffic;
 pub use workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
 pub use world::{CALL_TIMEOUT, CallId, World};

@@ -173,10 +173,19 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     }
     // Next to two clocks that have jumped, one that is slightly wrong would be followed, as it may.
     shape.clock_jumps = !shape.wrong_clock && churn.percent(CLOCK_JUMPS_PERCENT);
+    shape = shape.with_clocks(&mut SimRng::new(seed.rotate_left(40) ^ 6));
+    if extra == Extra::TimersInDoubt && shape.ntp != crate::shape::Ntp::Late {
+        // Synchronised clocks would count the stop at once.
+        shape.ntp = crate::shape::Ntp::Absent;
+    }
     shape.has_identity_faults =
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
+    if shape.has_perfect_clocks() {
+        // Until each node has saved that, a stop is in doubt.
+        world.run_for(Duration::from_secs(2))?;
+    }
     let has_timers = matches!(extra, Extra::Timers | Extra::TimersInDoubt);
     let mut timers = has_timers.then(|| Timers::new(seed, &mut world)).transpose()?;
     if let Some(timers) = timers.as_mut().filter(|_| extra == Extra::TimersInDoubt) {
@@ -274,9 +283,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;
         lost_majority::play(&mut world, &mut traffic, &mut rng)?;
     }
-    let doubts = subscriber.times_of("a leader stamped an entry while a stop was in doubt");
-    let timers =
-        timers.map(|timers| timers.judge(&mut world, &doubts)).transpose()?.unwrap_or_default();
+    let timers = timers.map(|timers| timers.judge(&mut world)).transpose()?.unwrap_or_default();
     Ok(Report {
         runs: 1,
         simulated: world.now(),

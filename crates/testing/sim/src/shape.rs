@@ -40,6 +40,9 @@ pub struct Shape {
     pub wrong_clock: bool,
     /// Whether most or all wall clocks may jump, by a minute or more.
     pub clock_jumps: bool,
+    pub ntp: Ntp,
+    /// How many machines may be paused at once, with their clocks.
+    pub paused_max: u32,
     /// Whether volumes are mounted late, nodes are cloned and addresses are swapped.
     pub has_identity_faults: bool,
     /// Whether nodes come and go, and the planner runs.
@@ -49,6 +52,23 @@ pub struct Shape {
     pub racks: u32,
     /// The time between the starts of the nodes that join.
     pub start_gap: Duration,
+}
+
+/// Which machines' kernels say that their clocks are synchronised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ntp {
+    Absent,
+    Everywhere,
+    /// All, but only some seconds after each boot.
+    Late,
+    /// All but every third.
+    OnMost,
+}
+
+impl Ntp {
+    pub(crate) fn runs_on(self, host: HostId) -> bool {
+        self != Self::Absent && (self != Self::OnMost || host.0 % 3 != 1)
+    }
 }
 
 impl Shape {
@@ -79,6 +99,8 @@ impl Shape {
             migrates_partitions: false,
             wrong_clock: false,
             clock_jumps: false,
+            ntp: Ntp::Absent,
+            paused_max: 0,
             has_identity_faults: false,
             churns: false,
             spares: 0,
@@ -146,6 +168,26 @@ impl Shape {
             wrong_clock: false,
             ..self
         }
+    }
+
+    pub(crate) fn with_clocks(self, rng: &mut SimRng) -> Self {
+        use Ntp::*;
+        let ntp = rng.pick(&[Absent, Absent, Everywhere, Everywhere, Everywhere, Late, OnMost]);
+        Self { ntp, paused_max: rng.pick(&[0, 0, 0, 1, u32::MAX]), ..self }
+    }
+
+    /// Whether all clocks are always right, and say that they are synchronised.
+    pub(crate) fn has_perfect_clocks(&self) -> bool {
+        self.ntp == Ntp::Everywhere
+            && !self.wrong_clock
+            && !self.clock_jumps
+            && self.paused_max == 0
+    }
+
+    /// How much sooner than it should a lifetime may end. That is twice what sound clocks differ by,
+    /// and one wrong clock adds nothing to it. A pause of under 100 ms is not noticed.
+    pub(crate) fn skew(&self) -> Duration {
+        Duration::from_millis(if self.paused_max > 0 { 120 } else { 20 })
     }
 
     pub(crate) fn rack(&self, host: HostId) -> String {

@@ -80,8 +80,7 @@ impl Timers {
     }
 
     /// Settles every batch, waits for the last timer, and checks the history. Every fault is over.
-    /// `doubts` has the times at which a leader stamped an entry while it doubted the length of a stop.
-    pub fn judge(mut self, world: &mut World, doubts: &[Time]) -> Judgement<Summary> {
+    pub fn judge(mut self, world: &mut World) -> Judgement<Summary> {
         let deadline = world.now() + SETTLE_TIMEOUT;
         loop {
             self.take_answers(world);
@@ -92,7 +91,7 @@ impl Timers {
                 let is_due = |it: &ScannedRow| it.row.expires.is_some();
                 let is_settled = !table.iter().any(is_due) && read_stream(world) == stream;
                 if is_settled || world.now() > deadline {
-                    let leaps = |partition, offset| leap_max(world, doubts, partition, offset);
+                    let leaps = |partition, offset| leap_max(world, partition, offset);
                     let summary = self.workload.history.check(&stream, &table, leaps);
                     // This requires that every replica has stored the same events.
                     return summary.map_err(Violation).and_then(|it| world.recover().and(Ok(it)));
@@ -142,14 +141,19 @@ impl Timers {
     }
 }
 
-/// How far the timer that this change sets may be moved. Only one that was set while a stop was in
-/// doubt may be, because cluster time then leaves the stop out, and later leaps by it.
-fn leap_max(world: &World, doubts: &[Time], partition: PartitionId, offset: Offset) -> Duration {
+/// A machine that has booted cannot say what it checked before. So until the lifetimes from then are
+/// confirmed, a new leader moves those since by the time that no replica has had its last entry.
+const REJOINING: Duration = Duration::from_secs(4);
+
+/// How far the timer that this change sets may be moved. Only one whose date may lack a stop or a pause
+/// may be: it was set while a stop was in doubt, or a machine woke or booted just before it or since.
+fn leap_max(world: &World, partition: PartitionId, offset: Offset) -> Duration {
     let of = (world.cluster.map().catalog.streams[STREAM].id, partition);
-    let (logged, _) = world.changes.events(of)[offset.0 as usize];
     let published = world.changes.published_at[&of][offset.0 as usize];
-    let is_between = |&at: &Time| logged <= wall_clock(at + POLL) && at <= published;
-    if doubts.iter().any(is_between) { world.cluster.last_reboot } else { Duration::ZERO }
+    let (logged, _) = world.changes.events(of)[offset.0 as usize];
+    let last_gap = world.cluster.last_gap;
+    let is_behind = !world.history.lags.in_doubt(Time::ZERO..=published).is_zero();
+    if is_behind || logged <= wall_clock(last_gap + REJOINING) { last_gap } else { Duration::ZERO }
 }
 
 /// All that any replica has published.

@@ -2,7 +2,7 @@
 //! rest.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt::{Debug, Write as _};
 use std::io::Write as _;
 use std::sync::Mutex;
@@ -11,8 +11,6 @@ use tracing::field::Field;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
 use crate::{HostId, Time};
-
-const RARE_PATH_GAP: Time = Time::from_millis(10);
 
 thread_local! {
     static CURRENT: Cell<(Time, Option<HostId>)> = const { Cell::new((Time::ZERO, None)) };
@@ -26,8 +24,7 @@ pub fn set_trace_context(time: Time, host: Option<HostId>) {
 pub struct TraceSubscriber {
     /// Events up to this level are printed.
     level: Option<Level>,
-    /// Each has the times at which it was taken, at most one in each [`RARE_PATH_GAP`].
-    rare_paths: Mutex<BTreeMap<String, Vec<Time>>>,
+    rare_paths: Mutex<BTreeSet<String>>,
 }
 
 impl TraceSubscriber {
@@ -36,12 +33,7 @@ impl TraceSubscriber {
     }
 
     pub fn rare_paths(&self) -> BTreeSet<String> {
-        self.rare_paths.lock().expect("noting does not panic").keys().cloned().collect()
-    }
-
-    pub fn times_of(&self, rare_path: &str) -> Vec<Time> {
-        let rare_paths = self.rare_paths.lock().expect("noting does not panic");
-        rare_paths.get(rare_path).cloned().unwrap_or_default()
+        self.rare_paths.lock().expect("noting does not panic").clone()
     }
 }
 
@@ -64,11 +56,7 @@ impl Subscriber for TraceSubscriber {
             let _ = writeln!(std::io::stdout(), "{:10.6} {place:1} {text}", time.as_secs_f64());
         }
         if event.metadata().target() == "rare" {
-            let mut rare_paths = self.rare_paths.lock().expect("noting does not panic");
-            let (times, (now, _)) = (rare_paths.entry(text).or_default(), CURRENT.get());
-            if times.last().is_none_or(|&last| last + RARE_PATH_GAP <= now) {
-                times.push(now);
-            }
+            self.rare_paths.lock().expect("noting does not panic").insert(text);
         }
     }
 

@@ -14,12 +14,14 @@ use kore_model::changes::{Change, ChangeKind};
 use kore_model::{
     AbortReason, Batch, Collection, Condition, CopyDate, Expect, FinalOutcome, FoundState,
     GeneratedId, Key, Mutation, NotAttempted, PRODUCERS, PartitionId, RequestId, Response,
-    StreamId, Timestamp, UnknownOutcome, WriteResult, limits,
+    StreamId, Timestamp, UnknownOutcome, Version, WriteResult, limits,
 };
 use kore_partition::{
-    AddLocking, ApplyOutput, ApplyPosition, CheckpointLoader, DecideResult, EntryBuilder, LateRows,
-    LocalRead, Partition, PartitionCommand, Retime, StopLength, TimeBasis, TimeBounds, TimeDoubt,
+    AddLocking, ApplyOutput, CheckpointLoader, DecideResult, EntryBuilder, LocalRead, Partition,
+    PartitionCommand, TimeBounds,
 };
+use kore_time::legacy::Retime;
+use kore_time::{LateRows, StopLength, TimeBasis, TimeDoubt};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -153,10 +155,10 @@ impl Run {
             }
             95..98 => {
                 let now = self.cluster.time();
-                let (time, since) = (TimeBounds { earliest: now, latest: now }, ApplyPosition(20));
+                let (time, since) = (TimeBounds { earliest: now, latest: now }, Version(20));
                 let stop = StopLength { min: Duration::ZERO, max: Duration::from_millis(300) };
                 let doubt = self.rng.random_bool(0.3).then_some(TimeDoubt { since, stop });
-                let late = LateRows { after: ApplyPosition(10), through: since, by_ms: 200 };
+                let late = LateRows { after: Version(10), through: since, by_ms: 200 };
                 let late = self.rng.random_bool(0.3).then_some(late).into_iter().collect();
                 let basis = TimeBasis { doubt, late, ..TimeBasis::default() };
                 let newer_ms = self.rng.random_range(0..500);
@@ -447,7 +449,7 @@ impl Run {
 
     /// Ends the faults, and sends each batch again that has no outcome.
     fn settle(&mut self) {
-        let (now, since) = (self.cluster.time(), ApplyPosition(0));
+        let (now, since) = (self.cluster.time(), Version(0));
         let time = TimeBounds { earliest: now, latest: now };
         let known = Retime { basis: TimeBasis::default(), time, since, older_ms: 0, newer_ms: 0 };
         partitions()

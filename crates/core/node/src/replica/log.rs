@@ -300,6 +300,7 @@ impl LogStorage {
             | WalRecord::FrozenMap(_)
             | WalRecord::Mark(_)
             | WalRecord::MarkScope(_)
+            | WalRecord::Clock(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)
             | WalRecord::TimeOrigin(_)

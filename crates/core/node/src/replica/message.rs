@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{LogIndex, NodeId, Term};
 use kore_partition::EpochStart;
+use kore_time::FollowerTime;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,6 @@ use super::recovery_round::RecoveryResponse;
 use super::room::{Room, StateSummary};
 use super::snapshot::SnapshotMeta;
 use super::term_history::TermHistory;
-use crate::system::FollowerTime;
 use crate::{Epoch, Urgency};
 
 /// A message from one replica of a group to another.

@@ -40,7 +40,6 @@ mod room;
 mod salvage;
 mod snapshot;
 mod term_history;
-mod time_reports;
 mod truncation;
 mod trust;
 
@@ -52,6 +51,7 @@ use kore_control::GroupId;
 use kore_model::{LogEnd, LogIndex, NodeId, Term};
 use kore_partition::EpochStart;
 use kore_partition::rare;
+use kore_time::Checkers;
 use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
@@ -72,7 +72,6 @@ pub(crate) use self::room::StateSummary;
 pub(crate) use self::salvage::Salvage;
 use self::snapshot::RestoringPeer;
 pub(crate) use self::snapshot::SnapshotMeta;
-pub(crate) use self::time_reports::TimeReports;
 pub(crate) use self::truncation::TruncationPoint;
 pub(crate) use self::trust::AWAY_TICKS;
 
@@ -102,7 +101,7 @@ pub(crate) struct RaftGroup {
     election: Election,
     leader_transfer: LeaderTransfer,
     read_index: ReadIndexState,
-    time_reports: TimeReports,
+    checkers: Checkers,
     in_sync: InSync,
     log_samples: LogSamples,
     /// What waits for each unsynced chunk of the write-ahead log (WAL), oldest first.
@@ -217,7 +216,7 @@ impl RaftGroup {
             election: Election::default(),
             leader_transfer: LeaderTransfer::default(),
             read_index: ReadIndexState::default(),
-            time_reports: TimeReports::new(cx.now.instant),
+            checkers: Checkers::new(cx.now.instant),
             in_sync: InSync::default(),
             log_samples: LogSamples::default(),
             unsynced: VecDeque::new(),
@@ -333,7 +332,7 @@ impl RaftGroup {
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
             Message::ReadIndexAck(request, time, (log_id, age)) => {
                 if log_id == self.last_log_id() {
-                    self.time_reports.note_log_age(age, time, cx.now.instant);
+                    self.checkers.note_log_age(age, cx.now.instant);
                 }
                 self.note_read_index_ack(from, request, time, cx)
             }
@@ -346,9 +345,6 @@ impl RaftGroup {
             rare!("a leader stepped down for its hung disk");
             let term = self.raft.term;
             self.raft.become_follower(term, INVALID_ID);
-        }
-        if self.is_leader() || (self.leader().is_some() && self.raft.election_elapsed == 0) {
-            self.time_reports.note_leader(self.term(), cx.now.instant);
         }
         self.release_log(cx);
         self.send_recovery_requests(cx);

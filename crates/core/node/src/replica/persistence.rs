@@ -72,7 +72,7 @@ impl RaftGroup {
             let index = meta.applied.index;
             let old = self.membership().clone();
             let chunk = self.install_snapshot(meta, cx);
-            self.time_reports.note_command(cx.now.instant);
+            self.checkers.note_command(cx.now.instant);
             self.keep_old_membership(old, chunk);
             let waiting = self.wait_for(chunk);
             (waiting.snapshot, waiting.log_id) = (Some(index), None);
@@ -103,7 +103,7 @@ impl RaftGroup {
     pub(super) fn extend(&mut self, entry: LogEntry, cx: &mut Context) -> &mut PendingSync {
         let log_id = LogId { term: entry.term, index: entry.index };
         if entry.command_bytes().is_some() {
-            self.time_reports.note_command(cx.now.instant);
+            self.checkers.note_command(cx.now.instant);
         }
         let chunk = self.write_entry(entry, cx);
         raft_internals::mark_stored(&mut self.raft, log_id.index);

@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use kore_model::{Instant, LogIndex, NodeId, Row, Term, TermReport, UnconfirmedRead};
 use kore_partition::rare;
+use kore_time::{Checkers, FollowerTime};
 use serde::{Deserialize, Serialize};
 
-use super::{Message, RaftGroup, TimeReports};
+use super::{Message, RaftGroup};
 use crate::context::Context;
-use crate::system::FollowerTime;
 
 /// Without a quorum after this long, the leader asks every voter. The next round begins with those
 /// that answered first.
@@ -68,6 +68,7 @@ impl RaftGroup {
                 asked = quick;
             }
         }
+        self.checkers.begin_round(self.read_index.request.term != term);
         let request = ReadIndexId { term, round: self.read_index.request.round + 1 };
         self.send_read_index(request, asked.drain(..), cx);
         asked.push(cx.id());
@@ -92,6 +93,7 @@ impl RaftGroup {
     pub fn take_read_index(&mut self) -> Option<LogIndex> {
         let ReadIndexState { request, index, acked, .. } = &self.read_index;
         index.filter(|_| request.term == self.term() && self.membership().has_quorum(acked))?;
+        self.checkers.end_round();
         self.read_index.index.take()
     }
 
@@ -112,8 +114,8 @@ impl RaftGroup {
     /// [probation](super::probation) does not answer, because it may have forgotten a later term.
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
         if self.knows_its_term() && self.term() <= request.term {
-            let time = cx.state.clock.map(|clocks| clocks.follower_time(cx.now.instant));
-            let log_age = (self.last_log_id(), self.time_reports.log_age(cx.now.instant));
+            let time = cx.state.clock.map(|clocks| clocks.for_leader(cx.now.instant));
+            let log_age = (self.last_log_id(), self.checkers.log_age(cx.now.instant));
             self.send(leader, Message::ReadIndexAck(request, time, log_age), cx);
         }
     }
@@ -139,8 +141,8 @@ impl RaftGroup {
         }
     }
 
-    pub fn time_reports(&self) -> &TimeReports {
-        &self.time_reports
+    pub fn checkers(&self) -> &Checkers {
+        &self.checkers
     }
 
     pub fn commit_index(&self) -> LogIndex {
@@ -158,7 +160,7 @@ impl RaftGroup {
     ) {
         let clocks = self.group.partition().and(cx.state.clock);
         let (began, now) = (self.read_index.began, cx.now.instant);
-        if clocks.is_some_and(|it| it.may_lag(time.map(|it| it.reached), began, now)) {
+        if clocks.is_some_and(|it| it.may_lag(time, began, now)) {
             return;
         }
         let is_needed = !self.membership().has_quorum(&self.read_index.acked);
@@ -166,7 +168,7 @@ impl RaftGroup {
         if is_needed && request == read_index.request && !read_index.acked.contains(&follower) {
             read_index.acked.push(follower);
             if let Some(clocks) = &clocks {
-                self.time_reports.note_answer(follower, time, clocks, began, now);
+                self.checkers.note_answer(follower, time, clocks, now);
             }
         }
     }

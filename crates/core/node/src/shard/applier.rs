@@ -180,8 +180,10 @@ impl Applier {
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
         let next_offsets = partition.next_offsets().clone();
-        effects
-            .push(Effect::EventClock { partition: partition.id(), clock: partition.event_clock() });
+        effects.push(Effect::EventAges {
+            partition: partition.id(),
+            ages: partition.event_ages().clone(),
+        });
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
         effects.extend(partition.start_offsets().map(|(stream, offset)| Effect::DeleteBefore {
             stream,
@@ -233,11 +235,11 @@ impl Applier {
         }
     }
 
-    /// Drops the stored events that the state has not published, and what retention knew of their time.
+    /// Drops the stored events that the state has not published, and what retention knew of their ages.
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
         let next_offsets = self.partition.next_offsets().clone();
-        let (partition, clock) = (self.partition.id(), self.partition.event_clock());
+        let (partition, ages) = (self.partition.id(), self.partition.event_ages().clone());
         effects.push(Effect::Truncate { partition, next_offsets });
-        effects.push(Effect::EventClock { partition, clock });
+        effects.push(Effect::EventAges { partition, ages });
     }
 }

@@ -26,34 +26,32 @@ const LINGER: Duration = Duration::from_millis(10);
 pub(super) struct PendingEntries {
     /// Each entry has the number of the ReadIndex round that it waits for.
     builders: VecDeque<(EntryBuilder, u64)>,
-    round: u64,
     /// When the commands must be proposed, if there are any.
     due: Option<Instant>,
 }
 
 impl PendingEntries {
-    pub fn push(&mut self, command: &PartitionCommand, now: Instant) {
+    /// The command waits for this ReadIndex round, and so do all after it.
+    pub fn push(&mut self, command: &PartitionCommand, round: u64, now: Instant) {
         match self.builders.back_mut() {
-            Some((builder, round)) if *round == self.round && builder.bytes() < ENTRY_BYTES => {
+            Some((builder, awaited)) if round <= *awaited && builder.bytes() < ENTRY_BYTES => {
                 builder.push(command)
             }
-            _ => self.builders.push_back((EntryBuilder::new(command), self.round)),
+            last => {
+                let round = last.map_or(round, |(_, awaited)| round.max(*awaited));
+                self.builders.push_back((EntryBuilder::new(command), round))
+            }
         }
         // The client already has its answer when these commands are made.
         let can_wait = matches!(
             command,
             PartitionCommand::Resolve { decision: Decision::Commit(None), .. }
                 | PartitionCommand::Forget(_)
-                | PartitionCommand::Expire
+                | PartitionCommand::Confirm(_)
                 | PartitionCommand::Sweep
         );
         let due = if can_wait { now + LINGER } else { now };
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
-    }
-
-    /// Holds all later commands back until this ReadIndex round is confirmed.
-    pub fn wait_for(&mut self, round: u64) {
-        self.round = round;
     }
 
     /// Makes every pending command due now.
@@ -135,7 +133,7 @@ fn publish(
         (ApplyOutput::DeletedBefore { stream, offset }, _) => {
             effects.push(Effect::DeleteBefore { stream, partition, offset })
         }
-        (ApplyOutput::Retimed(clock), _) => effects.push(Effect::EventClock { partition, clock }),
+        (ApplyOutput::EventsAged(ages), _) => effects.push(Effect::EventAges { partition, ages }),
         (other, _) => return Some(other),
     }
     None

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
-use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp};
+use kore_control::{ClusterMap, GroupId};
+use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term};
 use kore_partition::{
     ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
 };
@@ -20,7 +20,7 @@ use super::numbering::NumberingCheck;
 use super::reads::{PendingRead, ReadQueue};
 use super::receipts::ReceiptAllowance;
 use super::routes::LeaderRoutes;
-use super::timekeeper::Timekeeper;
+use super::time::{LeaderTime, node_time};
 use super::vote_window::VoteWindow;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
@@ -33,9 +33,6 @@ use crate::{Caller, Effect};
 const EXPIRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often the control group is told of a drop, for as long as it keeps the name reserved.
 const DROP_REPORT_PERIOD: Duration = Duration::from_millis(500);
-/// How long a leader waits for the rest of its followers before it moves lifetimes far. One of them may
-/// show that there is no need.
-const LATE_ANSWER_WAIT: Duration = Duration::from_millis(100);
 /// The answer to a request that is shed.
 pub(super) const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(20) };
 
@@ -43,9 +40,7 @@ pub(super) const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration
 pub(super) struct LeaderState {
     pub term: Term,
     entries: PendingEntries,
-    time: Timekeeper,
-    /// The ReadIndex round that `time` waits for, and when it was asked for.
-    time_round: Option<(u64, Instant)>,
+    time: LeaderTime,
     pub reads: ReadQueue,
     txn_leader: TxnLeader<Requester>,
     actions: Vec<TxnAction<Requester>>,
@@ -78,8 +73,7 @@ impl LeaderState {
         Self {
             term,
             entries: PendingEntries::default(),
-            time: Timekeeper::new(partition, cx),
-            time_round: None,
+            time: LeaderTime::new(partition),
             reads: ReadQueue::default(),
             txn_leader,
             actions,
@@ -160,8 +154,8 @@ impl LeaderState {
         self.txn_leader.bytes_in_flight()
     }
 
-    pub fn has_keys_in_doubt(&self, partition: &Partition, now: Timestamp) -> bool {
-        self.time.has_keys_in_doubt(partition, now)
+    pub fn has_keys_in_doubt(&self, partition: &Partition, cx: &Context) -> bool {
+        self.time.now(cx).is_some_and(|now| partition.has_late_rows_due(now.earliest))
     }
 
     pub fn held_reads(&self, partition: &Partition) -> HeldReads {
@@ -202,8 +196,10 @@ impl LeaderState {
 
     /// Tells two-phase commit the result of an applied command.
     pub fn observe(&mut self, output: ApplyOutput, partition: &Partition, now: Instant) {
-        if matches!(output, ApplyOutput::SweepCutShort) {
-            self.expiry_timer = Interval::default();
+        match output {
+            ApplyOutput::SweepCutShort => self.expiry_timer = Interval::default(),
+            ApplyOutput::Leapt => self.time.note_leap_applied(),
+            _ => {}
         }
         self.txn_leader
             .observe(output, &mut TxnContext { now, partition, actions: &mut self.actions });
@@ -253,23 +249,27 @@ impl LeaderState {
     pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
         let now = cx.now.instant;
         self.txn_leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
+        if self.reads.is_waiting() {
+            self.reads.refuse_doubtful(partition, self.time.read_time(partition, cx), cx);
+        }
         self.reads.refuse(now, &NotAttempted::Unavailable { partition: Some(partition.id()) }, cx);
         if self.hot_detector.is_due(now, cx.state.config.hot_batches_per_second) {
             cx.effects.push(Effect::Hot(partition.id()));
         }
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
-            let sweep = match cx.state.map.cluster_version >= ClusterVersion::LIFETIMES {
-                true => PartitionCommand::Sweep,
-                false => PartitionCommand::Expire,
-            };
-            let expire = partition.has_expired(cluster_time(cx).earliest).then_some(sweep);
+            let is_due = self.time.now(cx).is_some_and(|now| partition.has_expired(now.earliest));
+            let expire = is_due.then_some(PartitionCommand::Sweep);
             let commands = expire.into_iter().chain(self.numbering.reconcile(partition, cx));
             self.actions.extend(commands.map(TxnAction::Propose));
             if !self.numbering.conflicts(partition, &cx.state.map) {
                 self.follow_drops(partition, cx);
             }
         }
-        !self.actions.is_empty() || self.entries.is_due(now) || !self.reads.scans.is_empty()
+        self.actions.extend(self.time.confirm(partition, cx).map(TxnAction::Propose));
+        !self.actions.is_empty()
+            || self.entries.is_due(now)
+            || !self.reads.scans.is_empty()
+            || self.time.now(cx).is_none()
     }
 
     /// Logs the drops that the map shows, and reports those that the control group waits for.
@@ -295,63 +295,37 @@ impl LeaderState {
         }
     }
 
-    /// Ends and begins ReadIndex rounds, including one to ask the followers of their pauses.
+    /// Ends and begins ReadIndex rounds.
     pub fn advance_rounds(
         &mut self,
         partition: &Partition,
         raft: &mut RaftGroup,
         cx: &mut Context,
     ) {
-        if !self.time.must_ask_quorum(cx) {
-            self.time_round = None;
-        } else if self.time_round.is_none() {
-            self.time_round = Some((self.reads.want_round(), cx.now.instant));
-            raft.ask_all_voters();
-        }
-        self.reads.advance_read_index(raft, cx);
-        let confirmed = self.reads.confirmed_round();
-        if let Some((_, asked)) = self.time_round.filter(|(round, _)| *round <= confirmed)
-            && !self.time.awaits_heartbeats(asked, cx)
-        {
-            let mut time = self.time.clone();
-            time.on_quorum_answered(raft.time_reports(), asked, partition, cx);
-            // The rows that move are named by their versions, so our entries must all be applied.
-            let has_waited = cx.now.instant - asked >= LATE_ANSWER_WAIT
-                && raft.applied_index() == raft.log_end().index;
-            if has_waited || !time.would_move_far(partition, cx) {
-                (self.time, self.time_round) = (time, None);
-            }
-        }
+        self.time.advance(&mut self.reads, partition, raft, cx);
     }
 
     /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
     /// or a batch may be waiting for it.
     pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
-        if cx.now.instant < self.paused_until || self.time.must_ask_quorum(cx) {
+        if cx.now.instant < self.paused_until {
             return None;
         }
-        // An event gets the earlier bound as its commit time.
-        if cx.state.clock.is_some_and(|it| it.awaits_end_of_tie(cx.now.instant)) {
-            return None;
-        }
-        if let Some(retime) = self.time.next_retime(partition, cx) {
-            let entry = EntryBuilder::new(&PartitionCommand::Retime(retime.into()));
-            return Some(entry.finish(retime.time));
+        if let Some((leap, time)) = self.time.take_leap() {
+            return Some(EntryBuilder::new(&leap).finish(time));
         }
         let is_wanted = !self.entries.is_empty()
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());
         let round = self.reads.confirmed_round();
-        if is_wanted { self.entries.pop(self.time.stamp(cx), round) } else { None }
+        if is_wanted { self.entries.pop(self.time.stamp(cx)?, round) } else { None }
     }
 
     /// The time for an entry that is proposed apart from the others. It is zero, which leaves the
-    /// log's time as it is, if a Retime must come first.
-    pub fn time_for_cut(&self, partition: &Partition, cx: &Context) -> TimeBounds {
-        let is_due =
-            self.time.must_ask_quorum(cx) || self.time.clone().next_retime(partition, cx).is_some();
-        if is_due { TimeBounds::default() } else { self.time.stamp(cx) }
+    /// log's time as it is, if a Leap must come first.
+    pub fn time_for_cut(&self, cx: &Context) -> TimeBounds {
+        self.time.now(cx).unwrap_or_default()
     }
 
     /// Runs the actions that two-phase commit has asked for since the last call.
@@ -367,19 +341,18 @@ impl LeaderState {
             {
                 self.hot_detector.count();
             }
-            // Our machine may have been paused, and only a follower can tell. Almost any command can
-            // start a lifetime or publish an event, if only by releasing a lock that a batch waits for.
-            if matches!(action, TxnAction::Propose(_)) {
-                self.entries.wait_for(self.reads.want_round());
+            match action {
+                TxnAction::Propose(command) => {
+                    let (command, round) = self.time.schedule(command, partition, &mut self.reads);
+                    self.entries.push(&command, round, cx.now.instant);
+                }
+                action => {
+                    if let TxnAction::Send { message, is_resend: false, .. } = &action {
+                        self.time.note_send(message, &mut self.reads);
+                    }
+                    run_action(action, partition.id(), self.numbering.settled, routes, cx);
+                }
             }
-            run_action(
-                action,
-                partition.id(),
-                self.numbering.settled,
-                &mut self.entries,
-                routes,
-                cx,
-            );
         }
     }
 
@@ -395,7 +368,7 @@ impl LeaderState {
         self.txn_leader
             .resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         for action in self.actions {
-            run_action(action, id, self.numbering.settled, &mut self.entries, routes, cx);
+            run_action(action, id, self.numbering.settled, routes, cx);
         }
         let refusal = NotAttempted::NotLeader { partition: Some(id), leader };
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);
@@ -410,7 +383,13 @@ impl LeaderState {
         cx: &Context,
     ) {
         let txn_cx = &mut TxnContext { now: cx.now.instant, partition, actions: &mut self.actions };
-        self.txn_leader.submit(requester, plan, cluster_time(cx).latest, deadline, txn_cx);
+        self.txn_leader.submit(
+            requester,
+            plan,
+            node_time(cx).at(cx.now.instant).latest,
+            deadline,
+            txn_cx,
+        );
     }
 }
 
@@ -418,12 +397,12 @@ fn run_action(
     action: TxnAction<Requester>,
     from: PartitionId,
     reservation: u64,
-    entries: &mut PendingEntries,
     routes: &mut LeaderRoutes,
     cx: &mut Context,
 ) {
     match action {
-        TxnAction::Propose(command) => entries.push(&command, cx.now.instant),
+        // Only a leader that has stepped down comes here with one.
+        TxnAction::Propose(_) => {}
         TxnAction::Send { to, message, is_resend } => {
             let node = match message {
                 _ if to == from => Some(cx.id()),
@@ -460,13 +439,9 @@ fn run_action(
     }
 }
 
-fn cluster_time(cx: &Context) -> TimeBounds {
-    cx.cluster_time().expect("a leader state is made only once the time is known")
-}
-
 /// Whether the batch's generated ID claims a time that is more than an ID window ahead.
 fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
-    let now = cx.latest_client_time().expect("a leader state is made only once the time is known");
+    let now = node_time(cx).latest_client_time(cx.now.instant);
     let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Generated { created }) if created > horizon)

@@ -120,7 +120,6 @@ mod tests {
 
     use super::*;
     use crate::fixture::{NOW, SHARDS, worker_state};
-    use crate::system::NodeClocks;
 
     /// Once the source has the confirmation, it may trim the log that the partition needs.
     #[test]
@@ -177,7 +176,7 @@ mod tests {
     fn a_shard_that_has_not_been_told_the_time_sends_a_partition_back() {
         let (from, to) = (WorkerId(1), WorkerId(2));
         let (state, mut effects) = (&mut worker_state(from), Vec::new());
-        state.clock = Some(NodeClocks::at(NOW));
+        state.clock = Some(kore_time::NodeTime::of_wall(NOW.wall, NOW.instant));
         let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, from, SHARDS);
         shard.follow_map(cx);

@@ -40,7 +40,7 @@ mod snapshot_steps;
 mod snapshot_transfer;
 mod stale_state;
 mod tears;
-mod timekeeper;
+mod time;
 mod unloading;
 mod vote_window;
 

@@ -203,7 +203,7 @@ impl PartitionReplica {
     /// The time for a Cut's entry.
     pub fn time_for_cut(&self, cx: &Context) -> TimeBounds {
         let leader_state = self.leader_state.as_ref();
-        leader_state.map(|it| it.time_for_cut(&self.applier.partition, cx)).unwrap_or_default()
+        leader_state.map(|it| it.time_for_cut(cx)).unwrap_or_default()
     }
 
     /// Handles the input if we lead. Otherwise redirects it to the leader, or holds it until there
@@ -288,7 +288,7 @@ impl PartitionReplica {
             self.update_leader_state(routes, cx);
             if let Some(leader_state) = &mut self.leader_state {
                 let partition = &self.applier.partition;
-                leader_state.reads.advance_read_index(&mut self.raft, cx);
+                leader_state.advance_rounds(partition, &mut self.raft, cx);
                 leader_state.serve_reads(partition, &self.raft, cx);
                 self.scanner.serve(&mut leader_state.reads.scans, &mut self.applier.partition, cx);
                 let partition = &self.applier.partition;
@@ -379,8 +379,8 @@ impl PartitionReplica {
             bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.requests,
             serving: self.leader_state.is_some(),
-            has_keys_in_doubt: (self.leader_state.as_ref().zip(now))
-                .is_some_and(|(leader, now)| leader.has_keys_in_doubt(partition, now)),
+            has_keys_in_doubt: (self.leader_state.as_ref())
+                .is_some_and(|it| it.has_keys_in_doubt(partition, cx)),
             refused_numbers: (self.leader_state.iter())
                 .flat_map(|_| cx.state.map.catalog.collections())
                 .filter(|&(_, it)| partition.has_dropped(it))

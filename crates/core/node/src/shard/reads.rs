@@ -98,7 +98,9 @@ impl ReadQueue {
             if self.is_round_open {
                 // The whole quorum may have been paused with us.
                 let clocks = cx.state.clock.as_ref();
-                if clocks.is_some_and(|it| it.may_have_woken(self.round_began, cx.now)) {
+                if clocks.is_some_and(|it| {
+                    it.may_have_woken(self.round_began, cx.now.wall, cx.now.instant)
+                }) {
                     return;
                 }
                 let Some(index) = raft.take_read_index() else { return };
@@ -185,6 +187,20 @@ impl ReadQueue {
             false
         });
         locking
+    }
+
+    /// Refuses the reads whose deadlines have passed while they waited for a doubt, and says so.
+    pub fn refuse_doubtful(&mut self, partition: &Partition, time: ReadTime, cx: &mut Context) {
+        let now = cx.now.instant;
+        let is_doubtful = |(_, read): &mut (_, PendingRead)| {
+            read.deadline <= now
+                && matches!(&read.query, ReadQuery::Row(key) if partition.is_in_doubt(key, time))
+        };
+        let gets = self.waiting.extract_if(.., is_doubtful).map(|(_, read)| read);
+        let is_doubtful = |it: &mut PendingScan| it.read.deadline <= now && it.waits_for_doubt();
+        for read in gets.chain(self.scans.extract_if(.., is_doubtful).map(|it| it.read)) {
+            cx.refuse(read.caller, NotAttempted::ClocksInDoubt { partition: partition.id() });
+        }
     }
 
     /// Refuses the reads whose deadlines are at or before `time`.

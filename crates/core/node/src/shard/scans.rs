@@ -98,9 +98,14 @@ impl PendingScan {
         }
     }
 
+    /// Whether it has met a row that is overdue, while some rows' ends are in doubt.
+    pub fn waits_for_doubt(&self) -> bool {
+        self.blocked.is_some() && self.basis.is_some_and(|it| !it.is_exact())
+    }
+
     /// Takes the present time if the log has a new basis, because the rows may have moved.
     pub fn follow_retime(&mut self, partition: &Partition, time: ReadTime) {
-        if self.basis != partition.time_basis() {
+        if self.basis != partition.time_basis() || !self.time.is_settled() || !time.is_settled() {
             (self.time, self.basis) = (time, partition.time_basis());
         }
     }
@@ -244,7 +249,8 @@ impl Scanner {
 /// already, but the rows move only with the log's basis.
 fn is_time_in_doubt(partition: &Partition, cx: &Context) -> bool {
     cx.state.clock.is_none_or(|clocks| {
-        let is_stale = |basis: TimeBasis| basis.doubt.is_some() || basis.epoch != clocks.epoch;
+        let is_stale =
+            |basis: TimeBasis| basis.doubt.is_some() || basis.epoch != clocks.leaps().epoch();
         !clocks.is_following() || partition.time_basis().is_some_and(is_stale)
     })
 }

@@ -5,19 +5,17 @@
 //!   (`map_check`).
 //! - Heartbeats between nodes (`neighbours`), and what they show: a peer that has stopped
 //!   (`failure_detector`), or that this node is slow (`slow_node`).
-//! - Cluster time (`cluster_time`), and which nodes are near a limit (`pressure`).
+//! - Cluster time (`clock`), and which nodes are near a limit (`pressure`).
 //! - Whether the node's disk holds all that its last incarnation acted on (`previous_incarnation`
 //!   and `mark`), or an operator says so (`trust`).
 
 mod clock;
-mod cluster_time;
 mod control;
 mod failure_detector;
 mod map_check;
 mod map_log;
 mod mark;
 mod neighbours;
-mod pause;
 mod pressure;
 mod previous_incarnation;
 mod slow_node;
@@ -28,13 +26,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, LeapSums, NodeId};
+use kore_control::{ClusterMap, GroupId};
+use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
-pub(crate) use self::clock::{ClockReading, LEAP_MIN_MS, NodeClocks};
-use self::cluster_time::ClusterTime;
-pub(crate) use self::cluster_time::{SavedStanding, SavedTime};
+use self::clock::NodeClock;
 use self::control::ControlReplica;
 use self::failure_detector::FailureDetector;
 use self::map_check::MapCheck;
@@ -44,7 +40,6 @@ use self::map_log::MapLog;
 pub(crate) use self::mark::{MarkScope, StopRecord, WalMark};
 use self::neighbours::Neighbours;
 pub(crate) use self::neighbours::NodeHeartbeat;
-pub(crate) use self::pause::{CONFIRMATION_TIME, FollowerTime, Pause};
 pub(crate) use self::pressure::Pressure;
 use self::pressure::PressureReports;
 pub(crate) use self::previous_incarnation::{DiskEvidence, returned_groups};
@@ -66,13 +61,6 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// map does not name may be about to send it a newer one.
 const MAP_WAIT: Duration = Duration::from_secs(5);
 
-/// An [`Input::AcceptClocks`] that has yet to be answered.
-#[derive(Clone, Copy, Debug)]
-struct AcceptOrder {
-    asked: Instant,
-    after_pause: bool,
-}
-
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {
     node: NodeId,
@@ -80,12 +68,7 @@ pub(crate) struct SystemWorker {
     map_check: MapCheck,
     map_log: MapLog,
     neighbours: Neighbours,
-    time: ClusterTime,
-    /// The last cluster time that an earlier incarnation left in the WAL.
-    saved_time: Option<(SavedTime, LeapSums)>,
-    saved_standing: SavedStanding,
-    /// When an operator asked us to accept the wall clocks, until we have.
-    accept_asked: Option<AcceptOrder>,
+    clock: NodeClock,
     pressure: PressureReports,
     failure_detector: FailureDetector,
     gauges: SpeedGauges,
@@ -116,10 +99,6 @@ pub(crate) struct SystemWorker {
     awaits_repair: bool,
     heartbeats: Interval,
     raft_ticks: Interval,
-    time_reports: Interval,
-    /// The clock epoch of the last report. A new one is reported at once, for a backup to keep.
-    reported_epoch: u64,
-    clock_reports: Interval,
     samples: Interval,
     /// Set once the node is stopping: how many shards have yet to halt.
     running_shards: Option<usize>,
@@ -134,10 +113,7 @@ impl SystemWorker {
             map_check: MapCheck::default(),
             map_log: MapLog::default(),
             neighbours: Neighbours::default(),
-            time: ClusterTime::default(),
-            saved_time: None,
-            saved_standing: SavedStanding::default(),
-            accept_asked: None,
+            clock: NodeClock::default(),
             pressure: PressureReports::default(),
             failure_detector: FailureDetector::default(),
             gauges: SpeedGauges::new(config.shards),
@@ -158,9 +134,6 @@ impl SystemWorker {
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Interval::default(),
             raft_ticks: Interval::default(),
-            time_reports: Interval::default(),
-            reported_epoch: 0,
-            clock_reports: Interval::default(),
             samples: Interval::default(),
             running_shards: None,
             started: Instant::default(),
@@ -181,16 +154,12 @@ impl SystemWorker {
                 self.mark_at = Some(location);
             }
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
-            WalRecord::Time(time) => {
-                (self.saved_time, self.time.last_pause) = (Some((time, LeapSums::default())), None);
-                self.saved_standing = SavedStanding::default();
-            }
-            WalRecord::Leaps(leaps) => {
-                self.saved_time = self.saved_time.map(|(time, _)| (time, leaps))
-            }
-            WalRecord::TimeStanding(standing) => self.saved_standing = standing,
-            WalRecord::Pause(pause) => self.time.last_pause = Some(pause),
-            WalRecord::TimeOrigin(origin) => self.time.origin = Some(origin),
+            WalRecord::Clock(_)
+            | WalRecord::TimeOrigin(_)
+            | WalRecord::Time(_)
+            | WalRecord::Leaps(_)
+            | WalRecord::TimeStanding(_)
+            | WalRecord::Pause(_) => self.clock.replay(&record),
             WalRecord::Stop(_) => {}
             record => self.control.replay(record, location)?,
         }
@@ -249,10 +218,7 @@ impl SystemWorker {
                 let evidence = previous.judge(&cx.state.config, &replayed, cx.state.wal.end());
                 announce(LocalMessage::DiskEvidence(evidence.into()), cx);
                 self.on_probation = gained_groups(cx.id(), None, &map).collect();
-                let ClusterTime { origin, last_pause, .. } = self.time;
-                let (boot, now) = (cx.state.config.boot, cx.now.instant);
-                self.time = ClusterTime::restore(self.saved_time, self.saved_standing, boot, now);
-                (self.time.origin, self.time.last_pause) = (origin, last_pause);
+                self.clock.start(cx);
                 // Write a mark before any shard writes, so that no incarnation adds to a WAL whose
                 // last mark is another's.
                 self.write_mark(&map, cx);
@@ -287,7 +253,7 @@ impl SystemWorker {
                 {
                     self.mark_at = Some(at);
                     let (speed, digest) = (self.slow_node.report(), self.map_log.digest());
-                    self.neighbours.send_heartbeats(mark, &self.time, speed, digest, cx);
+                    self.neighbours.send_heartbeats(mark, self.clock.report(cx), speed, digest, cx);
                     self.neighbours.send_maps(&self.map_log, cx);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
@@ -333,10 +299,7 @@ impl SystemWorker {
             }
             // The operator's command repeats it.
             Input::Rebuild(_) => {}
-            Input::AcceptClocks { after_pause } => {
-                let order = AcceptOrder { asked: cx.now.instant, after_pause };
-                self.accept_asked.get_or_insert(order).after_pause |= after_pause;
-            }
+            Input::AcceptClocks { after_pause } => self.clock.ask_to_accept(after_pause, cx),
             Input::Local(envelope) => match envelope.0 {
                 LocalMessage::Proven { shard, map_version } => {
                     self.proven[shard.0 - 1] = Some(map_version)
@@ -526,8 +489,7 @@ impl SystemWorker {
                 replica.tick(false, cx);
                 replica.advance_leader_transfer(true);
             });
-            self.accept_clocks(cx);
-            self.update_time(cx);
+            self.clock.update(self.neighbours.clocks(cx), cx);
             self.confirm_map(cx);
             self.check_map_for_lone_replicas(cx);
             self.trust.tick();
@@ -546,23 +508,6 @@ impl SystemWorker {
         if self.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             self.sample_speed(cx);
         }
-        if self.clock_reports.is_due(cx.now.instant, Duration::from_secs(1)) {
-            let walls = self.neighbours.clocks(cx).map(|heard| heard.walls);
-            cx.effects.push(Effect::Clocks(self.time.status(walls, cx.now)));
-        }
-        if let Some(clocks) = cx.state.clock
-            && (self.time_reports.is_due(cx.now.instant, Duration::from_secs(1))
-                || self.reported_epoch != clocks.epoch)
-        {
-            self.reported_epoch = clocks.epoch;
-            let (now, id_time) =
-                (clocks.cluster.earliest.at(cx.now.instant), clocks.id_time(cx.now.instant));
-            let origin = clocks.origin(cx.now.instant);
-            let date = clocks.date(cx.now.instant);
-            let skipped = clocks.skipped_with_pause();
-            let reached = clocks.reached.at(cx.now.instant).max(now);
-            cx.effects.push(Effect::Time { now, reached, skipped, id_time, date, origin });
-        }
     }
 
     /// Gives the slow-node detector a sample, and announces any change in which nodes are demoted.
@@ -573,51 +518,6 @@ impl SystemWorker {
         if slow != cx.state.slow_nodes {
             cx.effects.push(Effect::SlowNodes(slow.clone()));
             announce(LocalMessage::SlowNodes(slow), cx);
-        }
-    }
-
-    /// Obeys an operator's command to accept the wall clocks, if most of them have been read since and
-    /// agree. Older readings may be from before a pause of our machine, or of peers that we have lost.
-    fn accept_clocks(&mut self, cx: &mut Context) {
-        let Some(AcceptOrder { asked, after_pause }) = self.accept_asked else { return };
-        let (heard, now) = (self.neighbours.clocks(cx), cx.now.instant);
-        let walls = self.neighbours.clocks_since(asked, cx).and_then(|fresh| fresh.agreed());
-        if heard.is_some_and(|heard| self.time.must_delay_accept(&heard, asked, now))
-            || walls.is_none() && now - asked < CONFIRMATION_TIME
-        {
-            return;
-        }
-        if let Some(walls) = walls {
-            let may_retime = cx.state.map.cluster_version >= ClusterVersion::LIFETIMES;
-            match after_pause {
-                true => self.time.accept_after_pause(walls, may_retime, now),
-                false => self.time.accept(walls, may_retime, now),
-            }
-        }
-        self.accept_asked = None;
-        cx.effects.push(Effect::ClocksJudged { are_accepted: walls.is_some() });
-    }
-
-    /// Updates cluster time. It begins only once the partitions are placed, so that it does not
-    /// rest on the first node's clock alone.
-    fn update_time(&mut self, cx: &mut Context) {
-        self.time.tick(cx.now.instant);
-        let partitions = &cx.state.map.partitions;
-        let Some(heard) = self.neighbours.clocks(cx).filter(|_| !partitions.is_empty()) else {
-            return;
-        };
-        let may_begin = || {
-            cx.state.config.disk != DiskState::Damaged
-                && partitions.iter().any(|placement| placement.founders.contains(&cx.id()))
-        };
-        // A log that can hold no Retime has nothing to start a lifetime by, if the clocks are behind.
-        let is_usable = |clocks: &NodeClocks| {
-            cx.state.map.cluster_version >= ClusterVersion::LIFETIMES
-                || clocks.stop.is_none_or(|stop| stop.max < Duration::MAX)
-        };
-        if let Some(clocks) = self.time.update(&heard, may_begin, cx.now.instant).filter(is_usable)
-        {
-            announce(LocalMessage::Clock(clocks.into()), cx);
         }
     }
 
@@ -673,21 +573,7 @@ impl SystemWorker {
             cx.state.wal.append(GroupId::Control, &scope);
         }
         // The time goes in the same chunk as the mark, so it is kept for as long as the mark is.
-        if let Some((time, leaps)) = self.time.save(cx.state.config.boot, cx.now.instant) {
-            cx.state.wal.append(GroupId::Control, &WalRecord::Time(time));
-            if leaps != LeapSums::default() {
-                cx.state.wal.append(GroupId::Control, &WalRecord::Leaps(leaps));
-            }
-            let may_save = map.cluster_version >= ClusterVersion::SAVED_PAUSES;
-            if let Some(pause) = self.time.last_pause.filter(|_| may_save) {
-                cx.state.wal.append(GroupId::Control, &WalRecord::Pause(pause));
-            }
-            if let Some(standing) = self.time.save_standing(cx.now.instant).filter(|_| may_save) {
-                cx.state.wal.append(GroupId::Control, &WalRecord::TimeStanding(standing));
-            }
-        } else if let Some(origin) = self.time.origin {
-            cx.state.wal.append(GroupId::Control, &WalRecord::TimeOrigin(origin));
-        }
+        self.clock.save(cx);
         let location = cx.state.wal.append(GroupId::Control, &WalRecord::Mark(mark));
         self.unsynced_mark = Some((location, mark));
         if !self.control.replica.as_ref().is_some_and(RaftGroup::delays_trust) {

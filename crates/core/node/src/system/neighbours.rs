@@ -14,15 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Instant, LeapSums, NodeId, Timestamp};
+use kore_model::{Instant, NodeId};
+use kore_time::{ClockReport, Heard, PeerClock};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::clock::{ClockBounds, JUMP_MIN};
-use super::cluster_time::{ClusterTime, PeerClocks, TimeEstimate, TimeReport, TimeStanding};
 use super::map_log::{MapDigest, MapLog};
 use super::mark::WalMark;
-use super::pause::CONFIRMATION_TIME;
 use super::slow_node::SpeedReport;
 use crate::Incarnation;
 use crate::context::{Context, Interval};
@@ -47,9 +45,7 @@ pub(crate) struct NodeHeartbeat {
     mark: WalMark,
     /// The sender's monotonic clock, for the receiver to echo.
     sent: Instant,
-    wall: Timestamp,
-    time: Option<(TimeReport, LeapSums)>,
-    time_standing: TimeStanding,
+    clocks: ClockReport,
     /// The incarnation and `sent` of the last heartbeat that came the other way. They bound how old
     /// this one can be.
     echo: Option<(Incarnation, Instant)>,
@@ -83,8 +79,6 @@ pub(super) struct Neighbours {
     silent_since: Option<Instant>,
     /// When we first had neighbours to hear from.
     placed_since: Option<Instant>,
-    /// When a peer's wall clock last jumped forward against our monotonic clock.
-    peer_jumped: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -93,19 +87,11 @@ struct Peer {
     last: Option<(Instant, NodeHeartbeat)>,
     /// When we sent the latest heartbeat that it has echoed.
     answered: Option<Instant>,
-    reading: Option<PeerReading>,
+    /// Its clocks, and when we last read them.
+    clocks: Option<(Instant, PeerClock)>,
     maps: Interval,
     /// The version that it had when we first sent it changes to that version, and when that was.
     behind: Option<(u64, Instant)>,
-}
-
-/// A peer's wall clock and its estimate of cluster time, at some instant from `after` to `taken`.
-#[derive(Clone, Copy, Debug)]
-struct PeerReading {
-    after: Instant,
-    taken: Instant,
-    wall: ClockBounds,
-    time: Option<TimeEstimate>,
 }
 
 impl Peer {
@@ -207,13 +193,7 @@ impl Neighbours {
             peer.maps = Interval::default();
         }
         if let Some(after) = sent_after.filter(|&after| now - after <= TRANSIT_MAX) {
-            let standing = heartbeat.time_standing;
-            let time = heartbeat.time.map(|(time, leaps)| time.read(leaps, standing, after, now));
-            let wall = ClockBounds::read(heartbeat.wall, after, now);
-            let last = peer.reading.replace(PeerReading { after, taken: now, wall, time });
-            if last.is_some_and(|last| wall.earliest - last.wall.latest > JUMP_MIN) {
-                self.peer_jumped = Some(now);
-            }
+            peer.clocks = Some((now, heartbeat.clocks.read(after, now)));
         }
     }
 
@@ -221,7 +201,7 @@ impl Neighbours {
     pub fn send_heartbeats(
         &mut self,
         mark: WalMark,
-        time: &ClusterTime,
+        clocks: ClockReport,
         speed: SpeedReport,
         map_digest: MapDigest,
         cx: &mut Context,
@@ -235,9 +215,7 @@ impl Neighbours {
             let heartbeat = NodeHeartbeat {
                 mark,
                 sent: now,
-                wall: cx.now.wall,
-                time: time.report(now),
-                time_standing: time.standing(now),
+                clocks,
                 echo: recent.map(|theirs| (theirs.mark.incarnation, theirs.sent)),
                 echo_age: peer.last.map_or(0, |(heard, _)| (now - heard).as_micros() as u32),
                 map_version,
@@ -302,35 +280,13 @@ impl Neighbours {
 
     /// The recent readings of our neighbours' clocks. It is `None` while we wait for some and
     /// have heard from none.
-    pub fn clocks(&self, cx: &Context) -> Option<PeerClocks> {
-        self.clocks_since(Instant(0), cx)
-    }
-
-    /// The same, of only those readings that were made since this instant.
-    pub fn clocks_since(&self, since: Instant, cx: &Context) -> Option<PeerClocks> {
+    pub fn clocks(&self, cx: &Context) -> Option<Heard> {
         let now = cx.now.instant;
-        let is_recent = |it: &PeerReading| it.after >= since && now - it.taken < PEER_TIMEOUT;
-        let reading = |peer: &Peer| peer.reading.filter(is_recent);
-        let recent = self.peers.values().filter_map(reading);
-        let mut readings: Vec<_> = recent.clone().map(|it| it.wall).collect();
-        if readings.is_empty() && !self.awaited.is_empty() {
-            return None;
-        }
-        let own = ClockBounds::read(cx.now.wall, now, now);
-        readings.push(own);
-        let checked = recent.clone().map(|it| it.after).min().unwrap_or(now);
-        let peers = recent.filter_map(|it| it.time).collect();
-        let voters = self.awaited.len() + 1;
-        let majority = ClockBounds::of_majority(readings.clone(), voters);
-        Some(PeerClocks {
-            unheard: cx.state.map.nodes().count().saturating_sub(readings.len()),
-            has_peer_jumped: self.peer_jumped.is_some_and(|at| now - at < CONFIRMATION_TIME),
-            walls: ClockBounds::agree(readings),
-            own_wall: own.earliest,
-            majority,
-            voters,
-            peers,
-            checked,
-        })
+        let all = self.peers.values().filter_map(|peer| peer.clocks);
+        let peers: Vec<_> =
+            all.filter(|(read, _)| now - *read < PEER_TIMEOUT).map(|it| it.1).collect();
+        let (voters, nodes) = (self.awaited.len() + 1, cx.state.map.nodes().count());
+        let wall = (cx.now.wall, cx.now.is_synchronised);
+        (!peers.is_empty() || voters == 1).then_some(Heard { now, wall, peers, voters, nodes })
     }
 }

@@ -194,11 +194,6 @@ impl Table {
             && self.get(key).and_then(|row| row.expires).is_some_and(|expires| expires <= now)
     }
 
-    /// The expiry and the version of each row that has a TTL.
-    pub fn expiries(&self) -> impl Iterator<Item = (Timestamp, Version)> {
-        self.expiries.due(Timestamp(u64::MAX)).map(|(expiry, _)| expiry)
-    }
-
     /// Whether [`Self::expire`] would delete anything.
     pub fn has_expired(&self, now: Timestamp, may_expire: impl Fn(RowRef) -> bool) -> bool {
         self.expired(now, may_expire).next().is_some()

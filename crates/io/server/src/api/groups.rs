@@ -170,10 +170,8 @@ impl GroupService {
 
     fn step(&self, state: &mut State, input: Input) {
         let (map, mut effects) = (self.node.view.borrow_map(), Vec::new());
-        // A group that was found unused in a doubt would seem to have been so through the stop.
-        let (is_known, (now, skipped)) = (self.node.view.is_time_known(), self.node.view.time());
-        let expiry = is_known
-            .then(|| OffsetExpiry { now, retention: skipped.stretch(self.offsets_retention, now) });
+        let (_, age) = self.node.view.time();
+        let expiry = age.map(|now| OffsetExpiry { now, retention: self.offsets_retention });
         let term_led = &|partition| self.node.term_led(partition);
         let view = CoordinatorView { map: &map, term_led, expiry };
         state.coordinator.step(&view, input, &mut effects);

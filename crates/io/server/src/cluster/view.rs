@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use arc_swap::{ArcSwap, Guard};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{ClockStatus, CopyDate, Instant, NodeId, SkippedTime, TimeOrigin, Timestamp};
+use kore_model::{ClockStatus, CopyDate, Instant, NodeId, TimeOrigin, Timestamp};
 use kore_wire::Leadership;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -37,7 +37,7 @@ pub struct LocalView {
     changes: AtomicU64,
     /// Cluster time when the process's monotonic clock began, or 0 until it is known.
     time_origin: AtomicU64,
-    time: RwLock<(Timestamp, SkippedTime)>,
+    time: RwLock<(Timestamp, Option<Timestamp>)>,
     /// How far the time for new request IDs is ahead of cluster time.
     id_lead_ms: AtomicU64,
     /// The date for copies at the origin of the monotonic clock, or zero.
@@ -129,9 +129,9 @@ impl LocalView {
         }
     }
 
-    /// Returns a time that has certainly passed, whatever the wall clocks say, and the forward
-    /// jumps that cluster time made on the way. Retention goes by this.
-    pub fn time(&self) -> (Timestamp, SkippedTime) {
+    /// Returns a time that has certainly passed, whatever the wall clocks say, and the measured time
+    /// that a majority has lately agreed on, if it has. Retention goes by the second.
+    pub fn time(&self) -> (Timestamp, Option<Timestamp>) {
         *self.time.read()
     }
 
@@ -161,9 +161,9 @@ impl LocalView {
         self.date_origin.store(date.0.saturating_sub(clock::instant().0 / 1000), Relaxed);
     }
 
-    pub fn set_time(&self, now: Timestamp, skipped: SkippedTime, id_time: Timestamp) {
+    pub fn set_time(&self, now: Timestamp, age: Option<Timestamp>, id_time: Timestamp) {
         self.id_lead_ms.store(id_time.0.saturating_sub(now.0), Relaxed);
-        *self.time.write() = (now, skipped);
+        *self.time.write() = (now, age);
         self.time_origin.store(now.0.saturating_sub(clock::instant().0 / 1000), Relaxed);
     }
 
@@ -171,12 +171,6 @@ impl LocalView {
         *self.time_for_backups.read()
     }
 
-    /// Whether [`Self::time`] is set, and leaves out no stop. That then holds until the process ends.
-    pub fn is_time_known(&self) -> bool {
-        self.time_for_backups().is_some_and(|origin| origin.behind != TimeOrigin::IN_DOUBT)
-    }
-
-    /// Call it after [`Self::set_time`].
     pub fn set_time_for_backups(&self, origin: TimeOrigin) {
         *self.time_for_backups.write() = Some(origin);
     }

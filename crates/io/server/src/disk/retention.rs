@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_model::{Compaction, PartitionId, Retention, SkippedTime, StreamId, Timestamp, limits};
+use kore_model::{Compaction, PartitionId, Retention, StreamId, limits};
 use kore_node::{Input, WorkerId};
-use kore_storage::{CompactionPass, Error, RetentionPlan};
+use kore_storage::{CompactionPass, Error, RetentionPlan, StoreTime};
 use tracing::warn;
 
 use super::maintenance::is_disk_full_or_halt;
@@ -33,15 +33,14 @@ const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(10);
 /// Each stream's retention by the node's map, and a time that has certainly passed.
 struct Settings {
     retentions: BTreeMap<StreamId, Retention>,
-    now: Timestamp,
-    skipped: SkippedTime,
-    is_in_doubt: bool,
+    now: StoreTime,
 }
 
 impl Settings {
     fn of(node: &Node) -> Self {
-        let (is_in_doubt, (now, skipped)) = (!node.view.is_time_known(), node.view.time());
-        Self { retentions: node.view.map().catalog.retentions(), now, skipped, is_in_doubt }
+        let (date, age) = node.view.time();
+        let now = StoreTime { date, age: age.unwrap_or_default(), instant: clock::now().instant };
+        Self { retentions: node.view.map().catalog.retentions(), now }
     }
 
     fn compacts_any(&self) -> bool {
@@ -49,8 +48,7 @@ impl Settings {
     }
 
     fn retention(&self, id: StreamId) -> Option<Retention> {
-        let retention = self.retentions.get(&id)?.stretched(self.skipped, self.now);
-        Some(retention.keeping_tombstones_if(self.is_in_doubt))
+        self.retentions.get(&id).copied()
     }
 }
 

@@ -209,7 +209,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let events = EventStore::open(disk.clone(), EventStoreConfig::within(options.memory_limit))?;
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
-    events.await_replay();
     events.set_salt(Some(rand::random()));
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;

@@ -262,14 +262,13 @@ impl WorkerDriver {
                     out.publish(stream, partition);
                 }
             }
-            Effect::Time { now, reached, skipped, id_time, date, origin } => {
-                node.events.note_arrivals(reached, skipped);
+            Effect::Time { now, age, id_time, date, origin } => {
                 node.view.set_date(date);
-                node.view.set_time(now, skipped, id_time);
+                node.view.set_time(now, age, id_time);
                 node.view.set_time_for_backups(origin);
             }
             Effect::Clocks(status) => node.view.set_clocks(status),
-            Effect::EventClock { partition, clock } => node.events.set_clock(partition, clock),
+            Effect::EventAges { partition, ages } => node.events.set_ages(partition, ages),
             Effect::EventsEpoch { partition, epoch } => node.events.set_epoch(partition, epoch),
             Effect::KeepShared { partition, ends } => {
                 node.events.keep_shared(partition, &ends).unwrap_or_else(|error| halt(error));

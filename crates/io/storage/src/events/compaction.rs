@@ -81,10 +81,12 @@ struct Rewrite {
 }
 
 impl PartitionLog {
-    /// Plans a pass, if one is due. It first closes the open segment if that is due too.
+    /// Plans a pass, if one is due. It first closes the open segment if that is due too. Only events
+    /// with dates before `cutoff` are old enough.
     pub fn plan_compaction(
         self: &Arc<Self>,
         retention: Retention,
+        cutoff: Timestamp,
         now: Timestamp,
     ) -> Result<Option<CompactionPass>> {
         let Some(compaction) = retention.compaction else { return Ok(None) };
@@ -102,10 +104,10 @@ impl PartitionLog {
 
         let hold = self.compaction_hold.lock().filter(|&(_, until)| now < until);
         let (mut next, mut segments) = (self.start_offset(), VecDeque::new());
-        let (segment_list, lag) = (self.segment_list.lock(), compaction.min_lag);
+        let segment_list = self.segment_list.lock();
         for segment in segment_list.intact().filter(|it| it.summary.end > self.start_offset()) {
-            let is_old = segment.summary.compacted.is_some()
-                || segment_list.aged_from(segment, lag, self.noted_since()) + lag <= now;
+            let is_old =
+                segment.summary.compacted.is_some() || segment.summary.last_commit_time < cutoff;
             let is_held = hold.is_some_and(|(end, _)| segment.summary.end > end);
             if segment.file_id.first > next || !segment.is_closed() || !is_old || is_held {
                 break;

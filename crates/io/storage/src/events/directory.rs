@@ -25,8 +25,6 @@ pub struct EventDirectory {
     pub salt: Mutex<Salt>,
     /// See [`super::EventStore::truncations`].
     pub truncations: AtomicU64,
-    /// The first time that [`super::EventStore::note_arrivals`] was given. Until then, the last of all times.
-    pub noted_since: AtomicU64,
     pub changed: Arc<ChangedLogs>,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
@@ -57,7 +55,6 @@ impl EventDirectory {
                 damage: Mutex::default(),
                 salt: Salt::new(rand::random()).into(),
                 truncations: 0.into(),
-                noted_since: u64::MAX.into(),
                 changed: Arc::default(),
                 next_serial,
                 tagged: names

@@ -109,21 +109,22 @@ impl PartitionLog {
         finished.iter().try_for_each(|segment| self.close(segment))
     }
 
-    /// The offset before which `retention` allows events to be deleted at `now`.
-    pub fn expiry(&self, retention: Retention, now: Timestamp) -> Result<Offset> {
+    /// The offset before which `retention` allows events to be deleted. Those with dates before
+    /// `cutoff` are old enough.
+    pub fn expiry(&self, retention: Retention, cutoff: Timestamp) -> Result<Offset> {
         if let Some(known) = self.write_lock.lock().as_mut() {
             *known = retention;
         }
         // A quiet node seldom flushes events, and retention can delete only those in segments.
         let is_overdue = {
             let mut tail = self.tail.lock();
-            tail.oldest_unwritten().is_some_and(|time| time + retention.age < now)
+            tail.oldest_unwritten().is_some_and(|time| time < cutoff)
                 || tail.unwritten_bytes() as u64 > self.segment_limits(retention).bytes
         };
         if is_overdue {
             unless_full(self.write_tail())?;
         }
-        let by_age = self.segment_list.lock().expiry(retention, now, self.noted_since());
+        let by_age = self.segment_list.lock().end_before(cutoff);
         Ok(by_age.max(self.expiry_by_bytes(retention)?))
     }
 

@@ -13,7 +13,6 @@
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
-mod arrivals;
 mod compaction;
 mod consistency;
 mod directory;
@@ -39,9 +38,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
-use kore_model::{
-    Event, EventClock, NO_EPOCH, Offset, PartitionId, Retention, SkippedTime, StreamId, Timestamp,
-};
+use kore_model::{Event, EventAges, NO_EPOCH, Offset, PartitionId, Retention, StreamId, Timestamp};
 use parking_lot::Mutex;
 
 pub use self::compaction::CompactionPass;
@@ -49,7 +46,7 @@ use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
 use self::logs::{LogTable, log_id};
 use self::partition_log::PartitionLog;
-pub use self::retention::RetentionPlan;
+pub use self::retention::{RetentionPlan, StoreTime};
 use self::salt::Salt;
 use self::segment::EventSegment;
 use self::tail::TailMemory;
@@ -132,9 +129,7 @@ pub struct EventStore {
     /// Lets one event flush run at a time.
     flush_lock: Mutex<()>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
-    clocks: Mutex<BTreeMap<PartitionId, EventClock>>,
-    /// What [`Self::note_arrivals`] was last given.
-    last_note: Mutex<Option<(Timestamp, SkippedTime)>>,
+    ages: Mutex<BTreeMap<PartitionId, EventAges>>,
     usage: Arc<TailMemory>,
 }
 
@@ -158,8 +153,7 @@ impl EventStore {
             removed: Mutex::default(),
             flush_lock: Mutex::default(),
             epochs: Mutex::default(),
-            clocks: Mutex::default(),
-            last_note: Mutex::default(),
+            ages: Mutex::default(),
             usage,
         })
     }
@@ -200,7 +194,6 @@ impl EventStore {
             log.append(next, time, events)?;
             next.0 += events.len() as u64;
         }
-        log.note_replayed_to(next);
         while self.is_over_limit() {
             // Evict first: it is better for consumers to read from disk than for the shard to wait
             // for a write.
@@ -216,8 +209,6 @@ impl EventStore {
     /// events that the store lacks become a hole.
     pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
         let log = self.find_or_create(stream, partition);
-        log.note_replayed_to(next);
-        log.segment_list.lock().arrivals.inherit(next);
         let mut tail = log.tail.lock();
         if tail.end < next {
             tail.end = next;
@@ -500,12 +491,14 @@ impl EventStore {
     /// Plans a pass of compaction for each partition log that is due one, as the caller gets to it.
     pub fn plan_compaction(
         &self,
-        now: Timestamp,
+        now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> impl Iterator<Item = Result<CompactionPass>> {
         let logs = self.compacted_logs(&retention).into_iter();
         logs.filter_map(move |log| {
-            log.plan_compaction(self.stretch(&log, retention(log.id.stream)?, now), now).transpose()
+            let retention = retention(log.id.stream)?;
+            let cutoff = self.cutoff(log.id.partition, retention.compaction?.min_lag, now);
+            log.plan_compaction(retention, cutoff, now.date).transpose()
         })
     }
 
@@ -553,7 +546,6 @@ impl EventStore {
                 self.extend_to(stream, partition, end);
                 empty.advance_start_offset(end);
             }
-            log.note_replayed_to(end);
         }
         self.delete_removed()?;
         self.directory.sync()
@@ -566,8 +558,8 @@ impl EventStore {
         partition: PartitionId,
         ends: &BTreeMap<StreamId, Offset>,
     ) -> Result<()> {
+        self.ages.lock().remove(&partition);
         for log in self.logs.of_partition(partition) {
-            log.awaits_replay.store(true, SeqCst);
             let end = ends.get(&log.id.stream).filter(|end| end.0 > 0);
             if !end.map_or(Ok(false), |&end| log.truncating(|| log.keep_before(end)))? {
                 self.remove(log.id.stream, partition);

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use kore_model::{Event, Offset, Retention, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
@@ -47,8 +47,6 @@ pub struct PartitionLog {
     start_offset: AtomicU64,
     /// How many backfilled events have yet to be synced.
     pub unsynced_backfill: AtomicU64,
-    /// Whether it may have events that the partition's state has yet to reach.
-    pub awaits_replay: AtomicBool,
     /// Until this time, compaction does not look past this offset.
     pub compaction_hold: Mutex<Option<(Offset, Timestamp)>>,
     /// No other lock is taken while one of these two is held.
@@ -98,7 +96,6 @@ impl PartitionLog {
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),
-            awaits_replay: false.into(),
             compaction_hold: None.into(),
             backup_holds: Mutex::default(),
             purge: Mutex::default(),
@@ -112,16 +109,6 @@ impl PartitionLog {
 
     pub fn start_offset(&self) -> Offset {
         Offset(self.start_offset.load(SeqCst))
-    }
-
-    pub fn noted_since(&self) -> Timestamp {
-        Timestamp(self.directory.noted_since.load(SeqCst))
-    }
-
-    pub fn note_replayed_to(&self, next: Offset) {
-        if self.awaits_replay.load(SeqCst) && next >= self.end() {
-            self.awaits_replay.store(false, SeqCst);
-        }
     }
 
     pub fn advance_start_offset(&self, to: Offset) {

@@ -3,6 +3,7 @@
 //! A replica whose tombstones have come of age asks its peers to compact as far as it has. Once all
 //! have, it waits for the tombstones' age again, for consumers that change replicas, and then purges.
 //!
+//! - That wait goes by the process's monotonic clock, so no leap of the dates cuts it short.
 //! - A replica that is away holds back every purge, so its events are never stale when it returns.
 //! - Every replica is clean to every other's last purge, so any can fill another's hole.
 //!
@@ -15,11 +16,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{
-    Compaction, CompactionProgress, NodeId, Offset, PartitionId, Retention, StreamId, Timestamp,
+    Compaction, CompactionProgress, Instant, NodeId, Offset, PartitionId, Retention, StreamId,
 };
 
-use super::EventStore;
 use super::partition_log::PartitionLog;
+use super::{EventStore, StoreTime};
 
 /// One message has about 100 KiB at most.
 const PROGRESS_PER_MESSAGE: usize = 2048;
@@ -32,7 +33,7 @@ pub struct PurgeState {
     /// A peer waits for us to compact this far, or has purged this far.
     pub wanted: Offset,
     /// The offset to which we want to purge next, and since when every peer is clean to it.
-    next: Option<(Offset, Option<Timestamp>)>,
+    next: Option<(Offset, Option<Instant>)>,
     reports: BTreeMap<NodeId, CompactionProgress>,
     /// How far any peer may have purged. It is `None` until a majority of the replicas has been heard.
     peers_purged_to: Option<Offset>,
@@ -51,14 +52,15 @@ impl EventStore {
     /// few times a second. `peers` gives the other nodes that hold a partition.
     pub fn agree_on_purges(
         &self,
-        now: Timestamp,
+        now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
         peers: impl Fn(PartitionId) -> Vec<NodeId>,
     ) -> Vec<(NodeId, Vec<CompactionProgress>)> {
         let (mut by_peer, mut messages) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for log in self.compacted_logs(&retention) {
-            let retention = retention(log.id.stream).map(|it| self.stretch(&log, it, now));
-            let Some(compaction) = retention.and_then(|it| it.compaction) else { continue };
+            let Some(compaction) = retention(log.id.stream).and_then(|it| it.compaction) else {
+                continue;
+            };
             let (epoch, peers) = (self.first_term(log.id.partition), peers(log.id.partition));
             for (peer, question) in log.agree_on_purge(compaction, now, epoch, &peers) {
                 by_peer.entry(peer).or_default().push(question);
@@ -121,15 +123,16 @@ impl PartitionLog {
     fn agree_on_purge(
         &self,
         Compaction { tombstone_age, .. }: Compaction,
-        now: Timestamp,
+        now: StoreTime,
         epoch: u64,
         peers: &[NodeId],
     ) -> Vec<(NodeId, CompactionProgress)> {
         let (ours, first_hole) = (self.progress(epoch), self.holes().first().map(|it| it.start));
         let whole_to = first_hole.unwrap_or(self.end());
+        // With no peer for consumers to change to, the two waits are one.
         let has_old_tombstones = (self.segment_list.lock().intact())
             .filter_map(|it| it.summary.compacted?.tombstones_since)
-            .any(|since| since + tombstone_age < now);
+            .any(|since| peers.is_empty() || since + tombstone_age < now.date);
 
         let state = &mut *self.purge.lock();
         state.reports.retain(|node, _| peers.contains(node));
@@ -147,14 +150,13 @@ impl PartitionLog {
         let is_clean = |peer: &NodeId, to: Offset| {
             state.reports.get(peer).is_some_and(|it| it.epoch == epoch && it.clean_to >= to)
         };
-        if peers.is_empty() {
-            (state.allowed_to, state.next) = (ours.clean_to, None);
-        } else if has_old_tombstones && state.allowed_to < ours.clean_to {
+        if has_old_tombstones && state.allowed_to < ours.clean_to {
             state.next.get_or_insert((ours.clean_to, None));
         }
         if let Some((target, since)) = &mut state.next {
-            *since = peers.iter().all(|it| is_clean(it, *target)).then(|| since.unwrap_or(now));
-            if since.is_some_and(|since| since + tombstone_age < now) {
+            *since =
+                peers.iter().all(|it| is_clean(it, *target)).then(|| since.unwrap_or(now.instant));
+            if since.is_some_and(|since| since + tombstone_age < now.instant) {
                 (state.allowed_to, state.next) = (*target, None);
             }
         }

@@ -4,18 +4,26 @@
 //! plans, then checks its settings, and then carries out the plan. Whatever it deletes had
 //! therefore expired at a moment when those settings held.
 //!
-//! An event that was stamped while a stop was in doubt looks older than it is. Only its partition's
-//! log knows of that, so each age is stretched by that log's [`EventClock`].
-//! One from just after a pause does too, so events also age only from their [arrival](super::arrivals).
+//! Only its partition's [`EventAges`] say how old an event is. One that they do not cover is kept.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use kore_model::{EventClock, Offset, PartitionId, Retention, SkippedTime, StreamId, Timestamp};
+use kore_model::{EventAges, Instant, Offset, PartitionId, Retention, StreamId, Timestamp};
 
 use super::EventStore;
 use super::partition_log::PartitionLog;
 use crate::Result;
+
+/// One moment, by each of the clocks that the store goes by.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreTime {
+    /// Cluster time. It says when work is due, and never that something may be deleted.
+    pub date: Timestamp,
+    /// The time that the cluster has certainly measured, as in [`EventAges`].
+    pub age: Timestamp,
+    pub instant: Instant,
+}
 
 /// The events that had expired at one moment, by the settings that it was given.
 #[derive(Debug)]
@@ -26,61 +34,46 @@ pub struct RetentionPlan {
     expired: Vec<(Arc<PartitionLog>, Offset)>,
 }
 
+impl StoreTime {
+    /// The moment at which clocks that have never leapt show this time.
+    pub fn steady(time: Timestamp) -> Self {
+        Self { date: time, age: time, instant: Instant(0) + (time - Timestamp(0)) }
+    }
+}
+
 impl EventStore {
-    pub fn set_clock(&self, partition: PartitionId, clock: EventClock) {
-        self.clocks.lock().insert(partition, clock);
+    /// They must be of the history that the partition's stored events belong to.
+    pub fn set_ages(&self, partition: PartitionId, ages: EventAges) {
+        self.ages.lock().insert(partition, ages);
     }
 
-    /// Call it when a node starts. Stored events may be from a doubt that the replay has yet to reach.
-    /// So until it has passed all of a log's events, they age only up to the time that it has shown.
-    pub fn await_replay(&self) {
-        self.all_logs().iter().for_each(|log| log.awaits_replay.store(true, SeqCst));
-    }
-
-    /// Notes that the stored events existed by `now`, the furthest that the time is known to have come.
-    /// Call it before the first plan, and every second. Commit times from before the first call are trusted.
-    pub fn note_arrivals(&self, now: Timestamp, skipped: SkippedTime) {
-        let mut last = self.last_note.lock();
-        if last.is_none() {
-            self.directory.noted_since.store(now.0, SeqCst);
-        }
-        let leapt_from = last.replace((now, skipped)).filter(|it| it.1 != skipped).map(|it| it.0);
-        for log in self.all_logs() {
-            let mut segment_list = log.segment_list.lock();
-            if let Some(from) = leapt_from {
-                segment_list.arrivals.leap(from, now);
-            }
-            segment_list.note_arrivals(log.start_offset()..log.end(), now);
-        }
-    }
-
-    /// The retention for the events that the log has now.
-    pub(super) fn stretch(
+    /// The partition's events with an earlier date than the result are older than `age`.
+    pub(super) fn cutoff(
         &self,
-        log: &PartitionLog,
-        retention: Retention,
-        now: Timestamp,
-    ) -> Retention {
-        // The clock is set before the replay ends, so it is read after.
-        let awaits_replay = log.awaits_replay.load(SeqCst);
-        let mut clock = self.clocks.lock().get(&log.id.partition).copied().unwrap_or_default();
-        clock.is_in_doubt |= awaits_replay;
-        retention.map_ages(|age| clock.stretch(age, now))
+        partition: PartitionId,
+        age: Duration,
+        now: StoreTime,
+    ) -> Timestamp {
+        if age.is_zero() {
+            return now.date.moved(1);
+        }
+        let then = Timestamp(now.age.0.saturating_sub((Timestamp(0) + age).0));
+        self.ages.lock().get(&partition).map_or(Timestamp(0), |ages| ages.date_at(then))
     }
 
     /// Finds what `retention` allows to be deleted at `now`, and deletes nothing. A stream whose
     /// retention is unknown loses nothing.
     pub fn plan_retention(
         &self,
-        now: Timestamp,
+        now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Result<RetentionPlan> {
         let (truncations, mut expired) = (self.truncations(), Vec::new());
         for log in self.all_logs() {
-            log.end_expired_holds(now);
+            log.end_expired_holds(now.date);
             let Some(retention) = retention(log.id.stream) else { continue };
-            let (end, retention) = (log.end(), self.stretch(&log, retention, now));
-            let expiry = log.expiry(retention, now)?.min(end);
+            let (end, cutoff) = (log.end(), self.cutoff(log.id.partition, retention.age, now));
+            let expiry = log.expiry(retention, cutoff)?.min(end);
             if expiry > log.start_offset() {
                 expired.push((log, expiry));
             }
@@ -91,7 +84,7 @@ impl EventStore {
     /// Plans, carries out the plan and deletes the files, for a caller whose settings cannot change.
     pub fn apply_retention(
         &self,
-        now: Timestamp,
+        now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Result<()> {
         self.plan_retention(now, retention)?.carry_out(|_| true);

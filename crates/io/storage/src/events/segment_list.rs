@@ -6,11 +6,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use kore_model::{Offset, Retention, Timestamp};
+use kore_model::{Offset, Timestamp};
 
-use super::arrivals::Arrivals;
 use super::hold::overlaps_any;
 use super::logs::ChangeFlag;
 use super::segment::EventSegment;
@@ -28,7 +26,6 @@ pub struct SegmentList {
     quarantined: Vec<Arc<EventSegment>>,
     /// No segment, of either kind, has purged a tombstone from here on.
     purged_to: Offset,
-    pub arrivals: Arrivals,
 }
 
 impl SegmentList {
@@ -36,13 +33,8 @@ impl SegmentList {
     /// replace it.
     pub fn new(mut segments: Vec<EventSegment>, flag: ChangeFlag) -> Self {
         segments.sort_unstable_by_key(|segment| std::cmp::Reverse(segment.file_id.serial));
-        let mut segment_list = Self {
-            flag,
-            intact: VecDeque::new(),
-            quarantined: Vec::new(),
-            purged_to: Offset(0),
-            arrivals: Arrivals::default(),
-        };
+        let mut segment_list =
+            Self { flag, intact: VecDeque::new(), quarantined: Vec::new(), purged_to: Offset(0) };
         for segment in segments {
             let Range { start, end } = segment.offsets();
             if segment_list.at_or_after(start).is_some_and(|next| next.file_id.first < end) {
@@ -51,7 +43,6 @@ impl SegmentList {
                 segment_list.put(segment);
             }
         }
-        segment_list.arrivals.inherit(segment_list.end());
         segment_list
     }
 
@@ -205,28 +196,10 @@ impl SegmentList {
         is_current
     }
 
-    /// The log has these offsets by `now`.
-    pub fn note_arrivals(&mut self, retained: Range<Offset>, now: Timestamp) {
-        let written = self.end();
-        self.arrivals.note(retained.end, now);
-        self.arrivals.prune(retained.start, self.intact.iter().map(|it| it.summary.end), written);
-    }
-
-    /// The time from which the segment must be kept for `age`. Arrivals have been noted `since` then.
-    pub fn aged_from(&self, segment: &EventSegment, age: Duration, since: Timestamp) -> Timestamp {
-        let committed = segment.summary.last_commit_time;
-        if since <= committed && !age.is_zero() {
-            committed.max(self.arrivals.time_before(segment.summary.end))
-        } else {
-            committed
-        }
-    }
-
-    /// The offset before which `retention` allows events to be deleted by age. A hole counts as no
-    /// older than the events after it, so it can only make us keep more.
-    pub fn expiry(&self, retention: Retention, now: Timestamp, since: Timestamp) -> Offset {
-        let age = retention.age;
-        let is_old = |segment: &&Arc<EventSegment>| self.aged_from(segment, age, since) + age < now;
+    /// The end of the segments whose events all have dates before `cutoff`. A hole counts as no older
+    /// than the events after it, so it can only make us keep more.
+    pub fn end_before(&self, cutoff: Timestamp) -> Offset {
+        let is_old = |segment: &&Arc<EventSegment>| segment.summary.last_commit_time < cutoff;
         let old =
             self.intact.iter().take_while(is_old).chain(self.quarantined.iter().filter(is_old));
         old.map(|segment| segment.summary.end).max().unwrap_or_default()
@@ -262,7 +235,6 @@ impl SegmentList {
     pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<EventSegment>, bool)> {
         self.flag.raise();
         self.purged_to = self.purged_to.min(end);
-        self.arrivals.truncate(end);
         let intact = self.intact.drain(self.index_of(end)..).map(|it| (it, true));
         let quarantined = self.quarantined.extract_if(.., |it| it.summary.end > end);
         intact.chain(quarantined.map(|it| (it, false))).collect()

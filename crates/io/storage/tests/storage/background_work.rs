@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
-use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
+use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, StoreTime};
 
 const STREAMS: u32 = 50;
 const PARTITIONS: u32 = 40;
@@ -51,8 +51,12 @@ fn an_idle_store_visits_no_log() {
         store.remove_streams(|_| false);
         store.maintain().unwrap();
         assert_eq!((store.holes(), store.missing_events()), Default::default());
-        assert_eq!(store.plan_compaction(Timestamp(2), retention).count(), 0);
-        assert!(store.agree_on_purges(Timestamp(2), retention, |_| Vec::new()).is_empty());
+        assert_eq!(store.plan_compaction(StoreTime::steady(Timestamp(2)), retention).count(), 0);
+        assert!(
+            store
+                .agree_on_purges(StoreTime::steady(Timestamp(2)), retention, |_| Vec::new())
+                .is_empty()
+        );
     };
     assert_eq!(visits(&store, idle), 0);
 }

@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
 use bytes::Bytes;
-use kore_model::{Event, Offset, PartitionId, StreamId, Timestamp};
+use kore_model::{Event, EventAges, Offset, PartitionId, StreamId, Timestamp};
 use kore_records::{Record, RecordBatch};
-use kore_storage::{Error, EventStore, EventStoreConfig, FetchedEvents, MemoryDisk, Result};
+use kore_storage::{
+    Error, EventStore, EventStoreConfig, FetchedEvents, MemoryDisk, Result, StoreTime,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -21,6 +23,13 @@ pub const FIRST: PartitionId = PartitionId(0);
 pub fn open() -> (MemoryDisk, EventStore) {
     let disk = MemoryDisk::new();
     (disk.clone(), EventStore::open(Arc::new(disk), TINY).unwrap())
+}
+
+/// Every event was committed at its date.
+pub fn steady_ages() -> EventAges {
+    let mut ages = EventAges::default();
+    ages.push(Timestamp(u64::MAX), Timestamp(u64::MAX), 0);
+    ages
 }
 
 pub fn event(partition: PartitionId, offset: u64) -> Event {
@@ -132,14 +141,14 @@ fn removing_gives_back_files_and_memory_and_spares_the_neighbours() {
         append(&store, partition, 1, 0).unwrap();
     }
     store.remove_partition(one);
-    store.apply_retention(Timestamp(0), |_| None).unwrap();
+    store.apply_retention(StoreTime::steady(Timestamp(0)), |_| None).unwrap();
     assert_eq!(store.end(STREAM, one), Offset(0));
     assert!(
         !check(&store.read(STREAM, ten, Offset(0), 0).unwrap().unwrap(), ten, Offset(0), 0)
             .is_empty()
     );
     store.remove_partition(ten);
-    store.apply_retention(Timestamp(0), |_| None).unwrap();
+    store.apply_retention(StoreTime::steady(Timestamp(0)), |_| None).unwrap();
     assert_eq!((store.held_bytes(), disk.files()), (0, Vec::new()));
 }
 
@@ -152,7 +161,7 @@ fn the_index_passes_over_older_timestamps_and_over_no_others() {
         store.append(STREAM, FIRST, Offset(offset), Timestamp(offset), &[event]).unwrap();
     }
     store.sync(STREAM, FIRST).unwrap();
-    store.apply_retention(Timestamp(0), |_| None).unwrap();
+    store.apply_retention(StoreTime::steady(Timestamp(0)), |_| None).unwrap();
     for store in [store, EventStore::open(Arc::new(disk), TINY).unwrap()] {
         for (from, asked) in
             [0, 41, 299].into_iter().flat_map(|from| (900..=1000).map(move |it| (from, it)))
@@ -211,7 +220,7 @@ fn a_backup_s_hold_keeps_deleted_events_until_it_is_released_or_lapses() {
         store.delete_before(STREAM, FIRST, Offset(1));
         store.sync(STREAM, FIRST).unwrap();
         let is_kept = |now| {
-            store.apply_retention(Timestamp(now), |_| None).unwrap();
+            store.apply_retention(StoreTime::steady(Timestamp(now)), |_| None).unwrap();
             store.stored_bytes(STREAM, FIRST) > 0
         };
         assert_eq!(store.renew_holds(cut, Timestamp(50_000)), [(STREAM, FIRST, Offset(0))]);

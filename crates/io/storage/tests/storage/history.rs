@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{CutId, Event, Offset, PartitionId, Retention, SkippedTime, Timestamp};
+use kore_model::{CutId, Event, EventAges, Offset, PartitionId, Retention, Timestamp};
 use kore_storage::{
     BadSector, Disk, Error, EventStore, EventStoreConfig, Hole, MemoryDisk, ReadMiss, Result,
+    StoreTime,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::events::{FIRST, STREAM, TINY, check, event};
+use crate::events::{FIRST, STREAM, TINY, check, event, steady_ages};
 use crate::interleaved::InterleavedDisk;
 
 /// Where record batches begin in a segment, after its header and index.
@@ -50,7 +51,8 @@ impl Replica {
     }
 
     fn apply_retention(&self, now: u64, retention: Retention) -> Result<()> {
-        self.store.apply_retention(Timestamp(now), |_| Some(retention))
+        self.store.set_ages(FIRST, steady_ages());
+        self.store.apply_retention(StoreTime::steady(Timestamp(now)), |_| Some(retention))
     }
 
     fn backfill(&self, peer: &Self, pages: usize) -> Result<()> {
@@ -648,91 +650,52 @@ const HOUR: u64 = 60 * MINUTE;
 
 /// Retention is an hour, so events that are ten minutes apart are in different segments.
 impl Replica {
-    fn commit(&self, offset: u64, time: u64) {
+    fn commit(&self, offset: u64, date: u64) {
         self.start_at(0);
         let events = [event(FIRST, offset)];
-        self.store.append(STREAM, FIRST, Offset(offset), Timestamp(time), &events).unwrap();
+        self.store.append(STREAM, FIRST, Offset(offset), Timestamp(date), &events).unwrap();
         self.store.sync(STREAM, FIRST).unwrap();
     }
 
-    fn note(&self, now: u64) {
-        self.store.note_arrivals(Timestamp(now), SkippedTime::default());
-    }
-
-    fn start_at(&self, now: u64) -> u64 {
-        let age = Duration::from_millis(HOUR);
-        self.apply_retention(now, Retention { age, ..FOR_EVER }).unwrap();
+    /// The dates have leapt far ahead.
+    fn start_at(&self, age: u64) -> u64 {
+        let retention = Retention { age: Duration::from_millis(HOUR), ..FOR_EVER };
+        let now = StoreTime { date: Timestamp(1000 * HOUR), ..StoreTime::steady(Timestamp(age)) };
+        self.store.apply_retention(now, |_| Some(retention)).unwrap();
         self.store.retained_offsets(STREAM, FIRST).start.0
     }
 }
 
+/// The leader dated the events as its machine woke from a pause of a hundred hours.
 #[test]
-fn each_segment_ages_from_the_arrival_of_its_last_event() {
-    let replica = Replica::on(MemoryDisk::new());
-    let arrival = |offset| 100 * HOUR + offset * MINUTE;
-    replica.note(0);
+fn a_segment_ages_as_its_log_says_at_a_replica_that_ran_on_restarted_or_backfilled_it() {
+    let (mut ages, noted) = (EventAges::default(), |offset| 100 * HOUR + offset * MINUTE);
+    let [steady, restarted, new] = [(); 3].map(|()| Replica::on(MemoryDisk::new()));
     for offset in 0..40 {
-        replica.commit(offset, offset / 10 * 10 * MINUTE + offset);
-        assert_eq!(replica.start_at(arrival(offset)), 0);
-        replica.note(arrival(offset));
+        let date = offset / 10 * 10 * MINUTE + offset;
+        [&steady, &restarted].iter().for_each(|it| it.commit(offset, date));
+        if offset % 10 == 9 {
+            ages.note(Timestamp(date - 9), Timestamp(date + 1), Timestamp(noted(offset)));
+        }
     }
-    for end in [10, 20, 30, 40] {
-        assert!(replica.start_at(arrival(end - 1) + HOUR) < end);
-        assert_eq!(replica.start_at(arrival(end - 1) + HOUR + 1), end);
+    new.store.extend_to(STREAM, FIRST, Offset(40));
+    new.start_at(0);
+    new.backfill(&steady, 99).unwrap();
+    for replica in [steady, restarted.restart(0), new] {
+        assert_eq!(replica.start_at(999 * HOUR), 0, "its log has yet to say anything");
+        replica.store.set_ages(FIRST, ages.clone());
+        for end in [10, 20, 30, 40] {
+            assert!(replica.start_at(noted(end - 1) + HOUR) < end);
+            assert_eq!(replica.start_at(noted(end - 1) + HOUR + 2000), end);
+        }
     }
 }
 
 #[test]
-fn an_arrival_just_before_a_leap_of_our_own_time_moves_with_it() {
+fn the_ages_of_a_history_that_was_lost_count_for_no_event() {
     let replica = Replica::on(MemoryDisk::new());
-    for (offset, time) in [(0, MINUTE), (1, 20 * MINUTE)] {
-        replica.commit(offset, time);
-        replica.note(time);
-    }
-    let skipped = SkippedTime { until: Timestamp(9 * HOUR), total: Duration::from_secs(1) };
-    replica.store.note_arrivals(skipped.until, skipped);
-    assert_eq!([10 * HOUR, 10 * HOUR + 1].map(|now| replica.start_at(now)), [1, 2]);
-}
-
-#[test]
-fn an_event_that_takes_the_offset_of_a_lost_one_does_not_take_its_arrival() {
-    let replica = Replica::on(MemoryDisk::new());
-    (0..2).for_each(|offset| replica.commit(offset, MINUTE));
-    let replica = replica.restart(0);
-    replica.note(MINUTE);
-    replica.commit(1, 20 * MINUTE);
-    replica.note(9 * HOUR);
-    assert!(replica.start_at(10 * HOUR) < 2);
-}
-
-#[test]
-fn what_a_replica_finds_replays_or_backfills_ages_from_its_commit() {
-    let [peer, empty, behind] = [(); 3].map(|()| Replica::on(MemoryDisk::new()));
-    behind.note(50 * MINUTE);
-    for offset in 0..3 {
-        [&peer, &behind].iter().for_each(|it| it.commit(offset, (1 + offset * 20) * MINUTE));
-    }
-    empty.note(0);
-    empty.start_at(0);
-    empty.store.extend_to(STREAM, FIRST, Offset(3));
-    empty.start_at(0);
-    empty.backfill(&peer, 9).unwrap();
-    for replica in [empty, behind, peer.restart(0)] {
-        replica.note(50 * MINUTE);
-        let times = [61, 62, 82, 102].map(|minutes| minutes * MINUTE);
-        assert_eq!(times.map(|now| replica.start_at(now)), [0, 1, 2, 3]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue 495")]
-fn a_pause_ages_no_event_after_a_restart() {
-    let replica = Replica::on(MemoryDisk::new());
-    replica.note(0);
-    // The leader stamped it as a machine woke from a pause of five hours.
     replica.commit(0, MINUTE);
-    replica.note(5 * HOUR);
-    let replica = replica.restart(0);
-    replica.note(5 * HOUR);
-    assert_eq!(replica.start_at(5 * HOUR), 0, "known issue 495: the event was deleted early");
+    replica.store.set_ages(FIRST, steady_ages());
+    replica.store.keep_shared(FIRST, &[(STREAM, Offset(1))].into()).unwrap();
+    assert_eq!(replica.start_at(999 * HOUR), 0);
 }

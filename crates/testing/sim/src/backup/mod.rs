@@ -45,7 +45,7 @@ struct Backups {
 
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
-    let mut shape = Shape::draw(&mut rng);
+    let mut shape = Shape::draw(&mut rng).with_clocks(&mut SimRng::new(!seed));
     if rng.percent(25) {
         shape = shape.with_churn(&mut rng);
     }

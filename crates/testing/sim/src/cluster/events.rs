@@ -22,7 +22,6 @@ pub(super) fn open(disk: &MemoryDisk) -> EventStore {
     let store = EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND);
     // A run must replay from its seed.
     store.set_salt(Some(7));
-    store.await_replay();
     scrub(&store);
     store
 }
@@ -49,7 +48,7 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::KeepShared { partition, ref ends } => {
             store.keep_shared(partition, ends).expect(SOUND)
         }
-        Effect::EventClock { partition, clock } => store.set_clock(partition, clock),
+        Effect::EventAges { partition, ref ages } => store.set_ages(partition, ages.clone()),
         Effect::EventsEpoch { partition, epoch } => store.set_epoch(partition, epoch),
         Effect::Discard { partition } => {
             store.set_epoch(partition, 0);

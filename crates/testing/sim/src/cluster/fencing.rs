@@ -78,7 +78,8 @@ impl Cluster {
 
     pub(super) fn start_again(&mut self, host: HostId, rollback: Rollback) {
         info!("{host} finds that it may have been resumed from a snapshot: {rollback:?}");
-        let was_paused = rollback == Rollback::LostTime && !self[host].paused_for.is_zero();
+        let was_paused = rollback == Rollback::LostTime
+            && self.uptime(host) < kore_model::Instant(0) + self.now();
         assert!(self[host].has_gone_back || was_paused, "{host} saw {rollback:?} with no cause");
         let (record, disk) =
             (rollback.flush_record(self.running(host).epoch), self[host].disk_id.0);

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
-use kore_model::{Instant, NodeId, Timestamp};
+use kore_model::{Instant, NodeId};
 use kore_node::{
     Boot, DiskLocation, DiskState, Epoch, Epochs, FlushRecord, Incarnation, Now, StampMemory,
 };
 use kore_storage::MemoryDisk;
 use tracing::info;
 
+use super::clocks::{Pauses, SOUND_ERROR_MS};
 use super::joining::Volume;
 use super::{Cluster, HostId, Observation, Process};
 use crate::wall_clock;
@@ -25,8 +26,9 @@ pub struct Host {
     pub clock_error_ms: i64,
     /// Whether its kernel says that the wall clock is synchronised. That may be untrue.
     pub is_clock_synchronised: bool,
-    /// How long its monotonic clock has stood still.
-    pub(super) paused_for: Duration,
+    /// Whether the kernel withdraws that word while the clock is wrong.
+    pub admits_clock_errors: bool,
+    pub(super) pauses: Pauses,
     pub sync_micros: Range<u64>,
     /// No flush finishes meanwhile.
     pub is_disk_hung: bool,
@@ -55,6 +57,8 @@ pub struct Host {
     /// How many of those it had sent when it first knew cluster time.
     pub(super) heartbeats_without_time: Option<u64>,
     pub(super) power_cuts: u64,
+    /// No two machines share a boot ID, so a copy of a disk gets no time from another's uptime.
+    pub(super) machine: u64,
 }
 
 pub(super) enum HostState {
@@ -77,7 +81,8 @@ impl Host {
         Self {
             clock_error_ms: 0,
             is_clock_synchronised: false,
-            paused_for: Duration::ZERO,
+            admits_clock_errors: false,
+            pauses: Pauses::default(),
             sync_micros: SYNC_MICROS,
             is_disk_hung: false,
             disk: MemoryDisk::new(),
@@ -97,6 +102,7 @@ impl Host {
             heartbeats: 0,
             heartbeats_without_time: None,
             power_cuts: 0,
+            machine: disk_id.0,
         }
     }
 
@@ -105,7 +111,11 @@ impl Host {
     }
 
     pub(super) fn boot(&self, incarnation: Incarnation) -> Boot {
-        Boot { id: self.power_cuts, uptime: Duration::ZERO, at: monotonic_origin(incarnation) }
+        Boot {
+            id: self.machine.wrapping_add(self.power_cuts),
+            uptime: Duration::ZERO,
+            at: monotonic_origin(incarnation),
+        }
     }
 
     pub fn has_power(&self) -> bool {
@@ -141,7 +151,7 @@ impl Cluster {
     /// Resumes a host as if its virtual machine had been paused for `span`, so that neither of its
     /// clocks has moved.
     pub fn resume_machine(&mut self, host: HostId, span: Duration) {
-        self[host].paused_for += span;
+        self[host].pauses.total += span;
         self[host].clock_error_ms -= span.as_millis() as i64;
         self.resume(host);
     }
@@ -164,7 +174,9 @@ impl Cluster {
     pub fn start(&mut self, host: HostId) {
         if self[host].incarnation().is_none() && !self[host].is_out_of_service() {
             info!("{host} starts");
+            let is_afresh = !self[host].has_power() || self[host].identity.is_none();
             self[host].state = HostState::Idle;
+            self.note_power(is_afresh.then_some(host));
             match self[host].identity {
                 Some(_) => self.boot(host, DiskState::Intact),
                 None => self.begin_joining(host),
@@ -187,6 +199,7 @@ impl Cluster {
             info!("{host} loses power");
             self.stop(host, HostState::Off);
             self[host].power_cuts += 1;
+            self.note_power(None);
             self[host].flush_records.clear();
             self[host].stamps.clear();
             let seed = self.rng.bits();
@@ -223,6 +236,7 @@ impl Cluster {
     }
 
     fn stop(&mut self, host: HostId, after: HostState) {
+        self.restart_clocks(host);
         if let HostState::Running(mut process) = std::mem::replace(&mut self[host].state, after) {
             let disk = self[host].disk_id.0;
             self[host].stamps.insert(disk, process.rollback.memory().clone());
@@ -233,18 +247,14 @@ impl Cluster {
         }
     }
 
-    /// The monotonic clock that the host's processes share.
-    pub(super) fn uptime(&self, host: HostId) -> Instant {
-        Instant(0) + (self.now() - self[host].paused_for)
-    }
-
     pub(super) fn clocks(&self, host: HostId) -> Now {
+        let Host { clock_error_ms, is_clock_synchronised, admits_clock_errors, .. } = self[host];
         let origin = self[host].incarnation().map(monotonic_origin).unwrap_or_default();
-        let wall = wall_clock(self.now()).0.saturating_add_signed(self[host].clock_error_ms);
+        let is_known_wrong = admits_clock_errors && clock_error_ms.abs() > SOUND_ERROR_MS;
         Now {
-            instant: origin + (self.now() - self[host].paused_for),
-            wall: Timestamp(wall),
-            is_synchronised: self[host].is_clock_synchronised,
+            instant: origin + (self.uptime(host) - Instant(0)),
+            wall: wall_clock(self.clock_time(host)).moved(clock_error_ms),
+            is_synchronised: is_clock_synchronised && !is_known_wrong,
         }
     }
 }

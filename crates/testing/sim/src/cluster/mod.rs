@@ -6,6 +6,7 @@
 
 mod backup;
 mod checkpoints;
+mod clocks;
 mod disk;
 mod disk_faults;
 mod events;
@@ -37,7 +38,7 @@ use self::host::HostState;
 use crate::rng::SimRng;
 use crate::schedule::Schedule;
 use crate::trace::set_trace_context;
-use crate::{Shape, Time};
+use crate::{Ntp, Shape, Time};
 
 /// A machine, shown as a letter, or as a number once the letters run out. It keeps its address when
 /// it loses its disk and its node ID.
@@ -55,8 +56,11 @@ pub struct Cluster {
     pub(crate) without_whole_copy: Vec<PartitionId>,
     /// Where the first such gap to be found began. Deleting up to it makes others, for new replicas.
     pub(crate) first_gaps: BTreeMap<(StreamId, PartitionId), Offset>,
-    /// When a process last started on a host that had lost power. No stop so far was longer.
-    pub(crate) last_reboot: Time,
+    /// When a machine last booted or woke. All stops and pauses so far are together no longer.
+    pub(crate) last_gap: Time,
+    true_times: clocks::TrueTimes,
+    /// See [`Self::lie_until_a_boot`].
+    liars: Vec<HostId>,
     /// No thread is kept waiting for a core.
     pub has_idle_cores: bool,
     /// The machines that have no memory left, and the time until which others keep running out.
@@ -120,8 +124,10 @@ pub enum Observation {
     Mapped(Arc<ClusterMap>),
     Hot(PartitionId),
     Flushing(HostId),
-    /// A node doubts the length of a stop. It says so every second.
-    StopInDoubt,
+    /// A node doubts the length of a stop. It says so every second, with a date that is this far behind.
+    StopInDoubt(Duration),
+    /// The pauses that no majority saw now add up to this.
+    Unseen(Duration),
     Elected(HostId),
     Stopped(HostId),
 }
@@ -133,6 +139,10 @@ impl Cluster {
             .collect();
         // For clones.
         hosts.push(Host::new(DiskId(0)));
+        for (index, host) in hosts.iter_mut().enumerate().filter(|_| shape.ntp != Ntp::Absent) {
+            host.is_clock_synchronised = shape.ntp.runs_on(HostId(index));
+            host.admits_clock_errors = true;
+        }
         hosts[shape.settings.nodes as usize..]
             .iter_mut()
             .for_each(|host| host.state = HostState::OutOfService);
@@ -165,7 +175,9 @@ impl Cluster {
             may_reuse_map_versions: false,
             without_whole_copy: Vec::new(),
             first_gaps: BTreeMap::new(),
-            last_reboot: Time::ZERO,
+            last_gap: Time::ZERO,
+            true_times: Default::default(),
+            liars: Vec::new(),
             last_addresses: BTreeMap::new(),
             has_idle_cores: false,
             out_of_memory: None,

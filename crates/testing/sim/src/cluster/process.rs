@@ -27,7 +27,6 @@ use super::planning::Planning;
 use super::retention::PlannedDeletions;
 use super::{Cluster, Due, HostId, Observation, events};
 use crate::Time;
-use crate::oracle::SKEW;
 use crate::wall_clock;
 
 /// A running Kore process.
@@ -48,6 +47,7 @@ pub struct Process {
     date: Option<(CopyDate, Time)>,
     pub(super) time_origin: Option<kore_model::TimeOrigin>,
     must_accept_clocks: bool,
+    pub(super) event_ages: BTreeMap<PartitionId, kore_model::EventAges>,
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
@@ -98,7 +98,7 @@ impl Process {
         self.migrated.get(&group).copied().unwrap_or(WorkerId::of(group, self.threads.len() - 1))
     }
 
-    pub(super) fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
         (0..self.threads.len()).map(WorkerId)
     }
 }
@@ -106,7 +106,11 @@ impl Process {
 impl Cluster {
     /// What the host's process would tell a client.
     pub fn describe(&self, host: HostId, known_version: u64) -> Option<ClusterDescription> {
-        Some(self[host].process()?.describe(known_version, self.now() - self[host].paused_for))
+        Some(
+            self[host]
+                .process()?
+                .describe(known_version, self.uptime(host) - kore_model::Instant(0)),
+        )
     }
 
     /// As `SIGSTOP` does: clocks and sockets go on, and inputs pile up.
@@ -118,6 +122,7 @@ impl Cluster {
     }
 
     pub fn resume(&mut self, host: HostId) {
+        self.restart_clocks(host);
         if let HostState::Running(process) = &mut self[host].state
             && take(&mut process.is_paused)
         {
@@ -301,9 +306,6 @@ impl Cluster {
             transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
             backlog_bytes: self.shape.backlog_bytes,
         };
-        if self[host].power_cuts > 0 {
-            self.last_reboot = self.now();
-        }
         log.needs = vec![0; config.shards + 1];
         debug!("{host} replays {} chunks as {config:?}", chunks.len());
         let mut effects = Vec::new();
@@ -346,6 +348,7 @@ impl Cluster {
             date: None,
             time_origin: None,
             must_accept_clocks: false,
+            event_ages: BTreeMap::new(),
             log,
             checkpointer,
             events: events::open(&self[host].events_disk),
@@ -537,25 +540,25 @@ impl Cluster {
                 }
                 Effect::ShortOfMemory(..) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
-                Effect::Time { now: time, reached, skipped, date, origin, .. } => {
-                    process.events.note_arrivals(reached, skipped);
+                Effect::Time { now: time, age, date, origin, .. } => {
                     process.time_origin = Some(origin);
                     let is_in_doubt = origin.behind == kore_model::TimeOrigin::IN_DOUBT;
                     if is_in_doubt {
-                        self.observations.extend([Observation::StopInDoubt]);
+                        let lag = wall_clock(self.now()) - time;
+                        self.observations.push_back(Observation::StopInDoubt(lag));
                     }
-                    self.running(host).date = Some((date, self.now() - self[host].paused_for));
+                    self.running(host).date =
+                        Some((date, self.uptime(host) - kore_model::Instant(0)));
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
                     self[host].heartbeats_without_time.get_or_insert(heartbeats);
-                    self.plan_deletions(host, time, skipped, is_in_doubt);
+                    self.plan_deletions(host, time, age);
                     self.fill_holes(host);
                     self.scrub(host);
                     if self.shape.scrubs_log && self.rng.percent(20) {
                         self.scrub_log(host);
                     }
-                    let truth = wall_clock(self.now()) + SKEW;
-                    assert!(time <= truth, "{host} says that {time} has come, at {truth}");
+                    self.check_time(host, time, age);
                 }
                 Effect::Publish { stream, partition, first, time: timestamp, events } => {
                     let stream_partition = (stream, partition);
@@ -566,6 +569,9 @@ impl Cluster {
                         timestamp,
                         events,
                     });
+                }
+                Effect::EventAges { partition, ages } => {
+                    _ = process.event_ages.insert(partition, ages)
                 }
                 Effect::DeleteBefore { .. } => {}
                 Effect::Cut { id, partition, next_offsets } => {
@@ -591,7 +597,6 @@ impl Cluster {
                     }
                 }
                 Effect::EventsEpoch { .. }
-                | Effect::EventClock { .. }
                 | Effect::KeepShared { .. }
                 | Effect::SlowNodes(_)
                 | Effect::LeaderElsewhere { .. } => {}

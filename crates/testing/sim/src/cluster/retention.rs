@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{Instant, PartitionId, Retention, SkippedTime, StreamId, Timestamp};
+use kore_model::{Instant, PartitionId, Retention, StreamId, Timestamp};
 use kore_node::{Input, WorkerId};
-use kore_storage::{CompactionPass, RetentionPlan};
+use kore_storage::{CompactionPass, RetentionPlan, StoreTime};
 
 use super::events::SOUND;
 use super::{Cluster, HostId};
@@ -19,21 +19,12 @@ pub(super) struct PlannedDeletions {
 }
 
 impl Cluster {
-    pub(super) fn plan_deletions(
-        &mut self,
-        host: HostId,
-        now: Timestamp,
-        skipped: SkippedTime,
-        is_in_doubt: bool,
-    ) {
+    pub(super) fn plan_deletions(&mut self, host: HostId, date: Timestamp, age: Option<Timestamp>) {
         let instant = self.clocks(host).instant;
+        let now = StoreTime { date, age: age.unwrap_or_default(), instant };
         let process = self.running(host);
         let (store, retentions) = (&process.events, process.map.catalog.retentions());
-        let retention = |id| {
-            retentions
-                .get(&id)
-                .map(|it| it.stretched(skipped, now).keeping_tombstones_if(is_in_doubt))
-        };
+        let retention = |id| retentions.get(&id).copied();
         store.maintain().expect(SOUND);
         let expired = store.plan_retention(now, retention).expect(SOUND);
         let passes: Vec<_> =

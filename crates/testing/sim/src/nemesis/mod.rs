@@ -6,6 +6,7 @@
 
 mod churn;
 mod clean_stops;
+mod clocks;
 mod data_loss;
 mod identity;
 mod scenarios;
@@ -72,6 +73,8 @@ pub enum Fault {
     LostKind,
     RefusedPort,
     MoveToFounder,
+    PauseMachine,
+    PauseManyMachines,
 }
 
 const FAULTS: [Fault; 26] = {
@@ -120,7 +123,7 @@ pub struct Nemesis {
     mean_gap_ms: u64,
     schedule: Schedule<NemesisStep>,
     triggered: Option<TriggeredFault>,
-    /// The one host whose clock may go wrong.
+    /// The one host whose clock may go wrong or stand still by itself.
     bad_clock: HostId,
     data_loss: DataLoss,
     /// The hosts that stay down until a [`NemesisStep::Start`].
@@ -167,6 +170,8 @@ impl Nemesis {
         let mut mix = rng.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
         mix.extend([Fault::WrongClock; 4].into_iter().filter(is_fair));
         mix.extend([Fault::ClockJump; 4].into_iter().filter(|_| shape.clock_jumps));
+        mix.extend([Fault::PauseMachine; 3].into_iter().filter(|_| shape.paused_max > 0));
+        mix.extend([Fault::PauseManyMachines; 3].into_iter().filter(|_| shape.paused_max > 1));
         if shape.has_identity_faults {
             // About a third of all that happens.
             let faults = [Fault::NoVolume, Fault::ClonedNode, Fault::SwappedAddresses];
@@ -332,14 +337,12 @@ impl Nemesis {
                     cluster.network.conditions = NetworkConditions::default()
                 });
             }
-            Fault::WrongClock => {
-                let (host, error) = (self.bad_clock, self.rng.millis(100..200_000_000));
-                let error = self.rng.pick(&[error, error.min(2 * span)]).as_millis() as i64;
-                cluster.set_clock(host, error * self.rng.pick(&[1, 1, -1]));
-                info!("{host}'s clock is {} ms ahead", cluster[host].clock_error_ms);
-                let span = span * self.rng.pick(&[1, 10]);
-                self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
+            Fault::WrongClock => self.set_wrong_clock(cluster, span),
+            Fault::PauseMachine => {
+                let host = if cluster.shape().paused_max == 1 { self.bad_clock } else { victim };
+                self.pause_machines(cluster, &[host], span);
             }
+            Fault::PauseManyMachines => self.pause_many_machines(cluster, victim, span),
             Fault::ClockJump if !cluster.has_saved_time() => return info!("no time is known yet"),
             Fault::ClockJump => self.jump_clocks(cluster, victim, span),
             Fault::SlowDisk => {
@@ -450,23 +453,10 @@ impl Nemesis {
         }
     }
 
-    /// Most clocks or all take their time from one bad source.
-    fn jump_clocks(&mut self, cluster: &mut Cluster, first: HostId, span: Duration) {
-        let most = self.rng.pick(&[600_000, 3_000_000_000]);
-        let error = self.rng.within(60_000..most) * self.rng.pick(&[1, 1, -1]);
-        let hosts: Vec<_> = cluster.hosts().collect();
-        let count = self.rng.pick(&[hosts.len(), hosts.len() / 2 + 1]);
-        for &host in hosts.iter().cycle().skip(first.0).take(count) {
-            info!("{host}'s clock jumps to {error} ms ahead");
-            cluster.set_clock(host, error);
-            let span = span.mul_f64(self.rng.within(0.5..3.0));
-            self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
-        }
-    }
-
     /// Now and then the power fails again in the middle of recovering the log.
     fn start(&mut self, cluster: &mut Cluster, host: HostId) {
         self.kept_down.retain(|&down| down != host);
+        self.delay_ntp(cluster, host);
         if cluster[host].incarnation().is_none() && self.rng.percent(10) {
             cluster[host].disk.halt_after(self.rng.within(0..16));
             cluster.start(host);

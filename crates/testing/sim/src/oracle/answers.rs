@@ -8,7 +8,7 @@ use kore_model::{
 };
 
 use super::history::Operation;
-use super::{History, Judgement, OperationId, SKEW, require};
+use super::{History, Judgement, OperationId, require};
 use crate::{Time, wall_clock};
 
 /// How long an ID or a key may outlive its time, because that is uncertain. Wrong clocks add nothing.
@@ -67,8 +67,12 @@ fn check_age(
         }
         RequestId::Chosen { .. } => None,
     };
-    let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);
-    let is_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX);
+    let decided = operation.committed_by().or(operation.final_outcome.as_ref().map(|it| it.0));
+    let unseen = history.lags.unseen(decided.unwrap_or_default());
+    let may_be_closed =
+        |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.shape.skew() >= closes);
+    let is_closed =
+        |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX + unseen);
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {
         let too_old = *answer == Response::Unknown(UnknownOutcome::TooOld);
         require!(!too_old || may_be_closed(*at), "{id} was called too old at {at:?}");

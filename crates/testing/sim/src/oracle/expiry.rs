@@ -1,10 +1,12 @@
 //! Checks that no get or batch finds a row whose TTL had passed when it began, however busy the row
 //! is.
 //!
-//! A row says when it expires, in cluster time. While a stop is in doubt, that time leaves the stop
-//! out. So a row that was put then may also be judged by the true time of its put.
+//! A row is judged twice: by the true time of its put, and by the date at which it says that it
+//! expires. Kore's guarantees allow for two things. A pause that no majority saw makes it late. And a
+//! date that is given while a stop is in doubt lacks that stop, which excuses no row by the true time.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kore_model::{Key, Mutation, Request, Response, Row, Timestamp, Version};
@@ -14,34 +16,43 @@ use super::transaction::{Seen, Transaction};
 use super::{History, Judgement, require};
 use crate::{Time, wall_clock};
 
-/// A node that doubts a stop says so again within this time: a second, and its longest tick.
-const DOUBT_PERIOD: Duration = Duration::from_millis(1250);
-
 pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
-    let expiries: BTreeMap<(&Key, Version), Timestamp> = rows_read(history)
-        .filter_map(|(key, row)| Some(((key, row.version), row.expires?)))
-        .collect();
-    for Transaction { id, began, touches, .. } in transactions {
-        for (key, seen) in touches.iter().flat_map(|it| it.seen.iter().map(|seen| (it.key, seen))) {
-            let Seen::Version(version) = *seen else { continue };
-            let Some(&expires) = expiries.get(&(key, version)) else { continue };
-            let late = wall_clock(*began) - expires;
-            let is_in_time = late <= LAG_MAX
-                || end_if_put_in_doubt(history, transactions, key, version)
-                    .is_some_and(|end| *began <= end + LAG_MAX);
+    let mut expiries = BTreeMap::<(&Key, Version), (Timestamp, Time)>::new();
+    for (key, row, at) in rows_read(history) {
+        if let Some(expires) = row.expires {
+            let first = expiries.entry((key, row.version)).or_insert((expires, at));
+            *first = (expires, at).min(*first);
+        }
+    }
+    let mut finds = BTreeMap::<(&Key, Version), Vec<&Transaction>>::new();
+    for transaction in transactions {
+        for touch in &transaction.touches {
+            for seen in &touch.seen {
+                let Seen::Version(version) = *seen else { continue };
+                finds.entry((touch.key, version)).or_default().push(transaction);
+            }
+        }
+    }
+    for ((key, version), (expires, shown)) in expiries {
+        let put = put_of(transactions, key, version);
+        let end = put.as_ref().map(|(span, ttl)| *span.end() + *ttl);
+        let lag = history.lags.in_doubt(put.map_or(Time::ZERO..=shown, |(span, _)| span));
+        for Transaction { id, began, to, .. } in finds.get(&(key, version)).into_iter().flatten() {
+            let by_date = wall_clock(*began) - (expires + lag);
+            let late = by_date.max(end.map_or(Duration::ZERO, |end| began.saturating_sub(end)));
+            let is_in_time = late <= LAG_MAX + history.lags.unseen(*to);
             require!(is_in_time, "{key:?} outlived its TTL: {id} found it {late:?} later");
         }
     }
     Ok(())
 }
 
-/// The true time by which this row's TTL had passed, if it is known to have been put while a stop was in doubt.
-fn end_if_put_in_doubt(
-    history: &History,
+/// When this row's lifetime began, and its TTL, if it is known which put began it.
+fn put_of(
     transactions: &[Transaction],
     key: &Key,
     version: Version,
-) -> Option<Time> {
+) -> Option<(RangeInclusive<Time>, Duration)> {
     let touches =
         transactions.iter().flat_map(|it| it.touches.iter().map(move |touch| (it, touch)));
     let touches = touches.filter(|(_, touch)| touch.key == key);
@@ -52,30 +63,30 @@ fn end_if_put_in_doubt(
     let known = replacements.clone().filter(|(_, it)| it.version.is_some_and(|it| it <= version));
     let (put, touch) = known.max_by_key(|(_, it)| it.version)?;
     let Some(&Mutation::Put { ttl: Some(ttl), .. }) = touch.change else { return None };
-    // Its answer may have come long after somebody saw it.
+    // A TTL begins when its partition applies the put, which may be after the batch is acknowledged.
     let shows_it = |seen: &Seen| matches!(*seen, Seen::Version(it) if Some(it) >= touch.version && it <= version);
     let seen_by = touches.filter(|(_, it)| it.seen.iter().any(shows_it)).map(|(it, _)| it.to);
-    let applied_by = seen_by.fold(put.to, Time::min);
-    let end = applied_by + ttl;
+    let applied_by = seen_by.min()?;
     // One whose receipt was lost may be the row's true put.
-    let is_unsure = replacements.any(|(it, touch)| {
-        touch.version.is_none() && it.to >= put.from && it.from <= end + LAG_MAX
-    });
-    let was_in_doubt = |&at: &Time| put.from <= at + DOUBT_PERIOD && at <= applied_by;
-    (!is_unsure && history.doubts.iter().any(was_in_doubt)).then_some(end)
+    let is_unsure = touch.version != Some(version)
+        && replacements.any(|(it, touch)| touch.version.is_none() && it.to >= put.from);
+    (!is_unsure).then_some((put.from..=applied_by, ttl))
 }
 
-fn rows_read(history: &History) -> impl Iterator<Item = (&Key, &Row)> {
+/// Each row that was read, and when the answer was given.
+fn rows_read(history: &History) -> impl Iterator<Item = (&Key, &Row, Time)> {
     let answers = history.operations.iter().flat_map(|operation| {
         let answers = operation.copies.iter().filter_map(|copy| copy.answer.as_ref());
-        answers.map(|(_, answer)| (&operation.request, answer))
+        answers.map(|(at, answer)| (&operation.request, answer, *at))
     });
-    let reads = answers.flat_map(|exchange| match exchange {
-        (Request::Get(key), Response::Row(row)) => vec![(key, row)],
-        (Request::Batch(batch), Response::Final(Ok(receipt))) => {
-            batch.reads.iter().zip(&receipt.reads).collect()
-        }
-        _ => Vec::new(),
-    });
-    reads.filter_map(|(key, row)| Some((key, row.as_ref()?)))
+    answers.flat_map(|(request, answer, at)| {
+        let reads = match (request, answer) {
+            (Request::Get(key), Response::Row(row)) => vec![(key, row)],
+            (Request::Batch(batch), Response::Final(Ok(receipt))) => {
+                batch.reads.iter().zip(&receipt.reads).collect()
+            }
+            _ => Vec::new(),
+        };
+        reads.into_iter().filter_map(move |(key, row)| Some((key, row.as_ref()?, at)))
+    })
 }

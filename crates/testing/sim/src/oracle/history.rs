@@ -36,8 +36,7 @@ pub struct History {
     pub(super) dropped_at: BTreeMap<Name, Time>,
     pub(super) shape: Shape,
     pub groups: GroupHistory,
-    /// When some node said that it doubted the length of a stop.
-    pub doubts: Vec<Time>,
+    pub lags: super::lags::Lags,
 }
 
 pub(super) struct Operation {
@@ -128,7 +127,7 @@ impl History {
             dropped_at: BTreeMap::new(),
             shape: *shape,
             groups: GroupHistory::default(),
-            doubts: Vec::new(),
+            lags: Default::default(),
         }
     }
 

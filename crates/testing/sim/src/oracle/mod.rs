@@ -16,22 +16,17 @@ mod events;
 mod expiry;
 mod groups;
 mod history;
+mod lags;
 mod serial;
 #[cfg(test)]
 mod tests;
 mod transaction;
 mod versions;
 
-use std::time::Duration;
-
 use thiserror::Error;
 
 pub use backup::RestoredState;
 pub use history::{CopyId, History, OperationId};
-
-/// How much sooner than it should a key or a request ID may expire: twice what sound clocks differ
-/// by. One wrong clock adds nothing to it.
-pub(crate) const SKEW: Duration = Duration::from_millis(20);
 
 /// A broken promise.
 #[derive(Clone, Debug, Error)]

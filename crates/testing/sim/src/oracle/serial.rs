@@ -18,7 +18,7 @@ use kore_model::{Mutation, Version};
 
 use super::transaction::{Seen, Touch, Transaction, allows};
 use super::versions::{Place, narrow, place};
-use super::{History, Judgement, SKEW, Violation};
+use super::{History, Judgement, Violation};
 use crate::Time;
 
 /// Five times the most that a sound history has needed. An unsound one may go on for ever.
@@ -234,7 +234,7 @@ impl<'a> Search<'a> {
                 }
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
                     || self.history.is_drop_requested(&touch.key.table, transaction.to);
-                let born = transaction.began.saturating_sub(SKEW);
+                let born = transaction.began.saturating_sub(self.history.shape.skew());
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
             })

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, NodeState, Placement};
 use kore_model::{
-    Append, Batch, Event, Invalid, Key, Name, NodeId, NotAttempted, Offset, PartitionId, Request,
-    RequestId, Response, StreamId, StreamPartition, UnknownOutcome,
+    Append, Batch, ClockState, Event, Invalid, Key, Name, NodeId, NotAttempted, Offset,
+    PartitionId, Request, RequestId, Response, StreamId, StreamPartition, UnknownOutcome,
 };
 use kore_node::LocalReplicaStatus;
 use tracing::info;
@@ -37,7 +37,22 @@ impl World {
         let late = self.history.unsettled().filter(|id| !early.contains(id)).collect();
         self.ask_again(&late)?;
         self.poll("the cluster comes to rest", Self::check_at_rest)?;
-        self.history.judge()
+        self.history.judge()?;
+        self.check_time_known()
+    }
+
+    /// If the clocks have always been right and synchronised, no stop is left in doubt.
+    fn check_time_known(&mut self) -> Judgement {
+        if !self.cluster.shape().has_perfect_clocks() {
+            return Ok(());
+        }
+        self.poll("cluster time follows the clocks", |World { cluster, .. }| {
+            let mut states =
+                cluster.hosts().filter_map(|it| Some(cluster[it].process()?.clocks.state));
+            let other = states.find(|&it| it != ClockState::Following);
+            require!(other.is_none(), "a node's clocks are {other:?}");
+            Ok(())
+        })
     }
 
     /// Ends every fault, and requires a full recovery.
@@ -170,7 +185,10 @@ impl World {
             if cluster[id].process().is_some_and(|process| process.is_stopping) {
                 cluster.kill(id);
             }
+            cluster.resume(id);
+            let ntp = cluster.shape().ntp;
             let host = &mut cluster[id];
+            host.is_clock_synchronised |= ntp.runs_on(id);
             (host.sync_micros, host.is_disk_hung) = (SYNC_MICROS, false);
             host.clock_error_ms = host.clock_error_ms.clamp(-5, 5);
             host.disk.set_full(false);
@@ -178,7 +196,6 @@ impl World {
             cluster.set_near_limit(id, None);
             cluster.set_at_disk_limit(id, false);
             cluster.set_memory_room(id, kore_node::MemoryRoom::UNLIMITED);
-            cluster.resume(id);
             cluster.start(id);
         }
     }

@@ -115,7 +115,7 @@ fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_outcome() -> Judgement {
 }
 
 #[test]
-fn such_an_id_keeps_its_outcome_away_from_home_too_and_a_new_one_is_refused() -> Judgement {
+fn an_id_from_the_future_keeps_its_outcome_away_from_home_and_a_new_one_is_refused() -> Judgement {
     let mut world = with_a_key()?;
     set_clocks(&mut world, 3, HOUR_MS);
     world.run_for(SECOND)?;

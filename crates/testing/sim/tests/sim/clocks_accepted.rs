@@ -35,30 +35,30 @@ fn accepting_the_clocks_changes_no_lifetime() -> Judgement {
 }
 
 /// No other node can lead, so the leader wakes to a leap that is partly its own pause. It may first log
-/// a sweep by its old time.
+/// a put by its old time.
 #[test]
 fn accepting_the_clocks_while_a_leader_is_paused_prolongs_no_lifetime() -> Judgement {
     let cases = [(0, false), (0, true), (-HOUR_MS, false), (-HOUR_MS, true)];
-    for (seed, (error_ms, has_sweep)) in (0..5).flat_map(|seed| cases.map(|case| (seed, case))) {
+    for (seed, (error_ms, has_put)) in (0..5).flat_map(|seed| cases.map(|case| (seed, case))) {
         let mut world = World::new(Shape::plain(7, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         set_clocks(&mut world, 7, error_ms);
-        accept_while_the_leader_is_paused(&mut world, has_sweep)?;
+        accept_while_the_leader_is_paused(&mut world, has_put)?;
         lasts_a_minute(&mut world, made, &answer)?;
     }
     Ok(())
 }
 
-fn accept_while_the_leader_is_paused(world: &mut World, has_sweep: bool) -> Judgement {
+fn accept_while_the_leader_is_paused(world: &mut World, has_put: bool) -> Judgement {
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
     let replicas = world.cluster.map().partitions[0].replicas.clone();
     let hosts = replicas.iter().map(|&it| world.cluster.host_of(it));
     let followers = Vec::from_iter(hosts.filter(|&it| it != leader));
     world.cluster.kill(followers[0]);
     world.run_for(5 * SECOND)?;
-    if has_sweep {
-        leases::begin_a_sweep(world)?;
+    if has_put {
+        leases::begin_a_put(world)?;
     }
     world.cluster.pause(leader);
     world.run_for(15 * SECOND)?;
@@ -76,9 +76,9 @@ fn begin_to_accept(world: &mut World, host: HostId, down: HostId) -> Judgement {
     world.run_for(SECOND * 2 / 5)
 }
 
-/// In some runs the leader logs a sweep as it wakes, so the log's age lacks the pause.
+/// In some runs the leader logs a put as it wakes, so the log's age lacks the pause.
 #[test]
-fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
+fn a_leader_that_is_paused_as_a_doubt_is_accepted_shows_no_expired_key() -> Judgement {
     for seed in 0..20 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
@@ -87,7 +87,7 @@ fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
         put(&mut world, "lease", MINUTE)?;
         let leader = world.cluster.leaders(PartitionId(0).into())[0];
         begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
-        leases::begin_a_sweep(&mut world)?;
+        leases::begin_a_put(&mut world)?;
         world.cluster.pause(leader);
         world.run_for(30 * SECOND)?;
         world.cluster.resume_machine(leader, 30 * SECOND);
@@ -100,7 +100,7 @@ fn nor_does_it_show_an_expired_key_that_was_put_in_doubt() -> Judgement {
 
 /// The leader wakes to old heartbeats, so its new time lacks most of the pause. The log's age does not.
 #[test]
-fn nor_does_it_end_such_a_key_early() -> Judgement {
+fn a_leader_that_is_paused_as_a_doubt_is_accepted_ends_no_key_early() -> Judgement {
     for seed in 0..10 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
@@ -126,12 +126,12 @@ fn setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key() 
 }
 
 #[test]
-fn nor_if_no_replica_has_measured_the_leap() {
+fn setting_the_time_back_while_every_replica_is_off_shows_no_expired_key() {
     assert!(!is_shown_after_a_set_back(0, true, 1).unwrap());
 }
 
 #[test]
-fn nor_if_the_clocks_are_accepted_twice() {
+fn accepting_the_clocks_twice_while_a_partition_has_no_leader_shows_no_expired_key() {
     assert!(!is_shown_after_a_set_back(0, false, 2).unwrap());
 }
 
@@ -163,7 +163,7 @@ fn is_shown_after_a_set_back(seed: u64, do_all_fail: bool, accepts: u32) -> Judg
 
 /// The replicas can learn of the leap only from what the other nodes have saved.
 #[test]
-fn nor_if_the_other_nodes_restart_before_the_replicas_return() -> Judgement {
+fn nodes_that_restart_remember_a_leap_for_the_replicas_that_missed_it() -> Judgement {
     let mut world = World::new(Shape::plain(7, 1), 0)?;
     world.run_for(3 * SECOND)?;
     let made = world.now();
@@ -275,7 +275,8 @@ fn accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key() -> Ju
 
 /// The clocks agree, but the woken node's time has yet to make up its pause.
 #[test]
-fn nor_if_its_wall_clock_is_put_right_as_it_wakes() -> Judgement {
+fn accepting_the_clocks_at_a_woken_machine_whose_wall_clock_is_right_prolongs_no_key() -> Judgement
+{
     for seed in 0..10 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
@@ -290,7 +291,7 @@ fn nor_if_its_wall_clock_is_put_right_as_it_wakes() -> Judgement {
 
 /// All its readings are from before its pause, and so they agree with its own clock.
 #[test]
-fn nor_if_it_wakes_cut_off() -> Judgement {
+fn accepting_the_clocks_at_a_machine_that_wakes_cut_off_prolongs_no_key() -> Judgement {
     for (seed, cut_for) in (0..6).zip([2 * SECOND, 6 * SECOND].into_iter().cycle()) {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
@@ -311,10 +312,9 @@ fn nor_if_it_wakes_cut_off() -> Judgement {
 
 /// The clocks are right, and no machine is paused.
 #[test]
-#[should_panic(expected = "known issue 476")]
 fn accepting_the_clocks_while_a_partition_has_no_leader_delays_no_expiry() {
     assert!(expires_in_time_after_an_outage(false).unwrap());
-    assert!(expires_in_time_after_an_outage(true).unwrap(), "known issue 476: it is late");
+    assert!(expires_in_time_after_an_outage(true).unwrap(), "it is late");
 }
 
 fn expires_in_time_after_an_outage(is_accepted: bool) -> Judgement<bool> {

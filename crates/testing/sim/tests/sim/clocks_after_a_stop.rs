@@ -9,7 +9,8 @@ use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wa
 
 use crate::leases::{
     HOUR, HOUR_MS, MINUTE, MONTH_MS, SECOND, accept, are_all, claim, has, keeps_time,
-    lasts_a_minute, put, restart_all, set_clocks, waits, with_a_key,
+    lasts_a_minute, put, reboot_two_of_three, restart_all, set_clocks, synchronise, waits,
+    with_a_key,
 };
 
 /// A rack loses power, and comes back before its uplink does, with a bad source of time.
@@ -49,6 +50,8 @@ fn a_long_stop_of_the_processes_counts_as_time() -> Judgement {
 #[test]
 fn a_power_cut_of_seconds_needs_no_operator() -> Judgement {
     let mut world = with_a_key()?;
+    synchronise(&mut world, true);
+    world.run_for(SECOND)?;
     put(&mut world, "lease", 15 * SECOND)?;
     restart_all(&mut world, Cluster::cut_power, 20 * SECOND)?;
     assert!(are_all(&world, ClockState::Following));
@@ -79,7 +82,7 @@ fn an_id_from_before_a_long_power_cut_is_not_run() -> Judgement {
 
 /// The two of five that come back are a majority of the partition, but not of the clocks.
 #[test]
-fn nor_while_only_a_minority_of_the_machines_is_back() -> Judgement {
+fn an_old_id_is_not_run_while_only_a_minority_of_the_machines_is_back() -> Judgement {
     let mut shape = Shape::plain(5, 5);
     shape.settings.id_window = 60 * SECOND;
     let mut world = World::new(shape, 0)?;
@@ -109,7 +112,7 @@ fn nor_while_only_a_minority_of_the_machines_is_back() -> Judgement {
 
 /// The vote against the batch comes from another partition than its ID's.
 #[test]
-fn nor_does_an_old_id_get_an_abort() -> Judgement {
+fn an_id_from_before_a_long_power_cut_gets_no_abort() -> Judgement {
     let mut shape = Shape::plain(3, 2);
     shape.settings.id_window = 60 * SECOND;
     let mut world = World::new(shape, 0)?;
@@ -128,17 +131,26 @@ fn nor_does_an_old_id_get_an_abort() -> Judgement {
     Ok(())
 }
 
+/// An ID that was made during the stop has the same date as a new one.
 #[test]
-#[should_panic(expected = "known issue 590")]
-fn nor_is_an_old_id_run_if_the_clocks_come_back_behind() {
-    let mut world = with_a_key().unwrap();
+fn an_old_id_runs_at_most_once_if_the_clocks_come_back_behind() -> Judgement {
+    let mut world = with_a_key()?;
     let during_the_stop = wall_clock(world.now() + 2 * SECOND);
     let id = RequestId::Generated(GeneratedId::new(during_the_stop, PartitionId(0), 7));
     set_clocks(&mut world, 3, -3 * HOUR_MS);
-    restart_all(&mut world, Cluster::cut_power, 2 * HOUR).unwrap();
-    let batch = Batch::new().put(Key::new(TABLE, "order"), "paid").with_id(id);
-    let response = world.call(Request::Batch(batch), SECOND).unwrap();
-    assert!(!matches!(response, Response::Final(_)), "known issue 590: {response:?}");
+    restart_all(&mut world, Cluster::cut_power, 2 * HOUR)?;
+    let (key, get) = (Key::new(TABLE, "order"), Request::Get(Key::new(TABLE, "order")));
+    let batch = Request::Batch(Batch::new().put(key, "paid").with_id(id));
+    assert!(matches!(world.call(batch.clone(), SECOND)?, Response::Final(Ok(_))));
+    let row = world.call(get.clone(), CALL_TIMEOUT)?;
+    set_clocks(&mut world, 3, 0);
+    accept(&mut world)?;
+    for _ in 0..4 {
+        world.call(batch.clone(), SECOND)?;
+        assert_eq!(world.call(get.clone(), CALL_TIMEOUT)?, row, "the ID ran twice");
+        world.run_for(MINUTE / 2)?;
+    }
+    Ok(())
 }
 
 /// The two of five that are up first have clocks that are less than a short stop ahead.
@@ -190,6 +202,7 @@ fn clocks_that_were_ahead_before_a_short_stop_do_not_prolong_it() -> Judgement {
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         world.run_for(SECOND)?;
         restart_all(&mut world, Cluster::cut_power, 5 * SECOND)?;
+        accept(&mut world)?;
         lasts_a_minute(&mut world, made, &answer)?;
     }
     Ok(())
@@ -202,10 +215,9 @@ fn wrong_clocks_make_no_stop_while_some_node_has_run_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 328")]
-fn nor_while_the_nodes_that_ran_on_are_cut_off() {
+fn wrong_clocks_make_no_stop_while_the_nodes_that_ran_on_are_cut_off() {
     let is_early = (0..10).any(|seed| ends_early_after_most_machines_reboot(seed, true).unwrap());
-    assert!(!is_early, "known issue 328: the key went early");
+    assert!(!is_early, "the key went early");
 }
 
 fn ends_early_after_most_machines_reboot(seed: u64, is_cut: bool) -> Judgement<bool> {
@@ -237,6 +249,7 @@ fn ends_early_after_most_machines_reboot(seed: u64, is_cut: bool) -> Judgement<b
 fn a_key_that_is_put_just_after_a_short_stop_says_when_it_expires() -> Judgement {
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(5, 1), seed)?;
+        synchronise(&mut world, true);
         world.run_for(3 * SECOND)?;
         let replicas = world.cluster.map().partitions[0].replicas.clone();
         let back = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
@@ -249,12 +262,29 @@ fn a_key_that_is_put_just_after_a_short_stop_says_when_it_expires() -> Judgement
 }
 
 #[test]
-#[should_panic(expected = "known issue 410")]
-fn so_does_one_that_is_put_while_a_stop_is_in_doubt() {
-    let mut world = with_a_key().unwrap();
-    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE).unwrap();
-    let error = expiry_error(&mut world).unwrap();
-    assert!(error < SECOND, "known issue 410: the row is early by {error:?}");
+fn a_key_that_is_put_after_a_long_stop_of_synchronised_machines_says_when_it_expires() -> Judgement
+{
+    let mut world = with_a_key()?;
+    synchronise(&mut world, true);
+    world.run_for(SECOND)?;
+    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
+    assert!(expiry_error(&mut world)? < SECOND);
+    Ok(())
+}
+
+/// No clock that can be trusted has the date.
+#[test]
+fn a_key_that_is_put_in_a_doubt_says_an_expiry_that_is_early_by_the_stop_until_that_is_accepted()
+-> Judgement {
+    let mut world = with_a_key()?;
+    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
+    let end = wall_clock(world.now() + MINUTE);
+    assert!(expiry_error(&mut world)? < 2 * MINUTE + SECOND);
+    accept(&mut world)?;
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)?;
+    let Response::Row(Some(row)) = answer else { panic!("{answer:?}") };
+    assert!(row.expires.unwrap().0.abs_diff(end.0) < 1000, "{row:?}");
+    Ok(())
 }
 
 /// An export goes by this. The leader is asked at every moment while the doubt ends.
@@ -290,6 +320,16 @@ fn expiry_error(world: &mut World) -> Judgement<Duration> {
     let answer = world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)?;
     let Response::Row(Some(row)) = answer else { panic!("{answer:?}") };
     Ok(wall_clock(made + MINUTE) - row.expires.unwrap())
+}
+
+#[test]
+fn a_synchronised_majority_counts_a_stop_while_one_machine_stays_off() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    synchronise(&mut world, true);
+    world.run_for(3 * SECOND)?;
+    let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+    reboot_two_of_three(&mut world, 10 * SECOND)?;
+    lasts_a_minute(&mut world, made, &answer)
 }
 
 #[test]

@@ -48,36 +48,44 @@ fn a_key_that_is_put_in_doubt_ages_while_its_partition_has_no_leader() -> Judgem
     Ok(())
 }
 
-/// The gap is a second stop, or a restart of every process. "brief" ends in it, and "counter" after it.
+/// The machines' uptimes have measured the gap.
+#[test]
+fn a_key_that_is_put_in_doubt_ages_while_every_process_is_stopped() -> Judgement {
+    let mut world = with_a_key()?;
+    restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
+    let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+    restart_all(&mut world, Cluster::kill, MINUTE / 2)?;
+    lasts_a_minute(&mut world, made, &answer)
+}
+
+/// "brief" ends in the second stop, and "counter" after it.
 #[test]
 fn a_key_that_is_put_in_doubt_is_not_found_after_a_gap_that_may_have_ended_it() -> Judgement {
-    for stop in [Cluster::cut_power, Cluster::kill] {
-        let mut world = with_a_key()?;
-        restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
-        let (made, counter) = (world.now(), Key::new(TABLE, "counter"));
-        put(&mut world, "brief", MINUTE)?;
-        commit(&mut world, Batch::new().put_with_ttl(counter.clone(), "1", 3 * MINUTE))?;
-        restart_all(&mut world, stop, 2 * MINUTE)?;
+    let mut world = with_a_key()?;
+    restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
+    let (made, counter) = (world.now(), Key::new(TABLE, "counter"));
+    put(&mut world, "brief", MINUTE)?;
+    commit(&mut world, Batch::new().put_with_ttl(counter.clone(), "1", 3 * MINUTE))?;
+    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
+    assert!(waits(&mut world, "brief")?);
+    for _ in 0..2 {
+        commit(&mut world, Batch::new().add(counter.clone(), Add::unbounded(1)))?;
+        accept(&mut world)?;
         assert!(waits(&mut world, "brief")?);
-        for _ in 0..2 {
-            commit(&mut world, Batch::new().add(counter.clone(), Add::unbounded(1)))?;
-            accept(&mut world)?;
-            assert!(waits(&mut world, "brief")?);
-        }
-        keeps_time(&mut world)?;
-        world.run_for(made + 3 * MINUTE - 2 * SECOND - world.now())?;
-        assert!(has(&mut world, "counter")?);
-        world.run_for(4 * SECOND)?;
-        assert!(waits(&mut world, "counter")?);
-        world.run_for(2 * MINUTE + 5 * SECOND)?;
-        assert!(!has(&mut world, "brief")? && !has(&mut world, "counter")?);
     }
+    keeps_time(&mut world)?;
+    world.run_for(made + 3 * MINUTE - 2 * SECOND - world.now())?;
+    assert!(has(&mut world, "counter")?);
+    world.run_for(4 * SECOND)?;
+    assert!(waits(&mut world, "counter")?);
+    world.run_for(2 * MINUTE + 5 * SECOND)?;
+    assert!(!has(&mut world, "brief")? && !has(&mut world, "counter")?);
     Ok(())
 }
 
 /// The row moves while the scan waits, so the time at which the scan began no longer fits it.
 #[test]
-fn nor_by_a_scan_that_waits_while_the_clocks_are_accepted() -> Judgement {
+fn a_scan_that_waits_while_the_clocks_are_accepted_finds_no_key_in_doubt() -> Judgement {
     let mut world = with_a_late_key()?;
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
     let scan = world.history.begin(Request::Scan(Scan::new(TABLE).into()));
@@ -93,7 +101,7 @@ fn nor_by_a_scan_that_waits_while_the_clocks_are_accepted() -> Judgement {
 
 /// The leader has the earlier time before its rows have moved.
 #[test]
-fn nor_by_a_get_that_waits_while_the_time_is_set_back() -> Judgement {
+fn a_get_that_waits_while_the_time_is_set_back_finds_no_key_in_doubt() -> Judgement {
     let mut world = with_a_late_key()?;
     accept(&mut world)?;
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
@@ -108,7 +116,7 @@ fn nor_by_a_get_that_waits_while_the_time_is_set_back() -> Judgement {
 
 /// Each of the scans reads a thousand rows before it meets the key.
 #[test]
-fn requests_that_wait_for_such_a_key_hold_up_no_others() -> Judgement {
+fn requests_that_wait_for_a_key_in_doubt_hold_up_no_others() -> Judgement {
     let mut world = with_a_late_key()?;
     let [late, other] = ["late", "other"].map(|name| Key::new(TABLE, name));
     for hundred in 0..10 {
@@ -156,7 +164,7 @@ fn commit(world: &mut World, batch: Batch) -> Judgement {
 
 /// The clocks make a second stop of a moment seem long: they were slow before it, or are fast after it.
 #[test]
-fn nor_does_it_end_early_if_the_clocks_were_wrong_about_the_gap() -> Judgement {
+fn clocks_that_are_wrong_about_a_second_stop_end_no_key_early() -> Judgement {
     for (before_ms, after_ms) in [(-120_000, 0), (0, HOUR_MS)] {
         let mut world = with_a_key()?;
         restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
@@ -204,7 +212,7 @@ fn one_slow_clock_hides_no_second_stop() -> Judgement {
 
 /// It was fast by as much as the second stop, so the upper bound does not move.
 #[test]
-fn nor_does_a_clock_that_was_fast_and_then_is_slow() -> Judgement {
+fn a_clock_that_was_fast_and_then_is_slow_hides_no_second_stop() -> Judgement {
     for (seed, second_error_ms) in (0..4).zip([-HOUR_MS, -10_000].into_iter().cycle()) {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
@@ -231,7 +239,7 @@ fn a_pause_that_ends_with_the_doubt_prolongs_no_key() -> Judgement {
 }
 
 #[test]
-fn nor_if_a_clock_was_fast_by_as_much_as_the_pause() -> Judgement {
+fn a_clock_that_was_fast_by_as_much_as_a_pause_in_doubt_prolongs_no_key() -> Judgement {
     pause_until_the_doubt_ends(8, |world, host| world.cluster.set_clock(host, 15_000))
 }
 
@@ -281,17 +289,17 @@ fn one_paused_machine_does_not_end_the_doubt() -> Judgement {
     Ok(())
 }
 
-/// The key ages by the pause, unless the leader logs a sweep by its old time as it wakes. It then waits.
+/// The key ages by the pause, unless the leader logs a put by its old time as it wakes. It then waits.
 #[test]
 fn a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl() -> Judgement {
-    for (seed, has_sweep) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for (seed, has_put) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
         let made = world.now();
         put(&mut world, "lease", MINUTE)?;
-        if has_sweep {
-            leases::begin_a_sweep(&mut world)?;
+        if has_put {
+            leases::begin_a_put(&mut world)?;
         }
         pause_the_leader(&mut world, Duration::ZERO)?;
         let mut get_at = |age| {
@@ -301,7 +309,7 @@ fn a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl() -> Judgeme
         assert_ne!(get_at(MINUTE - SECOND)?, Response::Row(None));
         let answer = get_at(MINUTE + 2 * SECOND)?;
         assert!(!matches!(answer, Response::Row(Some(_))), "{answer:?}");
-        assert!(has_sweep || answer == Response::Row(None), "{answer:?}");
+        assert!(has_put || answer == Response::Row(None), "{answer:?}");
     }
     Ok(())
 }

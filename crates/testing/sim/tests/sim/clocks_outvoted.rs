@@ -7,7 +7,7 @@ use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
 use crate::leases::{
     HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, keeps_time, lasts_a_minute,
-    pause_the_leader, put, restart_all, set_clocks,
+    pause_the_leader, put, restart_all, set_clocks, synchronise,
 };
 
 /// The nodes that run throughout are heard later than the woken one.
@@ -27,7 +27,7 @@ fn machines_that_take_their_time_from_a_paused_one_do_not_set_the_time_back() ->
 
 /// The two are a majority of the partition, and commit by the paused one's time. In some runs that one restarts.
 #[test]
-fn nor_do_they_shorten_a_lifetime_that_begins_meanwhile() -> Judgement {
+fn copies_of_a_paused_machines_time_shorten_no_lifetime() -> Judgement {
     for seed in 0..18 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
@@ -55,7 +55,7 @@ fn nor_do_they_shorten_a_lifetime_that_begins_meanwhile() -> Judgement {
 }
 
 #[test]
-fn nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard() {
+fn a_copy_of_a_paused_machines_time_stays_a_copy_across_a_restart() {
     let is_shown = is_shown_after(|world| {
         reboot_beside_a_paused_machine(world, HostId(0))?;
         world.run_for(5 * SECOND)?;
@@ -69,7 +69,7 @@ fn nor_do_they_set_it_back_if_they_restart_before_the_others_are_heard() {
 }
 
 #[test]
-fn nor_if_all_wall_clocks_are_slow() {
+fn a_copy_of_a_paused_machines_time_stays_a_copy_if_all_wall_clocks_are_slow() {
     let is_shown = is_shown_after(|world| {
         set_clocks(world, 3, -HOUR_MS);
         reboot_beside_a_paused_machine(world, HostId(0))?;
@@ -82,7 +82,7 @@ fn nor_if_all_wall_clocks_are_slow() {
 
 /// The lifetime is older than the few seconds that a restart always takes for unconfirmed.
 #[test]
-fn nor_do_they_shorten_a_lifetime_if_both_restart() -> Judgement {
+fn a_paused_machine_and_its_copy_shorten_no_lifetime_if_both_restart() -> Judgement {
     for seed in 0..6 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
@@ -137,7 +137,7 @@ fn a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_are_wrong(
 }
 
 #[test]
-fn nor_while_they_are_slow_by_as_much_as_the_pause() {
+fn a_paused_machine_does_not_hold_the_time_back_while_the_wall_clocks_agree_with_it() {
     let is_shown = is_shown_after(|world| {
         pause_the_leader(world, 4 * SECOND)?;
         set_clocks(world, 3, -30_000);
@@ -151,6 +151,8 @@ fn nor_while_they_are_slow_by_as_much_as_the_pause() {
 fn machines_that_all_reboot_during_a_pause_prolong_no_key() {
     let is_shown = is_shown_after(|world| {
         let (paused, others) = (HostId(0), [HostId(1), HostId(2)]);
+        synchronise(world, true);
+        world.run_for(SECOND)?;
         world.cluster.pause(paused);
         others.into_iter().for_each(|host| world.cluster.cut_power(host));
         world.run_for(20 * SECOND)?;
@@ -163,10 +165,11 @@ fn machines_that_all_reboot_during_a_pause_prolong_no_key() {
 
 /// The first machine to boot hears the woken one, and only that.
 #[test]
-#[should_panic(expected = "known issue 331")]
 fn machines_that_boot_in_turn_after_a_pause_prolong_no_key() {
     let is_shown = is_shown_after(|world| {
         let (paused, others) = (HostId(0), [HostId(1), HostId(2)]);
+        synchronise(world, true);
+        world.run_for(SECOND)?;
         world.cluster.pause(paused);
         others.into_iter().for_each(|host| world.cluster.cut_power(host));
         world.run_for(20 * SECOND)?;
@@ -176,25 +179,88 @@ fn machines_that_boot_in_turn_after_a_pause_prolong_no_key() {
             world.run_for(2 * SECOND)
         })
     });
-    assert!(!is_shown, "known issue 331: it was shown");
+    assert!(!is_shown, "it was shown");
 }
 
+/// No clock has measured the pause, and it reads the same as slow clocks that were put right.
 #[test]
-#[should_panic(expected = "known issue 413")]
-fn a_pause_of_all_machines_prolongs_no_key() {
-    let is_shown = is_shown_after(|world| {
-        world.cluster.hosts().for_each(|host| world.cluster.pause(host));
-        world.run_for(30 * SECOND)?;
-        world.cluster.hosts().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+fn a_pause_of_all_machines_prolongs_a_key_by_no_more_than_the_pause() -> Judgement {
+    is_late_by_at_most(30 * SECOND, |world| {
+        pause_all(world, 30 * SECOND)?;
         set_clocks(world, 3, 0);
         accept(world)
-    });
-    assert!(!is_shown, "known issue 413: it was shown");
+    })
+}
+
+/// Only the paused machine has a monotonic clock from before, and nothing says that the wall clocks are right.
+#[test]
+fn unsynchronised_machines_that_reboot_during_a_pause_prolong_a_key_by_no_more_than_the_pause()
+-> Judgement {
+    is_late_by_at_most(20 * SECOND, |world| {
+        let (paused, others) = (HostId(0), [HostId(1), HostId(2)]);
+        world.cluster.pause(paused);
+        others.into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.run_for(20 * SECOND)?;
+        world.cluster.resume_machine(paused, 20 * SECOND);
+        others.into_iter().for_each(|host| world.cluster.start(host));
+        Ok(())
+    })
+}
+
+fn is_late_by_at_most(pause: Duration, fault: fn(&mut World) -> Judgement) -> Judgement {
+    for seed in 0..5 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        put(&mut world, "lease", MINUTE)?;
+        let end = world.now() + MINUTE;
+        confirm_lifetimes(&mut world)?;
+        fault(&mut world)?;
+        assert_ne!(
+            get_at(&mut world, "lease", end - 2 * SECOND)?,
+            Response::Row(None),
+            "it went early"
+        );
+        assert_eq!(get_at(&mut world, "lease", end + pause + SECOND)?, Response::Row(None));
+    }
+    Ok(())
+}
+
+/// Two machines are paused, and then confirm a claim by their old time. The third ran on, cut off. It
+/// overrules them when it returns, because one is down, or both have rebooted.
+#[test]
+fn a_machine_that_overrules_a_woken_majority_ends_no_lifetime_early() -> Judgement {
+    for (seed, do_both_reboot) in (0..10).zip([false, true].into_iter().cycle()) {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let [one, other, away] = [0, 1, 2].map(|it| HostId((seed as usize + it) % 3));
+        [one, other].into_iter().for_each(|host| world.cluster.network.cut(host, away));
+        world.run_for(4 * SECOND)?;
+        [one, other].into_iter().for_each(|host| world.cluster.pause(host));
+        world.run_for(30 * SECOND)?;
+        [one, other].into_iter().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        world.run_for(3 * SECOND)?;
+        if do_both_reboot {
+            [one, other].into_iter().for_each(|host| world.cluster.cut_power(host));
+            [one, other].into_iter().for_each(|host| world.cluster.start(host));
+        } else {
+            world.cluster.kill(other);
+            world.run_for(4 * SECOND)?;
+        }
+        world.cluster.network.heal();
+        world.run_for(4 * SECOND)?;
+        world.cluster.start(other);
+        let lease = get_at(&mut world, "lease", made + MINUTE - 3 * SECOND)?;
+        assert_ne!(lease, Response::Row(None), "the key went early");
+        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "seed {seed}: the ID ran twice");
+        let lease = get_at(&mut world, "lease", made + MINUTE + 3 * SECOND)?;
+        assert!(!matches!(lease, Response::Row(Some(_))), "the key outlived its TTL");
+    }
+    Ok(())
 }
 
 /// One key is put before the pause, and one after it. In some runs, no leader sees the leap.
 #[test]
-fn nor_is_one_found_late_if_the_operator_says_that_they_were_paused() -> Judgement {
+fn no_key_is_found_late_if_the_operator_says_that_all_machines_were_paused() -> Judgement {
     for seed in 0..9 {
         let mut world = World::new(Shape::plain(7, 1), seed)?;
         put(&mut world, "older", 80 * SECOND)?;
@@ -236,7 +302,7 @@ fn nor_is_one_found_late_if_the_operator_says_that_they_were_paused() -> Judgeme
 
 /// The leap is then a pause and a stop. Nothing tells them apart, so requests wait for both.
 #[test]
-fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
+fn no_key_is_found_late_if_all_machines_reboot_before_their_pause_is_named() -> Judgement {
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         put(&mut world, "older", 3 * MINUTE)?;
@@ -273,7 +339,7 @@ fn nor_if_all_machines_reboot_before_the_operator_says_so() -> Judgement {
 
 /// The clocks had no lead before the stop, so any part of the leap may be the pause.
 #[test]
-fn nor_does_one_end_early_if_only_the_reboot_has_put_the_clocks_right() -> Judgement {
+fn no_key_ends_early_if_only_a_reboot_has_put_paused_clocks_right() -> Judgement {
     for seed in 0..5 {
         let (mut world, [older_end, newer_end]) = pause_all_and_reboot(seed, 30 * SECOND, MINUTE)?;
         world.cluster.accept_clocks_after_pause(HostId(0));
@@ -288,21 +354,20 @@ fn nor_does_one_end_early_if_only_the_reboot_has_put_the_clocks_right() -> Judge
     Ok(())
 }
 
-/// The clocks show a stop of 25 s, which is believed before an operator can speak.
+/// The clocks show a stop of 25 s, of which 20 s were the pause.
 #[test]
-#[should_panic(expected = "known issue 541")]
-fn nor_if_that_pause_and_the_stop_are_short() {
+fn a_short_pause_and_a_short_stop_end_no_key_early() {
     let is_alive = |pause| {
         let (mut world, [_, end]) = pause_all_and_reboot(0, pause, 5 * SECOND).unwrap();
         world.cluster.accept_clocks_after_pause(HostId(0));
         get_at(&mut world, "newer", end - 3 * SECOND).unwrap() != Response::Row(None)
     };
     assert!(is_alive(Duration::ZERO));
-    assert!(is_alive(20 * SECOND), "known issue 541: the key went early");
+    assert!(is_alive(20 * SECOND), "the key went early");
 }
 
 #[test]
-fn nor_is_one_found_late_if_the_pause_came_while_a_stop_was_in_doubt() -> Judgement {
+fn no_key_is_found_late_if_a_named_pause_came_while_a_stop_was_in_doubt() -> Judgement {
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
@@ -418,7 +483,7 @@ fn a_paused_machine_that_wakes_with_a_fast_wall_clock_prolongs_no_key() -> Judge
 
 /// In one case they are slow by as much as the pause, and so agree with the paused node's time.
 #[test]
-fn nor_does_one_that_is_paused_while_all_wall_clocks_are_wrong() -> Judgement {
+fn a_machine_that_is_paused_while_all_wall_clocks_are_wrong_prolongs_no_key() -> Judgement {
     [-HOUR_MS, -20_000, HOUR_MS].into_iter().try_for_each(|it| ends_on_time_in_a_tie(|_, _| (), it))
 }
 

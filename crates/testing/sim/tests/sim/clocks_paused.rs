@@ -90,7 +90,7 @@ fn a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime() ->
 
 /// The woken nodes go straight to the new clock epoch, so none of them finds the pause.
 #[test]
-fn nor_does_it_if_the_clocks_were_accepted_in_the_pause() -> Judgement {
+fn accepting_the_clocks_in_a_majoritys_pause_shortens_no_lifetime() -> Judgement {
     let cases =
         [0, -HOUR_MS, -2 * HOUR_MS].map(|it| [(it, SECOND / 5), (it, 15 * SECOND)]).concat();
     for (seed, (error_ms, accepted_after)) in (0..30).zip(cases.into_iter().cycle()) {
@@ -122,7 +122,7 @@ fn nor_does_it_if_the_clocks_were_accepted_in_the_pause() -> Judgement {
 
 /// The two that woke are cut off, and go on by their old time.
 #[test]
-fn nor_if_it_dies_long_after_that_pause() -> Judgement {
+fn a_woken_leader_that_is_cut_off_and_dies_much_later_shortens_no_lifetime() -> Judgement {
     for seed in 0..6 {
         let mut world = World::new(Shape::plain(7, 1), seed)?;
         let ([leader, follower], woke) = (pause_a_majority(&mut world)?, world.now());
@@ -147,9 +147,9 @@ fn nor_if_it_dies_long_after_that_pause() -> Judgement {
     Ok(())
 }
 
-/// The third replica is away, so nobody can ask the follower before it restarts.
+/// The third replica is away, and the follower restarts. So no replica has measured the 10 s in between.
 #[test]
-fn a_follower_that_restarts_remembers_its_pause() -> Judgement {
+fn a_woken_follower_that_restarts_alone_shortens_no_lifetime() -> Judgement {
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(7, 1), seed)?;
         let ([leader, follower], woke, answer) = claim_at_a_paused_majority(&mut world)?;
@@ -159,7 +159,7 @@ fn a_follower_that_restarts_remembers_its_pause() -> Judgement {
         world.run_for(10 * SECOND)?;
         world.cluster.kill(follower);
         hosts.iter().filter(|&&it| it != leader).for_each(|&it| world.cluster.start(it));
-        lasts_a_minute_but_waits(&mut world, woke, &answer)?;
+        lasts_a_minute_and_at_most(10 * SECOND, &mut world, woke, &answer)?;
     }
     Ok(())
 }
@@ -174,6 +174,16 @@ fn claim_at_a_paused_majority(world: &mut World) -> Judgement<([HostId; 2], Dura
 /// The same for a claim that was made just after a pause of 30 s. It may have been made just before,
 /// for all that the nodes know. So a get may wait for that long, but must not miss the key.
 fn lasts_a_minute_but_waits(world: &mut World, made: Duration, answer: &Response) -> Judgement {
+    lasts_a_minute_and_at_most(Duration::ZERO, world, made, answer)
+}
+
+/// A get may wait for `longer` still, if no replica has run through so much time.
+fn lasts_a_minute_and_at_most(
+    longer: Duration,
+    world: &mut World,
+    made: Duration,
+    answer: &Response,
+) -> Judgement {
     assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
     world.run_for(made + 28 * SECOND - world.now())?;
     assert!(has(world, "lease")? && world.now() < made + 29 * SECOND, "the key was held up early");
@@ -181,7 +191,10 @@ fn lasts_a_minute_but_waits(world: &mut World, made: Duration, answer: &Response
     let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
     assert_ne!(lease, Response::Row(None), "the key went early");
     assert_eq!(world.call(claim(), CALL_TIMEOUT)?, *answer, "the ID ran twice");
-    world.run_for(made + MINUTE + 3 * SECOND - world.now())?;
+    world.run_for(made + MINUTE + 2 * SECOND - world.now())?;
+    let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+    assert!(!matches!(lease, Response::Row(Some(_))), "the key was shown after its TTL");
+    world.run_for(made + MINUTE + longer + 3 * SECOND - world.now())?;
     let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
     assert_eq!(lease, Response::Row(None), "the key outlived its TTL");
     Ok(())
@@ -206,34 +219,52 @@ fn one_paused_follower_prolongs_no_lifetime_though_the_leader_dies() -> Judgemen
     Ok(())
 }
 
+/// Until they hear another node, the two read the same as running ones whose peers have failed.
 #[test]
-#[should_panic(expected = "known issue 162")]
-fn a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key() {
-    let is_shown = (0..10).any(|seed| shows_an_expired_key(seed, false).unwrap());
-    assert!(!is_shown, "known issue 162: it was shown");
+fn a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key_after_half_a_second()
+-> Judgement {
+    for seed in 0..10 {
+        assert!(!shows_an_expired_key(seed, |world| world.run_for(SECOND / 2))?);
+    }
+    Ok(())
+}
+
+/// No replica lives to learn of the pause, so each takes the time from other nodes as it boots.
+#[test]
+fn a_woken_majority_that_loses_power_at_once_shortens_no_lifetime() -> Judgement {
+    for (seed, down) in (0..10).zip([Duration::ZERO, 5 * SECOND].into_iter().cycle()) {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let (paused, woke, answer) = claim_at_a_paused_majority(&mut world)?;
+        paused.into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.run_for(down)?;
+        paused.into_iter().for_each(|host| world.cluster.start(host));
+        lasts_a_minute_and_at_most(down, &mut world, woke, &answer)?;
+    }
+    Ok(())
 }
 
 #[test]
 fn a_majority_whose_wall_clocks_show_its_pause_shows_no_expired_key() -> Judgement {
     for seed in 0..10 {
-        assert!(!shows_an_expired_key(seed, true)?);
+        assert!(!shows_an_expired_key(seed, |world| {
+            set_clocks(world, 7, 0);
+            Ok(())
+        })?);
     }
     Ok(())
 }
 
-fn shows_an_expired_key(seed: u64, do_walls_run: bool) -> Judgement<bool> {
+fn shows_an_expired_key(seed: u64, on_waking: fn(&mut World) -> Judgement) -> Judgement<bool> {
     let mut world = World::new(Shape::plain(7, 1), seed)?;
     put(&mut world, "before", 20 * SECOND)?;
     let [leader, _] = pause_a_majority(&mut world)?;
-    if do_walls_run {
-        set_clocks(&mut world, 7, 0);
-    }
+    on_waking(&mut world)?;
     let answer = world.ask(leader, Request::Get(Key::new(TABLE, "before")), CALL_TIMEOUT)?;
     Ok(matches!(answer, Some(Response::Row(Some(_)))))
 }
 
 /// The pause is of the leader, with a follower down or not, or of a follower that later leads. In the
-/// last case the leader wakes to a sweep, which it logs by its old time.
+/// last case the leader wakes to a put, which it logs by its old time.
 #[test]
 fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl() -> Judgement {
     for (seed, case) in (0..5).flat_map(|seed| (0..4).map(move |case| (seed, case))) {
@@ -247,7 +278,7 @@ fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl(
         }
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         if case == 3 {
-            leases::begin_a_sweep(&mut world)?;
+            leases::begin_a_put(&mut world)?;
         }
         let paused = if case == 2 { follower } else { leader };
         world.cluster.pause(paused);
@@ -284,14 +315,14 @@ fn a_key_that_a_running_follower_checked_expires_on_time_after_its_leaders_pause
     Ok(())
 }
 
-/// The leader wakes to a sweep, so the other follower's last command says nothing of the put.
+/// The leader wakes to a put, so the other follower's last command says nothing of the put.
 #[test]
 fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies() -> Judgement {
     for seed in 0..20 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         put(&mut world, "lease", 20 * SECOND)?;
-        leases::begin_a_sweep(&mut world)?;
+        leases::begin_a_put(&mut world)?;
         pause_the_leader(&mut world, Duration::ZERO)?;
         world.run_for(5 * SECOND)?;
         let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;

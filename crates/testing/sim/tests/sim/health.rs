@@ -97,7 +97,7 @@ fn a_key_whose_end_is_in_doubt_shows_while_it_waits() -> Judgement {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         leases::put(&mut world, "lease", MINUTE)?;
-        leases::begin_a_sweep(&mut world)?;
+        leases::begin_a_put(&mut world)?;
         let end = world.now() + MINUTE;
         leases::pause_the_leader(&mut world, Duration::ZERO)?;
         world.run_for(5 * SECOND)?;

@@ -11,8 +11,6 @@ use kore_model::{
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const PARTITIONS: u32 = 48;
-/// The most that the simulator gives a node.
-const SHARDS_MAX: u64 = 3;
 const NODES: u64 = 3;
 
 /// Each batch reads 4 MB on one participant. Home's log is stuck, so the intents stay.
@@ -29,7 +27,10 @@ fn participants_share_a_budget() -> Judgement {
     }
     world.run_for(Duration::from_millis(200))?;
     let intents: u64 = world.cluster.status(HostId(1)).iter().map(|it| it.intents).sum();
-    assert!((1..=2 * SHARDS_MAX * NODES).contains(&intents), "{intents} intents hold 4 MB each");
+    // Each shard takes two within its limit, and a third from the reserve for the oldest batch.
+    let shards_of = |host| world.cluster[host].process().map_or(0, |it| it.workers().count() - 1);
+    let shards = world.cluster.hosts().map(shards_of).sum::<usize>() as u64;
+    assert!((1..=3 * shards).contains(&intents), "{intents} intents hold 4 MB each");
     Ok(())
 }
 

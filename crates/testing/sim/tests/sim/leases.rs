@@ -24,9 +24,12 @@ pub fn accept(world: &mut World) -> Judgement {
     Ok(())
 }
 
-/// A leader that is paused just after this logs a sweep as it wakes, by its old time.
-pub fn begin_a_sweep(world: &mut World) -> Judgement {
-    put(world, "brief", SECOND / 1000)?;
+/// A leader that is paused just after this logs a put with a TTL as it wakes, by its old time.
+pub fn begin_a_put(world: &mut World) -> Judgement {
+    let id = RequestId::chosen(world.history.next_id().label(0), SECOND);
+    let put = Batch::new().put_with_ttl(Key::new(TABLE, "brief"), "", SECOND / 1000).with_id(id);
+    let operation = world.history.begin(Request::Batch(put));
+    world.send_copy(world.cluster.leaders(PartitionId(0).into())[0], operation, CALL_TIMEOUT);
     await_a_check(world)
 }
 
@@ -67,7 +70,7 @@ pub fn reboot_two_of_three(world: &mut World, down: Duration) -> Judgement {
     world.run_for(5 * SECOND)
 }
 
-/// A new leader logs that the lifetimes so far began by the right time, so their rows never wait.
+/// The lifetimes so far are confirmed, so their rows never wait. The partition then gets a new leader.
 pub fn confirm_lifetimes(world: &mut World) -> Judgement {
     world.run_for(SECOND)?;
     let leader = world.cluster.leaders(PartitionId(0).into())[0];
@@ -83,6 +86,14 @@ pub fn an_hour_behind(seed: u64) -> Judgement<World> {
     world.run_for(3 * SECOND)?;
     accept(&mut world)?;
     Ok(world)
+}
+
+/// Makes every kernel say that its wall clock is synchronised, whether or not it is right.
+pub fn synchronise(world: &mut World, is_synchronised: bool) {
+    world
+        .cluster
+        .hosts()
+        .for_each(|host| world.cluster[host].is_clock_synchronised = is_synchronised);
 }
 
 pub fn are_all(world: &World, state: ClockState) -> bool {

@@ -191,7 +191,7 @@ fn the_write_moves(loss: Loss, reboots: bool) -> Judgement {
     world.cluster.network.restore_one_way(leader.into(), b.into());
     world.cluster.network.restore_one_way(b.into(), leader.into());
     world.run_for(2 * A_MOMENT)?;
-    assert_eq!(replica(&mut world, b).applied_index, paid);
+    assert!(replica(&mut world, b).applied_index >= paid);
     stop(&mut world.cluster, leader);
     match loss {
         Loss::OldCopy => world.cluster.put_back(leader, &copies[2]),

@@ -14,7 +14,8 @@ use crate::output::Output;
 
 pub const WARNING: &str = "\
 Check the nodes' clocks first, because this cannot be undone. After a reboot of all machines, the \
-keys from before it expire as if the stop had been that long. All other lifetimes keep their length. \
+keys from before it expire as if the stop had been that long. All other lifetimes keep their length, \
+and so do those of events and request IDs. \
 If all machines were paused, add --after-pause, or keys outlive their TTLs by the pause.";
 
 /// Nodes report on their clocks once a second.

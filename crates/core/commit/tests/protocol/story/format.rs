@@ -23,6 +23,7 @@ impl fmt::Display for Envelope {
             Message::Vote { attempt, vote: Vote::No { .. } } => ("vote no", attempt),
             Message::Vote { attempt, vote: Vote::Duplicate(_) } => ("vote duplicate", attempt),
             Message::Vote { attempt, vote: Vote::Conflict } => ("vote conflict", attempt),
+            Message::Vote { attempt, vote: Vote::InDoubt } => ("vote in-doubt", attempt),
             Message::Resolve { attempt, decision, .. } => (resolve(decision), attempt),
             Message::Ack { attempt, ack: Ack::OffsetsAssigned(_) } => ("ack assigned", attempt),
             Message::Ack { attempt, ack: Ack::Resolved } => ("ack resolved", attempt),
@@ -45,7 +46,8 @@ impl fmt::Display for Envelope {
 
 pub fn command(command: &PartitionCommand) -> String {
     match command {
-        PartitionCommand::Prepare { attempt, .. } => format!("prepare {attempt}"),
+        PartitionCommand::Prepare { attempt, .. }
+        | PartitionCommand::UncheckedPrepare { attempt, .. } => format!("prepare {attempt}"),
         PartitionCommand::Decide(decide) => format!("decide {}", decide.attempt),
         PartitionCommand::Complete { attempt, .. } => format!("complete {attempt}"),
         PartitionCommand::Resolve { attempt, decision, .. } => {
@@ -54,7 +56,9 @@ pub fn command(command: &PartitionCommand) -> String {
         PartitionCommand::Forget(attempts) => format!("forget {}", list(attempts)),
         PartitionCommand::Expire | PartitionCommand::Sweep => "expire".into(),
         PartitionCommand::Drop(_) => "drop".into(),
-        PartitionCommand::Retime(_) => "retime".into(),
+        PartitionCommand::Retime(_) | PartitionCommand::Leap(_) | PartitionCommand::Confirm(_) => {
+            "time".into()
+        }
         PartitionCommand::SetReservations(_) => "set reservations".into(),
         PartitionCommand::Cut(_) => "cut".into(),
         PartitionCommand::Snapshot(_) => "snapshot".into(),

@@ -1,0 +1,159 @@
+//! Holds a leader's commands back until a quorum has checked its time, as [`kore_time`] asks.
+//!
+//! Our machine may have been paused, and only a follower can tell. So the entry that applies a batch
+//! waits for a ReadIndex round that began after the batch arrived. That round runs beside the
+//! batch's Prepares, and is over before its Decide and its Resolves are made.
+
+use std::collections::BTreeMap;
+
+use kore_commit::Message;
+use kore_partition::{Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, rare};
+use kore_time::{NodeTime, Timekeeper};
+
+use super::reads::ReadQueue;
+use crate::context::Context;
+use crate::replica::RaftGroup;
+
+/// One leader's rounds for time, and the commands that follow from them.
+#[derive(Debug)]
+pub(super) struct LeaderTime {
+    keeper: Timekeeper,
+    /// The attempts whose rounds have yet to end.
+    rounds: BTreeMap<Attempt, u64>,
+    /// The round that the keeper waits for.
+    settling: Option<u64>,
+    is_new: bool,
+    /// A Leap that has yet to be proposed, and whether one has yet to be applied.
+    leap: Option<Box<kore_time::Leap>>,
+    is_leaping: bool,
+}
+
+impl LeaderTime {
+    pub fn new(partition: &Partition) -> Self {
+        let keeper = Timekeeper::new(partition.time_basis().unwrap_or_default());
+        Self {
+            keeper,
+            rounds: BTreeMap::new(),
+            settling: None,
+            is_new: true,
+            leap: None,
+            is_leaping: false,
+        }
+    }
+
+    /// Begins the round for a batch that we coordinate, as its Prepares go out.
+    pub fn note_send(&mut self, message: &Message, reads: &mut ReadQueue) {
+        if let Message::Prepare { attempt, .. } = *message
+            && !attempt.is_remote()
+        {
+            self.rounds.entry(attempt).or_insert_with(|| reads.want_round());
+        }
+    }
+
+    /// Returns the command to log in place of this one, and the round that it must wait for, or 0.
+    pub fn schedule(
+        &mut self,
+        command: PartitionCommand,
+        partition: &Partition,
+        reads: &mut ReadQueue,
+    ) -> (PartitionCommand, u64) {
+        let round = match command {
+            PartitionCommand::Prepare { attempt, priority, sub_batch }
+                if !partition.needs_checked_time(&sub_batch) =>
+            {
+                self.rounds.insert(attempt, reads.want_round());
+                return (PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch }, 0);
+            }
+            PartitionCommand::Decide(ref decide)
+                if !decide.participants.is_empty() && !decide.attempt.is_remote() =>
+            {
+                self.rounds.remove(&decide.attempt)
+            }
+            PartitionCommand::Prepare { .. } | PartitionCommand::Decide(_) => {
+                Some(reads.want_round())
+            }
+            // An earlier leader's Prepare is covered by the round with which our term began.
+            PartitionCommand::Resolve { attempt, .. } => self.rounds.remove(&attempt),
+            // These apply only batches that were checked before they were logged.
+            _ => None,
+        };
+        (command, round.unwrap_or(0))
+    }
+
+    /// Ends and begins ReadIndex rounds, including one to ask what the followers have measured.
+    pub fn advance(
+        &mut self,
+        reads: &mut ReadQueue,
+        partition: &Partition,
+        raft: &mut RaftGroup,
+        cx: &mut Context,
+    ) {
+        let is_applied = self.leap.is_none() && raft.applied_index() == raft.log_end().index;
+        if self.keeper.is_settled(node_time(cx)) {
+            self.settling = None;
+        } else if self.settling.is_none() && is_applied {
+            self.settling = Some(reads.want_round());
+            if std::mem::take(&mut self.is_new) {
+                raft.ask_all_voters();
+            }
+        }
+        reads.advance_read_index(raft, cx);
+        let confirmed = reads.confirmed_round();
+        self.rounds.retain(|_, round| *round > confirmed);
+        if self.settling.take_if(|round| *round <= confirmed && is_applied).is_some() {
+            let (log_time, starts) = (partition.time_bounds().latest, partition.starts());
+            let leap = self.keeper.settle(
+                log_time,
+                starts,
+                raft.checkers(),
+                node_time(cx),
+                cx.now.instant,
+            );
+            if leap.is_some() {
+                rare!("a leader logged a leap");
+            }
+            (self.leap, self.is_leaping) = (leap.map(Box::new), leap.is_some());
+        }
+    }
+
+    /// The Leap that must be logged before any other command, with its time.
+    pub fn take_leap(&mut self) -> Option<(PartitionCommand, TimeBounds)> {
+        self.leap
+            .take()
+            .map(|leap| (leap.time, leap))
+            .map(|(time, it)| (PartitionCommand::Leap(it), time))
+    }
+
+    pub fn note_leap_applied(&mut self) {
+        self.is_leaping = false;
+    }
+
+    pub fn confirm(&mut self, partition: &Partition, cx: &Context) -> Option<PartitionCommand> {
+        let applied = partition.to_confirm().filter(|_| !self.is_leaping);
+        self.keeper.confirm(applied, node_time(cx), cx.now.instant).map(PartitionCommand::Confirm)
+    }
+
+    /// The time for the next entry, unless that must wait.
+    pub fn stamp(&mut self, cx: &Context) -> Option<TimeBounds> {
+        if node_time(cx).is_in_doubt() {
+            rare!("a leader stamped an entry while a stop was in doubt");
+        }
+        self.keeper.stamp(node_time(cx), cx.now.instant)
+    }
+
+    /// The present time, unless the log's lifetimes may be about to move.
+    pub fn now(&self, cx: &Context) -> Option<TimeBounds> {
+        self.keeper.time(node_time(cx), cx.now.instant).filter(|_| !self.is_leaping)
+    }
+
+    pub fn read_time(&self, partition: &Partition, cx: &Context) -> ReadTime {
+        self.now(cx).map_or_else(ReadTime::unsettled, |time| ReadTime {
+            now: time.earliest,
+            basis: partition.time_basis().unwrap_or_default(),
+        })
+    }
+}
+
+pub(super) fn node_time<'a>(cx: &'a Context) -> &'a NodeTime {
+    cx.state.clock.as_ref().expect("a leader state is made only once the time is known")
+}

@@ -1,0 +1,67 @@
+//! Keeps the log's [`EventAges`], by which every replica's retention goes.
+//!
+//! They are part of the replicated state. So a replica that restarts, installs a snapshot or is restored
+//! from a backup ages the events as one that ran all along does.
+
+use kore_model::{EventAges, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::output::Outputs;
+use crate::{ApplyOutput, Partition};
+
+/// What a log knows of its events' ages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct EventAging {
+    noted: EventAges,
+    /// The dates of the first and the last event that have yet to be noted.
+    unnoted: Option<(Timestamp, Timestamp)>,
+}
+
+impl EventAging {
+    pub fn on_event(&mut self, date: Timestamp) {
+        self.unnoted = Some((self.unnoted.map_or(date, |(first, _)| first), date));
+    }
+}
+
+impl Partition {
+    pub fn event_ages(&self) -> &EventAges {
+        &self.event_aging.noted
+    }
+
+    /// The date from which on no event has begun to age, if the log has such an event.
+    pub fn first_unaged_event(&self) -> Option<Timestamp> {
+        self.event_aging.unnoted.map(|(first, _)| first)
+    }
+
+    /// Takes over the events of an earlier release, which noted none. Their dates are as good as ages,
+    /// but for a leap back, and for the stops and pauses that the log had made up for.
+    pub(crate) fn inherit_event_ages(&mut self, out: &mut Outputs) {
+        let (before, age, made_up) = (self.highest_time(), self.age(), self.made_up());
+        let lag_ms = self.time_basis().unwrap_or_default().leaps_ms.min(0).saturating_neg();
+        let made_up_ms = i64::try_from(made_up.total.as_millis()).unwrap_or(i64::MAX);
+        let noted = &mut self.event_aging.noted;
+        if made_up_ms > 0 {
+            let until = made_up.until.min(before);
+            noted.push(until, until.moved(lag_ms).min(age), lag_ms.saturating_add(made_up_ms));
+        }
+        noted.push(before, age, lag_ms);
+        self.end_notes(before, out);
+    }
+
+    /// Every event with an earlier date than `before` had been committed by this entry's age.
+    pub(crate) fn note_event_ages(&mut self, before: Timestamp, out: &mut Outputs) {
+        // A later event may have the log's present date.
+        let (before, age) = (before.min(self.highest_time()), self.age());
+        if let Some(first) = self.first_unaged_event().filter(|&first| first < before) {
+            self.event_aging.noted.note(first, before, age);
+            self.end_notes(before, out);
+        }
+    }
+
+    fn end_notes(&mut self, before: Timestamp, out: &mut Outputs) {
+        let EventAging { noted, unnoted } = &mut self.event_aging;
+        let rest = unnoted.filter(|&(_, last)| before <= last);
+        *unnoted = rest.map(|(first, last)| (first.max(before), last));
+        out.push(ApplyOutput::EventsAged(noted.clone()));
+    }
+}

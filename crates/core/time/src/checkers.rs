@@ -1,0 +1,98 @@
+//! What the answers to a leader's ReadIndex rounds show of the time that its followers have measured.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeTime;
+use crate::bounds::ClockReading;
+
+/// A follower's time, in its answer to a ReadIndex.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FollowerTime {
+    pub(crate) elapsed: Timestamp,
+    /// That time has had no leap since it was this.
+    pub(crate) steady_since: Timestamp,
+}
+
+/// The followers that have checked this replica's time, and the age of its log.
+#[derive(Debug)]
+pub struct Checkers {
+    /// The quorum of the last round that ended, and those that have answered the open one. One that
+    /// knew no time, or was ahead, is `None`.
+    last: BTreeMap<NodeId, Option<Checker>>,
+    open: BTreeMap<NodeId, Option<Checker>>,
+    /// At this instant, every command in our log was at least this old.
+    log_age: (Instant, Duration),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Checker {
+    elapsed: ClockReading,
+    steady_since: Timestamp,
+    /// It has counted towards every round since our elapsed time was this, and was never ahead.
+    checks_since: Timestamp,
+}
+
+impl Checkers {
+    pub fn new(now: Instant) -> Self {
+        Self { last: BTreeMap::new(), open: BTreeMap::new(), log_age: (now, Duration::ZERO) }
+    }
+
+    /// Our log has got a command, or a snapshot.
+    pub fn note_command(&mut self, now: Instant) {
+        self.log_age = (now, Duration::ZERO);
+    }
+
+    /// A follower has had the same commands as we have for this long.
+    pub fn note_log_age(&mut self, age: Duration, now: Instant) {
+        self.log_age = (now, age.max(self.log_age(now)));
+    }
+
+    /// How long ago the log's last command was made, at least. A pause only makes it less.
+    pub fn log_age(&self, now: Instant) -> Duration {
+        self.log_age.1.saturating_add(now - self.log_age.0)
+    }
+
+    /// Another leader may have had rounds before the first of our term.
+    pub fn begin_round(&mut self, is_first_of_term: bool) {
+        self.open.clear();
+        self.last.retain(|_, _| !is_first_of_term);
+    }
+
+    /// A quorum has answered the open round.
+    pub fn end_round(&mut self) {
+        std::mem::swap(&mut self.last, &mut self.open);
+    }
+
+    pub fn note_answer(
+        &mut self,
+        from: NodeId,
+        theirs: Option<FollowerTime>,
+        ours: &NodeTime,
+        now: Instant,
+    ) {
+        let earlier = self.last.get(&from).copied().flatten();
+        let checker = theirs.filter(|&it| !ours.is_behind(it, now)).map(|it| Checker {
+            elapsed: ClockReading::new(it.elapsed, now),
+            steady_since: it.steady_since,
+            checks_since: earlier.map_or(ours.for_leader(now).elapsed, |it| it.checks_since),
+        });
+        self.open.insert(from, checker);
+    }
+
+    /// The furthest elapsed time that has been measured from every check since `since`.
+    ///
+    /// A stamp is no earlier than the time of any node that checked it. So a node whose time has had
+    /// no leap since has measured all that it shows. It takes one node that was in every check, or
+    /// else a whole quorum, which has a node of each.
+    pub(crate) fn measured(&self, since: Timestamp, ours: &NodeTime) -> Option<ClockReading> {
+        let steady = self.last.values().map(|it| it.filter(|it| it.steady_since <= since));
+        let own = (ours.steady_since <= since).then_some(ours.ours.elapsed.earliest);
+        let by_quorum = steady.clone().map(|it| Some(it?.elapsed)).fold(own, Ord::min);
+        let in_every_check = steady.flatten().filter(|it| it.checks_since <= since);
+        in_every_check.map(|it| it.elapsed).max().max(by_quorum)
+    }
+}

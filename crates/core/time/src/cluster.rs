@@ -1,0 +1,360 @@
+//! One node's part in cluster time, which starts from the wall clocks and then runs with the median
+//! of the monotonic clocks.
+//!
+//! One bad NTP source can make every wall clock jump, so no vote among them is enough. They move
+//! cluster time forward only in ways that add to [`crate::Leaps`], so that lifetimes need not age by it.
+
+use std::time::Duration;
+
+use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::{ClockBounds, ClockReading};
+use crate::heartbeat::{AGREEMENT, Estimate, Source};
+use crate::{
+    AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, NodeTime,
+    StopLength, TOLERANCE, TimeBounds, millis,
+};
+
+/// Cluster time loses a millisecond in each of these periods while the wall clocks are a little behind.
+const SLEW_PERIOD: Duration = Duration::from_secs(1);
+/// Nodes slew at different instants, so they may differ by this much without being corrected.
+const SLACK: Duration = Duration::from_millis(3);
+/// A slew forward would end lifetimes early. So the time is set instead, once synchronised clocks
+/// have been this far ahead for [`STEP_WAIT`].
+const STEP_MIN: Duration = Duration::from_millis(250);
+const STEP_WAIT: Duration = Duration::from_secs(60);
+/// How long a node that joined later waits to be told the time, before it goes by the wall clocks.
+const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
+/// How long a rebooted node waits for others that know the time, before it believes or doubts a stop.
+const REBOOT_WAIT: Duration = Duration::from_secs(3);
+
+/// A machine's boot ID, and its uptime now.
+type Uptime = Option<(u64, Duration)>;
+
+/// One node's knowledge of cluster time.
+#[derive(Debug, Default)]
+pub struct ClusterClock {
+    /// It is `None` on a disk that has never known the time.
+    ours: Option<Estimate>,
+    /// Our elapsed time at its last leap, and the instant of that.
+    steady_since: Timestamp,
+    leapt: Instant,
+    /// When the clocks were first compared.
+    began: Option<Instant>,
+    slewed: Instant,
+    /// Since when synchronised clocks have been a step ahead.
+    led_since: Option<Instant>,
+    last: Option<NodeTime>,
+    reported: ClockStatus,
+}
+
+/// The cluster time that an incarnation leaves in the WAL for the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SavedClock {
+    pub(crate) time: Estimate<TimeBounds>,
+    pub(crate) steady_since: Timestamp,
+    pub(crate) uptime: Uptime,
+}
+
+/// A restore from a backup is a stop of all machines.
+impl From<TimeOrigin> for SavedClock {
+    fn from(TimeOrigin { epoch, skipped, leaps, reached, behind }: TimeOrigin) -> Self {
+        let leaps = Leaps::of_sums(epoch, skipped, leaps);
+        let elapsed = reached.moved(-leaps.set_ms);
+        let time = Estimate {
+            leaps,
+            lead: if behind < TimeOrigin::UNSYNCHRONISED { behind } else { Duration::ZERO },
+            was_synchronised: behind <= TOLERANCE,
+            ..Estimate::new(TimeBounds { earliest: elapsed, latest: elapsed }, Source::Floor)
+        };
+        Self { time, steady_since: elapsed, uptime: None }
+    }
+}
+
+impl ClusterClock {
+    /// Goes on from the last incarnation. Unless the machine has rebooted, its uptime has measured the stop.
+    pub fn restore(saved: SavedClock, uptime: Uptime, now: Instant) -> Self {
+        let same_boot = uptime.zip(saved.uptime).filter(|(ours, theirs)| ours.0 == theirs.0);
+        let mut ours = saved.time.map(|time| ClockBounds::read(time, now, now));
+        match same_boot.and_then(|(ours, theirs)| ours.1.checked_sub(theirs.1)) {
+            Some(stop) => ours.elapsed = ours.elapsed.shift(millis(stop)),
+            None => {
+                ours.elapsed.latest = ours.elapsed.earliest;
+                (ours.source, ours.stopped) =
+                    (ours.source.min(Source::Floor), saved.time.elapsed.earliest);
+            }
+        }
+        Self { ours: Some(ours), steady_since: saved.steady_since, ..Self::default() }
+    }
+
+    pub fn save(&self, uptime: Uptime, now: Instant) -> Option<SavedClock> {
+        let time = self.ours?.map(|clock| clock.at(now));
+        Some(SavedClock { time, steady_since: self.steady_since, uptime })
+    }
+
+    pub fn report(&self, wall: Timestamp, is_synchronised: bool, now: Instant) -> ClockReport {
+        let time = self.ours.map(|ours| ours.map(|clock| clock.at(now)));
+        ClockReport { wall, is_synchronised, time }
+    }
+
+    /// Returns cluster time, if it is known. A node `may_begin` it from the wall clocks if it was
+    /// there when the partitions were placed, and has lost nothing since.
+    pub fn update(&mut self, heard: &Heard, may_begin: impl FnOnce() -> bool) -> Option<NodeTime> {
+        let (now, walls) = (heard.now, heard.walls());
+        let waited = now - *self.began.get_or_insert(now);
+        let before = match self.ours {
+            Some(ours) => ours,
+            None if heard.times().any(|it| it.source > Source::Guess) => {
+                Estimate::new(walls, Source::Guess)
+            }
+            None if may_begin() => Estimate::new(walls, Source::Own),
+            None if waited >= NEWCOMER_WAIT => Estimate::new(walls, Source::Guess),
+            None => return None,
+        };
+        let mut ours = vote(before, heard);
+        let is_all_heard = heard.peers.len() + 1 >= heard.nodes || waited >= REBOOT_WAIT;
+        if is_all_heard {
+            believe_stop(&mut ours, heard);
+        }
+        if self.ours.is_none() {
+            self.steady_since = ours.elapsed.earliest.at(now);
+        } else if ours.elapsed.earliest - before.elapsed.latest > LEAP_MIN {
+            (self.steady_since, self.leapt) = (ours.elapsed.earliest.at(now), now);
+        }
+        note_agreement(&mut ours, heard, self.leapt);
+        // Readings from before a pause of our machine lack it, as our time did.
+        let are_fresh = heard.since() >= self.leapt;
+        if ours.source != Source::Floor {
+            self.follow_walls(&mut ours, heard, are_fresh);
+        }
+        if ours.leaps.total_ms() != before.leaps.total_ms() {
+            ours.leaps.until = ours.leaps.until.max(ours.date().earliest.at(now));
+        }
+        self.ours = Some(ours);
+        let stop = match (ours.source, self.last.and_then(|last| last.stop)) {
+            // We give no time at all, since every event would be dated too early by the stop.
+            (Source::Floor, _) if !is_all_heard => return None,
+            (Source::Floor, Some(stop)) if !are_fresh => Some(stop),
+            (Source::Floor, _) => Some(stop_length(ours.date().earliest, heard)),
+            _ => None,
+        };
+        let own_wall = heard.own_wall().earliest;
+        let jumped = |last: NodeTime| {
+            if own_wall - last.own_wall > GAP_MIN { Some(now) } else { last.jumped }
+        };
+        self.last = Some(NodeTime {
+            ours,
+            walls,
+            stop,
+            steady_since: self.steady_since,
+            heard_since: heard.since(),
+            own_wall,
+            jumped: self.last.and_then(jumped),
+        });
+        self.last
+    }
+
+    /// Keeps a known time near the wall clocks, and notes what they would show of a later stop.
+    fn follow_walls(&mut self, ours: &mut Estimate, heard: &Heard, are_fresh: bool) {
+        let (now, date, walls) = (heard.now, ours.date(), heard.walls());
+        if date.distance(walls).is_zero() {
+            ours.elapsed = date.clamp(walls, Duration::ZERO).shift(-ours.leaps.set_ms);
+        } else if (1..=millis(TOLERANCE)).contains(&date.ahead_of(walls))
+            && now - self.slewed >= SLEW_PERIOD
+        {
+            (ours.elapsed, self.slewed) = (ours.elapsed.shift(-1), now);
+        }
+        if ours.source != Source::Own || !are_fresh {
+            return;
+        }
+        let synchronised = heard.agreed_walls(true).filter(|it| it.distance(date) <= TOLERANCE);
+        if let Some(walls) = synchronised.or(heard.majority_walls()) {
+            (ours.lead, ours.was_synchronised) =
+                (walls.earliest - date.latest, synchronised.is_some());
+        } else {
+            // Machines may stop one by one. The last must still show that it has not been paused.
+            let expected = date.shift(millis(ours.lead));
+            ours.was_synchronised &= heard.wall.1 && heard.own_wall().distance(expected) <= GAP_MIN;
+        }
+        let is_led = synchronised.is_some() && ours.lead >= STEP_MIN;
+        self.led_since = self.led_since.or(Some(now)).filter(|_| is_led);
+        if self.led_since.take_if(|since| now - *since >= STEP_WAIT).is_some() {
+            ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
+        }
+    }
+
+    /// Sets cluster time to the wall clocks, however far that is, for an operator who asked at
+    /// `asked`. Returns whether most of them have been read since and agree, or `None` while we wait.
+    pub fn accept(
+        &mut self,
+        heard: Option<Heard>,
+        after_pause: bool,
+        asked: Instant,
+        now: Instant,
+    ) -> Option<bool> {
+        let refusal = (now - asked >= HEARING_TIME).then_some(false);
+        let (Some(mut heard), Some(ours)) = (heard, &mut self.ours) else { return refusal };
+        heard.peers.retain(|peer| peer.after >= asked);
+        let Some(walls) = heard.agreed_walls(false) else { return refusal };
+        // If we have just woken, the vote has yet to make up for our pause.
+        if refusal.is_none()
+            && heard.times().any(|it| it.elapsed.earliest - ours.elapsed.latest > GAP_MIN)
+        {
+            return None;
+        }
+        ours.leaps.until = ours.leaps.until.max(ours.date().earliest.max(walls.earliest).at(now));
+        if after_pause || ours.source == Source::Floor {
+            let lead = if after_pause { Duration::ZERO } else { ours.lead };
+            let passed = walls.earliest.shift(-millis(lead)) - ours.date().latest;
+            // Nobody knows when a pause of all machines was, so no part of it has surely aged a key.
+            *(if after_pause { &mut ours.leaps.disputed } else { &mut ours.leaps.believed }) +=
+                passed;
+            (ours.elapsed, ours.source) = (ours.elapsed.shift(millis(passed)), Source::Own);
+            self.steady_since = ours.elapsed.earliest.at(now);
+        }
+        // Setting the time moves every lifetime, which the error of a reading is not worth.
+        if ours.date().distance(walls) > LEAP_MIN {
+            ours.leaps.set_ms = walls.earliest.ahead_of(ours.elapsed.latest);
+        }
+        (ours.leaps.epoch, ours.lead) = (ours.leaps.epoch + 1, Duration::ZERO);
+        Some(true)
+    }
+
+    /// How the wall clocks compare with cluster time. The figures change only by a second or more,
+    /// so that jitter does not look like a new problem.
+    pub fn status(&mut self, heard: Option<&Heard>) -> ClockStatus {
+        let new = self.ours.zip(heard).map_or_else(ClockStatus::default, |(ours, heard)| {
+            let (date, walls) = (ours.date(), heard.walls());
+            let state = match ours.source {
+                Source::Floor if date.earliest - walls.latest > TOLERANCE => ClockState::Behind,
+                Source::Floor => ClockState::Unconfirmed,
+                _ if date.distance(walls) <= TOLERANCE => ClockState::Following,
+                _ => ClockState::Holding,
+            };
+            let own_ahead_ms = heard.own_wall().ahead_of(date);
+            ClockStatus { state, own_ahead_ms, median_ahead_ms: walls.ahead_of(date) }
+        });
+        let old = self.reported;
+        let moved = old.own_ahead_ms.abs_diff(new.own_ahead_ms);
+        if old.state != new.state
+            || moved.max(old.median_ahead_ms.abs_diff(new.median_ahead_ms)) >= 1000
+        {
+            self.reported = new;
+        }
+        self.reported
+    }
+}
+
+/// Corrects our estimate by the peers'. Our monotonic clock stands still while our machine is paused.
+fn vote(before: Estimate, heard: &Heard) -> Estimate {
+    let all = heard.times().chain([before]);
+    let leaps = all.clone().fold(before.leaps, |sum, it| sum.merge(it.leaps));
+    let floor =
+        all.clone().filter(|it| it.source == Source::Floor).max_by_key(|it| it.elapsed.earliest);
+    let best = all.clone().map(|it| it.source).fold(Source::Guess, Ord::max);
+    let is_settled = all.clone().filter(|it| it.source == Source::Own).count() >= heard.majority();
+    let newest = all
+        .clone()
+        .max_by_key(|it| (it.leaps.epoch, it.source > Source::Guess, it.elapsed.earliest))
+        .unwrap_or(before);
+    // A time that is behind a lower bound is that of a paused machine, which has not measured the stop.
+    // One that is behind a later epoch lacks a pause or a stop that an operator has named.
+    let is_known = |it: &Estimate| {
+        let is_behind = |other: Estimate| other.elapsed.earliest - it.elapsed.latest > GAP_MIN;
+        (it.source >= Source::Copy || best == Source::Guess)
+            && (is_settled || !floor.is_some_and(is_behind))
+            && (it.leaps.epoch == newest.leaps.epoch || !is_behind(newest))
+    };
+    let median_of = |source| {
+        let voters = all.clone().filter(|it| is_known(it) && it.source >= source);
+        ClockBounds::upper_median(voters.map(|it| it.elapsed).collect())
+    };
+    let voted =
+        [Source::Guess, Source::Own].into_iter().filter_map(median_of).reduce(ClockBounds::later);
+    let mut ours = match (voted, floor) {
+        (Some(voted), _) if is_known(&before) => {
+            Estimate { elapsed: before.elapsed.clamp(voted, SLACK), ..before }
+        }
+        // A new node has no record of its own of how the wall clocks stand.
+        (Some(elapsed), _) if before.source == Source::Guess => {
+            Estimate { elapsed, source: Source::Copy, ..newest }
+        }
+        (Some(elapsed), _) => Estimate { elapsed, source: Source::Copy, ..before },
+        // Rounding can add a millisecond to a reading, so two nodes that took every higher floor
+        // would push each other ahead of the true time.
+        (None, Some(floor))
+            if before.source != Source::Floor
+                || floor.elapsed.earliest - before.elapsed.earliest > SLACK =>
+        {
+            Estimate { elapsed: ClockBounds::exactly(floor.elapsed.earliest), ..floor }
+        }
+        (None, _) => before,
+    };
+    ours.leaps = leaps;
+    // A majority has confirmed lifetimes by our old time. They began by a time that was behind, unless
+    // a clock that overrules it was part of that majority.
+    let leap = ours.elapsed.earliest - before.elapsed.latest;
+    let mut ahead =
+        heard.times().filter(|it| it.elapsed.earliest - before.elapsed.latest > LEAP_MIN);
+    if leap > LEAP_MIN && ahead.all(|it| it.agreed + AGREEMENT_SPREAD < before.agreed) {
+        ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
+    }
+    ours
+}
+
+/// Takes the length of a stop from the wall clocks, if a majority was synchronised at both its ends.
+fn believe_stop(ours: &mut Estimate, heard: &Heard) {
+    let Some(walls) = heard.agreed_walls(true).filter(|_| ours.was_synchronised) else { return };
+    let time = walls.shift(-millis(ours.lead) - ours.leaps.set_ms);
+    let stop = time.latest - ours.elapsed.earliest;
+    let originals = heard.times().filter(|it| it.source == Source::Own).count();
+    match ours.source {
+        Source::Floor if ours.elapsed.earliest - time.latest <= AGREEMENT => {
+            ours.leaps.believed += stop
+        }
+        // The only machine that did not reboot was paused. Lifetimes may have begun by its time since.
+        Source::Copy if originals <= 1 && time.earliest - ours.elapsed.latest > GAP_MIN => {
+            ours.leaps.disputed += stop
+        }
+        _ => return,
+    }
+    (ours.elapsed, ours.source) = (time.later(ours.elapsed), Source::Own);
+}
+
+/// Notes how lately a majority has had our time. Copies and floors count only if every voter has
+/// it, because one that is silent may have run through a pause or a stop of the rest. A heartbeat
+/// from before we `leapt` may have been sent in the middle of our pause.
+fn note_agreement(ours: &mut Estimate, heard: &Heard, leapt: Instant) {
+    let last_agreed = |count: usize, source| {
+        let agrees =
+            |it: Estimate| it.source >= source && it.elapsed.distance(ours.elapsed) <= LEAP_MIN;
+        let peers =
+            heard.peers.iter().filter(|peer| peer.after >= leapt && peer.time.is_some_and(agrees));
+        let own = agrees(*ours).then_some(heard.now);
+        let mut instants: Vec<_> = peers.map(|peer| peer.after).chain(own).collect();
+        instants.sort_unstable();
+        instants.len().checked_sub(count).map(|at| instants[at])
+    };
+    let voters = heard.voters.max(heard.peers.len() + 1);
+    let at = last_agreed(heard.majority(), Source::Own).max(last_agreed(voters, Source::Guess));
+    ours.agreed = ours.agreed.max(at.map(|at| ours.elapsed.earliest.at(at)).unwrap_or_default());
+    // Our wall clock was not paused with the peer that we copied.
+    let is_borne_out =
+        ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
+    if ours.source != Source::Floor && (at.is_some() || is_borne_out) {
+        ours.source = Source::Own;
+    }
+}
+
+/// What the wall clocks say of a stop in doubt. This only holds requests up, and expires nothing, so
+/// the clocks that are heard will do.
+fn stop_length(floor: ClockReading, heard: &Heard) -> StopLength {
+    let walls = heard.walls();
+    let min = heard.majority_walls().unwrap_or(walls).earliest - floor;
+    // Clocks that show a time before the stop say nothing of its length.
+    StopLength {
+        min,
+        max: if floor - walls.latest > TOLERANCE { Duration::MAX } else { walls.latest - floor },
+    }
+}

@@ -1,0 +1,170 @@
+//! The two commands by which a log follows cluster time, and what they do to its lifetimes.
+
+use std::time::Duration;
+
+use kore_model::{Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GAP_MIN, LEAP_MIN, LateRows, Leaps, StopLength, TimeBasis, TimeBounds, TimeDoubt, millis,
+};
+
+/// Says that the log's time goes further than a replica has measured, or that a doubt has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leap {
+    /// The entry's time. Unlike that in its header, it counts even if it is earlier than the log's.
+    pub time: TimeBounds,
+    pub(crate) leaps: Leaps,
+    pub(crate) stop: Option<StopLength>,
+    /// How far `time` is past the log's time plus what a replica has measured since.
+    pub(crate) unmeasured_ms: i64,
+    /// The elapsed time at which the leader's node last went on from a saved time.
+    pub(crate) stopped: Timestamp,
+}
+
+/// Says that a majority of the nodes has agreed with the times at which some lifetimes began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confirm {
+    /// They are so many of the log's first lifetimes, and have the rows up to this version.
+    pub(crate) starts: u64,
+    version: Version,
+    /// No later lifetime began before this elapsed time.
+    elapsed: Timestamp,
+    /// No later event has an earlier date.
+    pub event_date: Timestamp,
+}
+
+/// Counts the lifetimes that have begun in a log: of rows, request IDs and events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Starts {
+    count: u64,
+    confirmed: Confirm,
+    /// The elapsed time at which the log first heard of the last stop.
+    doubted: Timestamp,
+}
+
+/// How far a [`Leap`] moves the ends of lifetimes.
+#[derive(Clone, Copy, Debug)]
+pub struct Moves {
+    /// The part of the leap that is no time at all. Every lifetime moves by it.
+    pub set_ms: i64,
+    /// The move for request IDs, producers' rows and events, which no stop ages.
+    pub irreplaceable_ms: i64,
+    /// The rest of the leap: a stop that is believed, and time that only the nodes have measured.
+    believed_ms: i64,
+    unchecked_ms: i64,
+    confirmed: Version,
+    doubt: Option<TimeDoubt>,
+}
+
+impl Starts {
+    /// For a log that has had no [`Leap`]. Earlier releases confirmed its rows in their own way.
+    pub fn new(version: Version) -> Self {
+        Self { count: 1, confirmed: Confirm { version, ..Confirm::default() }, ..Self::default() }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.count == self.confirmed.starts
+    }
+
+    pub fn note(&mut self, basis: &TimeBasis, time: Timestamp) {
+        if self.is_confirmed() {
+            self.confirmed.elapsed = basis.elapsed(time);
+        }
+        self.count += 1;
+    }
+
+    /// The command that would confirm every lifetime so far, if any is unconfirmed.
+    pub fn to_confirm(
+        &self,
+        basis: &TimeBasis,
+        version: Version,
+        time: Timestamp,
+        event_date: Timestamp,
+    ) -> Option<Confirm> {
+        let elapsed = basis.elapsed(time);
+        (!self.is_confirmed()).then_some(Confirm {
+            starts: self.count,
+            version,
+            elapsed,
+            event_date,
+        })
+    }
+
+    pub fn confirm(&mut self, confirm: Confirm) {
+        if (self.confirmed.starts + 1..=self.count).contains(&confirm.starts) {
+            self.confirmed = confirm;
+        }
+    }
+
+    pub(crate) fn unconfirmed_since(&self) -> Timestamp {
+        if self.is_confirmed() { Timestamp(u64::MAX) } else { self.confirmed.elapsed }
+    }
+}
+
+impl Leap {
+    /// Applies the leap to a log whose last row has `version`.
+    pub fn apply(self, basis: &mut TimeBasis, starts: &mut Starts, version: Version) -> Moves {
+        let (old, doubt) = (basis.leaps(), basis.doubt);
+        let set_ms = self.leaps.set_ms.saturating_sub(old.set_ms);
+        let passed_ms = self.unmeasured_ms.saturating_sub(set_ms).max(0);
+        let believed_ms = millis(self.leaps.believed.saturating_sub(old.believed)).min(passed_ms);
+        let is_disputed = self.leaps.disputed > old.disputed;
+        if is_disputed {
+            (starts.count, starts.confirmed) = (starts.count + 1, Confirm::default());
+        } else if starts.is_confirmed() {
+            starts.confirmed.version = version;
+        }
+        // Lifetimes that are unconfirmed may have begun by a time that lacked all of this.
+        let unchecked_ms = if starts.is_confirmed() { 0 } else { passed_ms - believed_ms };
+        let confirmed = starts.confirmed.version;
+
+        let mut late = Vec::from_iter(basis.late.iter());
+        let mut unplaced_ms = unchecked_ms;
+        // A node saves its time at each heartbeat, so the log's can be a little later.
+        let is_new_stop = doubt.is_none() || self.stopped + 2 * LEAP_MIN > starts.doubted;
+        if let Some(TimeDoubt { since, stop }) = doubt {
+            // The rows from after one stop are late by a second: by all that the clocks show beyond the first.
+            let shown_ms = self.stop.map_or(passed_ms, |stop| millis(stop.min));
+            let by_ms = shown_ms.saturating_sub(millis(stop.min));
+            let earlier = late.pop_if(|it| it.after <= since && since < it.through);
+            let mut range = earlier.unwrap_or(LateRows { after: since, through: since, by_ms: 0 });
+            range.by_ms = range.by_ms.saturating_add(by_ms);
+            late.push(if is_new_stop { LateRows { through: version, ..range } } else { range });
+            if self.stop.is_none() && confirmed >= since && !is_disputed {
+                unplaced_ms = unplaced_ms.saturating_sub(millis(stop.max));
+            }
+        }
+        if is_new_stop {
+            starts.doubted = self.time.earliest.moved(-self.leaps.set_ms);
+        }
+        if unplaced_ms > millis(GAP_MIN) {
+            late.push(LateRows { after: confirmed, through: version, by_ms: unplaced_ms });
+        }
+        *basis = TimeBasis {
+            epoch: self.leaps.epoch,
+            leaps_ms: self.leaps.total_ms(),
+            over_stops: self.leaps.believed,
+            over_pauses: self.leaps.disputed,
+            walls_ahead: Duration::ZERO,
+            doubt: self
+                .stop
+                .map(|stop| TimeDoubt { since: doubt.map_or(version, |it| it.since), stop }),
+            late: late.into_iter().collect(),
+        };
+        let irreplaceable_ms = set_ms.saturating_add(believed_ms + unchecked_ms);
+        Moves { set_ms, irreplaceable_ms, believed_ms, unchecked_ms, confirmed, doubt }
+    }
+}
+
+impl Moves {
+    /// The move for the user's row with this version.
+    pub fn of_row(&self, version: Version) -> i64 {
+        let stop = self.doubt.map(|doubt| (doubt.since, doubt.is_older(version)));
+        // A counter's lifetime may be much older than its version.
+        let began_by = stop.filter(|it| it.1).map_or(version, |(since, _)| since.min(version));
+        let believed_ms = if stop.is_none_or(|it| it.1) { 0 } else { self.believed_ms };
+        let unchecked_ms = if began_by <= self.confirmed { 0 } else { self.unchecked_ms };
+        self.set_ms.saturating_add(believed_ms + unchecked_ms)
+    }
+}

@@ -1,0 +1,60 @@
+//! What earlier releases stored of the time. Nothing writes these any more.
+
+use std::time::Duration;
+
+use kore_model::{LeapSums, SkippedTime, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::heartbeat::{Estimate, Source};
+use crate::{Leaps, SavedClock, TimeBasis, TimeBounds};
+
+/// The command that gave a log a new basis. The rows after `since` move by `newer_ms`, as do all
+/// chosen IDs. The other rows move by `older_ms`, and `time` is the log's if that is negative.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retime {
+    pub basis: TimeBasis,
+    pub time: TimeBounds,
+    pub since: Version,
+    pub older_ms: i64,
+    pub newer_ms: i64,
+}
+
+/// The cluster time in a WAL. Its [`LeapSums`] and [`SavedStanding`] follow it there, unless they are zero.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SavedTime {
+    epoch: u64,
+    skipped: SkippedTime,
+    earliest: Timestamp,
+    /// It is `None` while a stop is in doubt.
+    latest: Option<Timestamp>,
+    uptime: Option<(u64, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SavedStanding {
+    is_copy: bool,
+    is_steady: bool,
+    walls_ahead: Duration,
+    confirmed: Option<Timestamp>,
+}
+
+/// A node's last pause. It is read, and ignored.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pause(Timestamp, Timestamp, Duration, Timestamp);
+
+impl SavedTime {
+    /// Nothing says that the clocks were synchronised, so a stop that follows is in doubt.
+    pub fn upgrade(self, sums: LeapSums, standing: SavedStanding) -> SavedClock {
+        let leaps = Leaps::of_sums(self.epoch, self.skipped, sums);
+        let [earliest, latest] =
+            [self.earliest, self.latest.unwrap_or(self.earliest)].map(|it| it.moved(-leaps.set_ms));
+        let source = match self.latest {
+            None => Source::Floor,
+            Some(_) if standing.is_copy => Source::Copy,
+            Some(_) => Source::Own,
+        };
+        let time = Estimate::new(TimeBounds { earliest, latest }, source);
+        let time = Estimate { leaps, lead: standing.walls_ahead, ..time };
+        SavedClock { time, steady_since: earliest, uptime: self.uptime }
+    }
+}

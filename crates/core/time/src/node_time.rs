@@ -1,0 +1,133 @@
+//! What a node's system worker tells its shards of the time.
+
+use std::time::Duration;
+
+use kore_model::{CopyDate, Instant, TimeOrigin, Timestamp};
+
+use crate::bounds::{ClockBounds, ClockReading};
+use crate::heartbeat::{Estimate, Source};
+use crate::{
+    FollowerTime, GAP_MIN, HEARING_TIME, LEAP_MIN, Leaps, StopLength, TOLERANCE, TimeBounds,
+};
+
+/// Nodes have saved the lead of their wall clocks by this long after a jump. If a stop came first, the
+/// jump would count as a part of it.
+const SAVE_TIME: Duration = Duration::from_millis(300);
+
+/// Cluster time, as one node has it.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeTime {
+    pub(crate) ours: Estimate,
+    /// The vote of the wall clocks, which clients are likely to share even when it is wrong.
+    pub(crate) walls: ClockBounds,
+    /// A stop of all machines that cluster time leaves out, because its length is in doubt.
+    pub(crate) stop: Option<StopLength>,
+    /// Our elapsed time has had no leap since it was this.
+    pub(crate) steady_since: Timestamp,
+    /// Each peer that we hear has told us its time since this instant.
+    pub(crate) heard_since: Instant,
+    /// Our own wall clock, and when that last jumped forward.
+    pub(crate) own_wall: ClockReading,
+    pub(crate) jumped: Option<Instant>,
+}
+
+impl NodeTime {
+    /// The time of a node whose clocks are all that there is.
+    pub fn of_wall(wall: Timestamp, now: Instant) -> Self {
+        let own_wall = ClockReading::new(wall, now);
+        let walls = ClockBounds::exactly(own_wall);
+        let ours = Estimate::new(walls, Source::Own);
+        Self {
+            ours,
+            walls,
+            stop: None,
+            steady_since: wall,
+            heard_since: now,
+            own_wall,
+            jumped: None,
+        }
+    }
+
+    pub fn at(&self, now: Instant) -> TimeBounds {
+        self.ours.date().at(now)
+    }
+
+    pub fn leaps(&self) -> Leaps {
+        self.ours.leaps
+    }
+
+    /// Whether cluster time leaves out a stop of all machines.
+    pub fn is_in_doubt(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    /// Whether cluster time is known, and the wall clocks are near it.
+    pub fn is_following(&self) -> bool {
+        self.stop.is_none() && self.ours.date().distance(self.walls) <= TOLERANCE
+    }
+
+    /// The time by which new request IDs are to be dated, so that no partition finds them too old.
+    pub fn id_time(&self, now: Instant) -> Timestamp {
+        let stop = self.stop.map_or(Duration::ZERO, |stop| stop.min);
+        (self.at(now).earliest + stop).max(self.ours.leaps.until)
+    }
+
+    /// The latest time that a client's correct clock may show. The nodes' wall clocks count even
+    /// while cluster time disagrees with them, because they may be the ones that are right.
+    pub fn latest_client_time(&self, now: Instant) -> Timestamp {
+        self.ours.date().later(self.walls).latest.at(now).max(self.id_time(now))
+    }
+
+    /// The date for a copy that is sent now. It goes by the later bound, because a log's time may
+    /// have come further than our earlier one.
+    pub fn copy_date(&self, now: Instant) -> CopyDate {
+        CopyDate::new(self.ours.leaps.epoch, self.at(now).latest)
+    }
+
+    /// What a backup must keep, for a restored cluster to go on with this time.
+    pub fn origin(&self, now: Instant) -> TimeOrigin {
+        let Estimate { leaps, lead, was_synchronised, .. } = self.ours;
+        let behind = match self.stop {
+            Some(_) => TimeOrigin::IN_DOUBT,
+            None if was_synchronised || lead > TOLERANCE => lead,
+            None => TimeOrigin::UNSYNCHRONISED,
+        };
+        let (epoch, reached) = (leaps.epoch, self.at(now).earliest);
+        TimeOrigin { epoch, skipped: leaps.skipped(), leaps: leaps.sums(), reached, behind }
+    }
+
+    pub fn for_leader(&self, now: Instant) -> FollowerTime {
+        FollowerTime {
+            elapsed: self.ours.elapsed.earliest.at(now),
+            steady_since: self.steady_since,
+        }
+    }
+
+    /// Whether our time may be behind because of a pause before `since`, by a follower's answer
+    /// since then. Once heartbeats have been exchanged too, their vote stands, so a follower whose
+    /// time is wrong holds nothing up for long.
+    pub fn may_lag(&self, theirs: Option<FollowerTime>, since: Instant, now: Instant) -> bool {
+        self.heard_since < since && theirs.is_none_or(|theirs| self.is_behind(theirs, now))
+    }
+
+    pub(crate) fn is_behind(&self, theirs: FollowerTime, now: Instant) -> bool {
+        theirs.elapsed - self.ours.elapsed.latest.at(now) > LEAP_MIN
+    }
+
+    /// Whether our wall clock has jumped forward, as it does after a suspension, and our neighbours
+    /// have yet to say if that time had passed by `since`. Those that stay silent are not awaited for long.
+    pub fn may_have_woken(&self, since: Instant, wall: Timestamp, now: Instant) -> bool {
+        let has_jumped = ClockReading::new(wall, now) - self.own_wall > GAP_MIN;
+        let jumped = if has_jumped { Some(now) } else { self.jumped };
+        jumped.is_some_and(|jumped| self.heard_since < jumped.min(since) + SAVE_TIME)
+            && now - self.heard_since < HEARING_TIME
+    }
+
+    /// The stopwatch, as far as a majority of the nodes has come, if they have lately agreed. Our own
+    /// may be ahead while we are cut off, and a majority may yet set it back.
+    pub fn agreed_age(&self, now: Instant) -> Option<Timestamp> {
+        let Estimate { agreed, leaps, elapsed, .. } = self.ours;
+        (elapsed.earliest.at(now) - agreed < HEARING_TIME)
+            .then(|| agreed.moved(leaps.set_ms - leaps.total_ms()))
+    }
+}

@@ -1,0 +1,155 @@
+//! The machines' clocks, and what is true of the time whatever they show.
+//!
+//! A paused machine's clocks stand still. Kore must make up for that, unless a second machine is
+//! paused or rebooted before the first has caught up, or its partitions have no other replica. Only
+//! then does the pause excuse any lateness. Nothing excuses an event that ages too fast.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use kore_model::{EventAges, Instant, PartitionId, Timestamp};
+use tracing::info;
+
+use super::{Cluster, HostId, Observation};
+use crate::{Time, wall_clock};
+
+/// A sound clock is right to within this many milliseconds.
+pub const SOUND_ERROR_MS: i64 = 5;
+/// A node whose time is this close has made up for its pauses.
+const CAUGHT_UP: Duration = Duration::from_millis(150);
+
+/// A machine's pauses.
+#[derive(Debug, Default)]
+pub(super) struct Pauses {
+    /// How long its clocks have stood still, before the present pause.
+    pub total: Duration,
+    since: Option<Time>,
+    /// Those that its node has yet to make up for.
+    unfound: Vec<Range<Time>>,
+    is_excused: bool,
+}
+
+/// The true times against which the nodes' are checked.
+#[derive(Debug, Default)]
+pub(super) struct TrueTimes {
+    excused_pauses: Vec<Range<Time>>,
+    /// How long no machine has had power, and since when none has.
+    unmeasured: Duration,
+    all_off_since: Option<Time>,
+    /// For each date that events have, the measured time at which the last was first published.
+    commits: BTreeMap<PartitionId, BTreeMap<Timestamp, Time>>,
+}
+
+impl Cluster {
+    /// Pauses the host's virtual machine, so that its clocks stop too, until it is resumed or stopped.
+    pub fn pause_machine(&mut self, host: HostId) {
+        if self[host].process().is_some() && self[host].pauses.since.is_none() {
+            info!("{host}'s clocks stand still");
+            self.pause(host);
+            self[host].pauses.since = Some(self.now());
+            self.excuse_pauses(None);
+        }
+    }
+
+    pub(super) fn restart_clocks(&mut self, host: HostId) {
+        let now = self.now();
+        let Some(since) = self[host].pauses.since.take() else { return };
+        self[host].pauses.total += now - since;
+        self[host].pauses.unfound.push(since..now);
+        self[host].clock_error_ms -= (now - since).as_millis() as i64;
+        self.last_gap = now;
+        self.excuse_pauses(None);
+    }
+
+    /// The monotonic clock that the host's processes share.
+    pub(super) fn uptime(&self, host: HostId) -> Instant {
+        Instant(0) + (self.clock_time(host) - self[host].pauses.total)
+    }
+
+    /// The true time at which the host's clocks last moved.
+    pub(super) fn clock_time(&self, host: HostId) -> Time {
+        self[host].pauses.since.unwrap_or(self.now())
+    }
+
+    /// A host has started with no clock that ran on, or none has power any more.
+    pub(super) fn note_power(&mut self, started: Option<HostId>) {
+        let (now, is_all_off) = (self.now(), !self.hosts.iter().any(|it| it.has_power()));
+        let TrueTimes { unmeasured, all_off_since, .. } = &mut self.true_times;
+        *unmeasured += all_off_since.take().map_or(Duration::ZERO, |since| now - since);
+        *all_off_since = is_all_off.then_some(now);
+        if started.is_some() {
+            self.last_gap = now;
+            self.excuse_pauses(started);
+            // Kore assumes that synchronised clocks are right at the end of a stop.
+            self.liars.drain(..).for_each(|liar| self.hosts[liar.0].admits_clock_errors = true);
+        }
+    }
+
+    /// The host's kernel calls its clock synchronised however wrong it is, until any machine boots.
+    pub(crate) fn lie_until_a_boot(&mut self, host: HostId) {
+        self[host].admits_clock_errors = false;
+        self.liars.push(host);
+    }
+
+    fn excuse_pauses(&mut self, started: Option<HostId>) {
+        let is_behind = |it: &Pauses| it.since.is_some() || !it.unfound.is_empty();
+        let is_alone = self.shape.replicas() == 1;
+        let behind = self.hosts.iter().filter(|it| is_behind(&it.pauses)).count();
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            let pauses = &mut host.pauses;
+            if pauses.is_excused
+                || is_alone
+                || behind > 1
+                || started.is_some_and(|it| it.0 != index)
+            {
+                self.true_times.excused_pauses.append(&mut pauses.unfound);
+                pauses.is_excused = pauses.since.is_some();
+            }
+        }
+        self.observations.push_back(Observation::Unseen(self.true_times.unseen()));
+    }
+
+    /// Checks what a node says of the time: no event has aged by more than has been measured since.
+    pub(super) fn check_time(&mut self, host: HostId, date: Timestamp, age: Option<Timestamp>) {
+        let (truth, skew) = (wall_clock(self.now()), self.shape.skew());
+        assert!(date <= truth + skew, "{host} says that {date} has come, at {truth}");
+        if date + self.true_times.unseen() + CAUGHT_UP >= truth {
+            self[host].pauses.unfound.clear();
+        }
+        let Some((age, process)) = age.zip(self[host].process()) else { return };
+        let measured = self.now() - self.true_times.unmeasured;
+        for (partition, ages) in process.event_ages.iter().filter(|_| !self.has_lost_writes) {
+            for (&date, &at) in self.true_times.commits.get(partition).into_iter().flatten() {
+                let most = measured - at + skew;
+                let is_right = !is_older(ages, date, most, age);
+                assert!(
+                    is_right,
+                    "{host} takes {partition}'s event of {date} for over {most:?} old"
+                );
+            }
+        }
+    }
+
+    /// An event with this date has been published for the first time.
+    pub(crate) fn note_commit(&mut self, partition: PartitionId, date: Timestamp) {
+        let measured = self.now() - self.true_times.unmeasured;
+        self.true_times.commits.entry(partition).or_default().insert(date, measured);
+    }
+}
+
+impl TrueTimes {
+    /// How long some machine has been in a pause that excuses lateness.
+    fn unseen(&self) -> Duration {
+        let mut pauses = self.excused_pauses.clone();
+        pauses.sort_unstable_by_key(|it| it.start);
+        let add = |(sum, end): (Duration, Time), it: &Range<Time>| {
+            (sum + it.end.saturating_sub(it.start.max(end)), end.max(it.end))
+        };
+        pauses.iter().fold(Default::default(), add).0
+    }
+}
+
+fn is_older(ages: &EventAges, date: Timestamp, than: Duration, now: Timestamp) -> bool {
+    date < ages.date_at(now.moved(-(than.as_millis() as i64)))
+}

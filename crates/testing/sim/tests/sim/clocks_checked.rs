@@ -1,0 +1,94 @@
+//! A quorum checks a leader's time beside a batch's Prepares, and not before each of its entries.
+
+use std::time::Duration;
+
+use kore_model::{Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{CALL_TIMEOUT, Delivery, HostId, Judgement, Shape, TABLE, World, wall_clock};
+
+use crate::leases::{MINUTE, SECOND};
+
+const HOME: PartitionId = PartitionId(0);
+const AWAY: PartitionId = PartitionId(1);
+
+/// Returns a key on each of two partitions, whose leaders differ.
+fn two_partitions(seed: u64) -> Judgement<(World, [Key; 2])> {
+    let mut world = World::new(Shape::plain(3, 2), seed)?;
+    world.run_for(3 * SECOND)?;
+    assert_ne!(leader(&world, HOME), leader(&world, AWAY));
+    let key_on = |partition| {
+        let mut keys = (0..).map(|number: u32| Key::new(TABLE, number.to_string()));
+        keys.find(|key| world.cluster.map().catalog.partition_of_row(key) == partition).unwrap()
+    };
+    let keys = [HOME, AWAY].map(key_on);
+    Ok((world, keys))
+}
+
+fn leader(world: &World, partition: PartitionId) -> HostId {
+    world.cluster.leaders(partition.into())[0]
+}
+
+fn at_home(world: &World, batch: Batch) -> Request {
+    let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), HOME, 7));
+    Request::Batch(Batch { home: Some(HOME), ..batch.with_id(id) })
+}
+
+/// Its three round trips between nodes are to the participant, and to a follower of each leader.
+#[test]
+fn a_batch_on_two_partitions_waits_for_no_check_of_the_time() -> Judgement {
+    let (mut world, [here, there]) = two_partitions(0)?;
+    let round_trip = Duration::from_millis(10);
+    world.cluster.network.conditions.latency_micros = 5000..5001;
+    world.cluster.hosts().for_each(|host| world.cluster[host].sync_micros = 10..11);
+    world.run_for(SECOND)?;
+    let batch = Batch::new().expect(there.clone(), Expect::Absent).put_with_ttl(there, "", MINUTE);
+    let (sent, request) = (world.now(), at_home(&world, batch.put_with_ttl(here, "", MINUTE)));
+    let answer = world.ask(leader(&world, HOME), request, CALL_TIMEOUT)?;
+    assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+    assert_eq!((world.now() - sent).as_micros() / round_trip.as_micros(), 3);
+    Ok(())
+}
+
+#[test]
+fn no_part_of_a_batch_is_applied_until_its_leaders_time_is_checked() -> Judgement {
+    for unchecked in [HOME, AWAY] {
+        let (mut world, [here, there]) = two_partitions(0)?;
+        world.cluster.network.intercept(move |packet| {
+            let is_check =
+                packet.envelope.is_read_index() && packet.envelope.group() == unchecked.into();
+            if is_check { Delivery::Drop } else { Delivery::Pass }
+        });
+        let request = at_home(&world, Batch::new().put(here, "").put(there, ""));
+        let operation = world.history.begin(request);
+        world.send_copy(leader(&world, HOME), operation, CALL_TIMEOUT);
+        let keys = |world: &mut World| -> u64 {
+            world.cluster.status(HostId(0)).iter().map(|replica| replica.keys).sum()
+        };
+        world.run_for(SECOND / 10)?;
+        assert_eq!(keys(&mut world), u64::from(unchecked == AWAY));
+        world.cluster.network.heal();
+        world.expect("both parts are applied", |world| keys(world) == 2)?;
+    }
+    Ok(())
+}
+
+/// The participant's leader wakes to the Prepare. In some runs it was paused before it had applied the key's put.
+#[test]
+fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judgement {
+    for seed in 0..20 {
+        let (mut world, [here, there]) = two_partitions(seed)?;
+        let [home, paused] = [HOME, AWAY].map(|it| leader(&world, it));
+        world.cluster.kill(HostId(3 - home.0 - paused.0));
+        world.run_for(4 * SECOND)?;
+        let id = RequestId::chosen("lease".into(), MINUTE);
+        let put = Batch::new().put_with_ttl(there.clone(), "", 20 * SECOND).with_id(id);
+        world.call(Request::Batch(put), CALL_TIMEOUT)?;
+        world.run_for(Duration::from_millis(seed))?;
+        world.cluster.pause(paused);
+        world.run_for(30 * SECOND)?;
+        world.cluster.resume_machine(paused, 30 * SECOND);
+        let request = at_home(&world, Batch::new().expect(there, Expect::Absent).put(here, ""));
+        let answer = world.call(request, CALL_TIMEOUT)?;
+        assert!(matches!(answer, Response::Final(Ok(_))), "seed {seed}: {answer:?}");
+    }
+    Ok(())
+}
