@@ -7,7 +7,6 @@
 //! needs, and changes none of Raft's state.
 //!
 //! A round also checks a partition's leader's time, which stands still while its machine is paused.
-//! See `journal/bugs/bug-160-woken-leader.md`.
 //!
 //! A client can also collect the terms itself. See `journal/one-round-trip-reads.md`.
 

@@ -1,7 +1,7 @@
 //! The one clock that all of a node's workers share.
 //!
 //! Linux's monotonic clock stands still while the machine is suspended, so this adds that time. A
-//! node then wakes as if only its process had been stopped. See `journal/bugs/bug-413-all-machines-paused.md`.
+//! node then wakes as if only its process had been stopped.
 
 use std::fs::read_to_string;
 use std::sync::atomic::AtomicI64;
