@@ -60,7 +60,9 @@ keys with the ordered index, so a table that keeps its order for good would need
   That also waits until expired rows are deleted, so no snapshot has a row that had expired when its scan began.
 - A snapshot has a lease. The node that serves a page renews it on all partitions once half has passed, so a client
   sends nothing but pages, and a short scan logs no renewal. Counting readers was rejected: one that dies never leaves.
-- A replica drops snapshots once their old rows take more memory than the tables do, or at once near the node's limit.
+- A replica drops snapshots once their old rows take more memory than one snapshot would if every row were replaced, or
+  at once near the node's limit. The first bound was the table's own size. But a small row takes three times as much as
+  an old row, so a program that rewrote each row as it scanned would have lost its snapshot partway.
 
 ## One partition
 
@@ -70,3 +72,20 @@ intent may have been acknowledged and not yet resolved, while a still later batc
 all the intents that go on to commit fails too, since another partition can order a batch before one that voted here
 earlier. If writers leave no such moment, the leader holds back the Prepares for those keys, under the same rule of
 rest. This snapshot is not logged, so that listing a merchant's rows writes nothing, and it ends with its leader.
+
+## What testing found
+
+- The simulator's check at first passed 300 seeds, and then caught none of eight planted faults. Its transfers had no
+  request IDs, so all were refused and every scan was of an empty table. It now requires that some committed, and it
+  catches each of the eight within 15 seeds. Among them are a Take with no check of the log's end, and a snapshot of one
+  partition that waits only for earlier intents. Both tear no batch, and fail only the test of one instant.
+- A count sometimes expired a few seconds after a restart, with no fault. A replica on probation skipped the Take, as
+  it does a backup's Cut, and was then handed the leadership. It now keeps it.
+- In ten scenarios of the fault suite, 192 scans were exact and 6 ended in an error.
+
+A scan still expires if a replica that restarted after the cut becomes leader. That leader could fetch the page from a
+replica that has the snapshot. It is not built.
+
+The cost to the main job's p99 was tried only on a machine that missed the limit with no export. There it did worse with
+exports, at 538 ms against 117, but the machine's load doubled between the two runs. An export of 2 million rows of 667
+bytes took 32 s.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use kore_model::{SnapshotId, SnapshotReport, TableId, Version, limits};
+use kore_model::{SnapshotId, SnapshotReport, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::intent::IntentState;
@@ -77,8 +77,8 @@ struct LateWrite {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SnapshotMemory {
     pub bytes: usize,
-    /// The most that their tables have taken, now or when a snapshot was taken.
-    pub table_bytes: usize,
+    /// Enough for one snapshot of each table, even if every row is replaced by one with another key.
+    pub allowance: usize,
     /// Some of `bytes` belongs to dropped snapshots, and is being freed.
     pub is_collecting: bool,
 }
@@ -205,7 +205,7 @@ impl Partition {
         for table in tables.into_iter().filter_map(|id| self.tables.get(&id)) {
             let Some(old) = table.old_rows() else { continue };
             memory.bytes += old.bytes();
-            memory.table_bytes += table_memory(table).max(old.table_bytes);
+            memory.allowance += old.copy_bytes + table.copy_bytes();
             memory.is_collecting |= old.is_collecting();
         }
         memory
@@ -264,7 +264,7 @@ impl Partition {
         let table = self.tables.get_mut(&table)?;
         self.snapshots.last_mark.0 += 1;
         let (mark, rows, stored_bytes) = (self.snapshots.last_mark, table.len(), table.bytes());
-        table.mark(mark, table_memory(table));
+        table.mark(mark);
         Some(Snapshot { mark, rows, stored_bytes, late_rows: BTreeMap::new(), late_bytes: 0 })
     }
 
@@ -313,15 +313,42 @@ pub(crate) fn writes_to(
     })
 }
 
-fn table_memory(table: &Table) -> usize {
-    limits::memory_bytes(table.bytes() as u64, table.len() as u64) as usize
-}
-
 fn delta_of(change: ChangeRef) -> Option<i64> {
     match change {
         ChangeRef::Add(add) | ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => {
             Some(add.delta)
         }
         ChangeRef::Put { .. } | ChangeRef::Delete => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::PartitionId;
+
+    use super::*;
+
+    /// A program may scan a table and rewrite each row as it goes. A small row takes several times
+    /// more memory as an old row than in its table.
+    #[test]
+    fn one_snapshot_stays_within_its_allowance_while_every_row_is_replaced() {
+        let (mut partition, id) = (Partition::new(PartitionId(0), Duration::ZERO), TableId(1));
+        let put = |partition: &mut Partition, number: u64| {
+            let (key, version) = (&number.to_be_bytes(), Version(number));
+            let row = RowRef { key, version, expires: None, value: b"1" };
+            partition.tables.entry(id).or_default().put(row);
+        };
+        (0..1000).for_each(|number| put(&mut partition, number));
+        partition.take_local_snapshot((SnapshotId(0), id));
+        for number in 0..1000_u64 {
+            partition.tables.entry(id).or_default().delete(&number.to_be_bytes());
+            put(&mut partition, number + 1000);
+            let SnapshotMemory { bytes, allowance, .. } = partition.snapshot_memory([id]);
+            assert!(bytes <= allowance, "{bytes} bytes after {number} rows");
+        }
+
+        partition.drop_snapshot((SnapshotId(0), id));
+        while partition.collect_old_rows(id, 100).is_some() {}
+        assert!(partition.tables[&id].old_rows().is_none());
     }
 }

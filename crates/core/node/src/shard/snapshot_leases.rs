@@ -1,8 +1,8 @@
 //! Bounds the table snapshots of one replica in time and in memory.
 //!
 //! A snapshot is dropped when its lease runs out, or when the rows kept for all of them take more
-//! memory than their tables. Those that would expire soonest go first, because nobody has read them
-//! lately. See `journal/table-snapshots.md`.
+//! memory than one snapshot could need. Those that would expire soonest go first, because nobody
+//! has read them lately. See `journal/table-snapshots.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -84,7 +84,7 @@ impl SnapshotLeases {
         let floor = FLOOR_BYTES / cx.state.map.settings.partitions as usize;
         let limit = match cx.is_short_of(cx.id(), Resource::Memory) {
             true => floor / SCARCE_DIVISOR,
-            false => floor + memory.table_bytes,
+            false => floor + memory.allowance,
         };
         // What is being freed may be enough, unless the writers are outrunning that.
         let is_over = memory.bytes > if memory.is_collecting { 2 * limit } else { limit };

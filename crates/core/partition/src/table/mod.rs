@@ -127,11 +127,17 @@ impl Table {
         self.order.is_none()
     }
 
-    /// Keeps the rows as they now are, under this mark. The table now takes `table_bytes` of memory.
-    pub fn mark(&mut self, mark: Mark, table_bytes: usize) {
+    /// Keeps the rows as they now are, under this mark.
+    pub fn mark(&mut self, mark: Mark) {
+        let copy_bytes = self.copy_bytes();
         let old = self.old_rows.get_or_insert_default();
         old.add_mark(mark);
-        old.table_bytes = old.table_bytes.max(table_bytes);
+        old.copy_bytes = old.copy_bytes.max(copy_bytes);
+    }
+
+    /// The memory that its rows would take as old rows.
+    pub fn copy_bytes(&self) -> usize {
+        self.bytes() + self.len() * old_rows::ENTRY_BYTES
     }
 
     pub fn old_rows(&self) -> Option<&OldRows> {

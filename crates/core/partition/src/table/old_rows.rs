@@ -15,7 +15,7 @@ use super::order::{KeyRange, OrderedKey};
 use super::row::RowRef;
 
 /// About what the tree and the allocator add to a saved row's key and value.
-const ENTRY_BYTES: usize = 160;
+pub(super) const ENTRY_BYTES: usize = 160;
 
 /// Orders a partition's snapshots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,8 +38,8 @@ pub(crate) struct OldRows {
     marks: BTreeSet<Mark>,
     keys: BTreeMap<OrderedKey, History>,
     bytes: usize,
-    /// The most memory that the table had when a mark was added.
-    pub table_bytes: usize,
+    /// The highest [`super::Table::copy_bytes`] at any mark.
+    pub copy_bytes: usize,
     /// Whether a mark has been removed since the last pass of [`Self::collect`] began.
     has_garbage: bool,
     /// The last key that the pass under way has visited.
