@@ -72,7 +72,7 @@ Each pair ran at the same time on the two halves of a VM, with `--pin`, and the 
 
 | | figure | with | without | |
 |---|---|--:|--:|---|
-| The allocator's thread cache, at 35,000 | CPU | 226, 225, 251, 259 | 237, 224, 259, 259 | Kept, for about 2%. |
+| The allocator's thread cache, at 35,000 | CPU | 226, 225, 251, 259 | 237, 224, 259, 259 | Kept, for about 2%. Later deleted: two pairs of four showed no gain, for 175 lines with `unsafe`. |
 | The second Protobuf codec, at 35,000 | CPU | 231, 219, 254, 252 | 240, 225, 259, 253 | Kept, for about 2%, and 3% in the client. |
 | Partition migration, at 45,000 with `--hot-share 80` | p99 | 19.6, 18.4, 25.5, 24.9 | 22.7, 21.7, 23.9, 18.3 | No gain. Not yet removed. |
 

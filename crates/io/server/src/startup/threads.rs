@@ -98,7 +98,7 @@ pub fn start(
             }
             replayed.wait();
             let task = WorkerTask::start(driver, peers.node.inbox(id), &peers, api);
-            kore_heap::with_thread_cache(|| EventLoop::new(id.0, poller, pool, out).run(task))
+            EventLoop::new(id.0, poller, pool, out).run(task)
         })?;
     }
     replay.broadcast(wal.replay().map(|chunk| chunk.unwrap_or_else(|error| halt(error))));

@@ -74,7 +74,7 @@ impl Executor {
         let cores = cores.to_vec();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             keep_to(&cores);
-            _ = kore_heap::with_thread_cache(|| runtime.block_on(stopped));
+            _ = runtime.block_on(stopped);
         })?;
         Ok(Self { runtime: handle, running: Some((stop, thread)) })
     }
