@@ -165,6 +165,11 @@ impl Message {
         if let Self::Raft(message) = self { message.snapshot.as_deref() } else { None }
     }
 
+    /// Whether this is a snapshot that we need install only if it frees room.
+    pub fn is_offer(&self) -> bool {
+        matches!(self, Self::Raft(message) if message.context == super::room::OFFER)
+    }
+
     /// The size of the state, if this message asks us to install a snapshot.
     pub fn snapshot_bytes(&self) -> Option<usize> {
         let Self::Raft(message) = self else { return None };

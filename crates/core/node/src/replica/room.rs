@@ -28,6 +28,9 @@ const NEEDED_TTL: Duration = Duration::from_millis(500);
 const FEW_ENTRIES: u64 = 32;
 const FEW_ENTRIES_BYTES: usize = 8 << 10;
 
+/// Marks a snapshot that its receiver can do without, because the leader may still have the entries.
+pub(super) const OFFER: &[u8] = b"offer";
+
 /// How a replica stands with its node's limits. It is sent apart from the eligibility, because a
 /// replica that has restarted is on probation for as long as it is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +154,7 @@ impl RaftGroup {
                 (MessageType::MsgSnapshot, follower.0.into(), self.raft.term);
             let mut message = eraftpb::Message { msg_type, to, term, ..Default::default() };
             message.set_snapshot(self.raft.store().snapshot_meta().into());
+            message.set_context(OFFER.into());
             self.send_raft([message], cx);
         }
     }

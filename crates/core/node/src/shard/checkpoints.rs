@@ -78,9 +78,13 @@ impl PartitionReplica {
 
     /// Whether we may install a snapshot of this size. It must fit within the memory limit or free a
     /// tenth of our state, and at the disk limit it must free disk.
-    pub fn has_room_for_state(&self, bytes: usize, cx: &Context) -> bool {
+    pub fn has_room_for_state(&self, bytes: usize, is_offer: bool, cx: &Context) -> bool {
+        // An offer may arrive just as we pass the limit for a leader that needs us. Its entries are
+        // then far quicker.
+        let must_free_disk =
+            self.raft.is_held_by_disk_limit(cx) || is_offer && cx.state.is_at_disk_limit;
         self.has_memory_for_state(bytes, cx)
-            && (!self.raft.is_held_by_disk_limit(cx) || self.exceeds_by_a_tenth(bytes, cx))
+            && (!must_free_disk || self.exceeds_by_a_tenth(bytes, cx))
     }
 
     pub fn has_memory_for_state(&self, bytes: usize, cx: &Context) -> bool {

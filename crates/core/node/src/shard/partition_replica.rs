@@ -133,7 +133,10 @@ impl PartitionReplica {
             self.oversized_snapshot = (!fits).then(|| snapshot.applied.index());
         }
         let must_wait = match message.snapshot() {
-            _ if message.snapshot_bytes().is_some_and(|it| !self.has_room_for_state(it, cx)) => {
+            _ if message
+                .snapshot_bytes()
+                .is_some_and(|it| !self.has_room_for_state(it, message.is_offer(), cx)) =>
+            {
                 true
             }
             Some(snapshot) => !self.prepare_to_install_snapshot(snapshot, permits, cx),

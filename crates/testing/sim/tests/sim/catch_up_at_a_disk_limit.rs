@@ -167,9 +167,7 @@ fn deletes_commit_with_one_replica_cut_from_its_leader_and_one_at_its_disk_limit
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
 
     story.world.cluster.network.heal();
-    story.world.run_for(A_MOMENT)?;
-    story.run_until("C is whole", |story| !story.replica(story.c).restoring)?;
-    story.world.run_for(9 * A_MOMENT)?;
+    story.world.run_for(10 * A_MOMENT)?;
     story.write(3)?;
     story.world.recover_and_judge()
 }
