@@ -123,7 +123,9 @@ class Client:
         while (entries := self._loop.run(next_page())) is not None:
             yield from entries
 
-    def count(self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, live: bool = False) -> TableSize:
+    def count(
+        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, live: bool = False
+    ) -> TableSize:
         return self._loop.run(self._client.count(table, prefix, routing_key=routing_key, live=live))
 
     def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> Tail:
