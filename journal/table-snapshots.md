@@ -81,7 +81,7 @@ rest. This snapshot is not logged, so that listing a merchant's rows writes noth
   partition that waits only for earlier intents. Both tear no batch, and fail only the test of one instant.
 - A count sometimes expired a few seconds after a restart, with no fault. A replica on probation skipped the Take, as
   it does a backup's Cut, and was then handed the leadership. It now keeps it.
-- In ten scenarios of the fault suite, 192 scans were exact and 6 ended in an error.
+- In two runs of the fault suite, of 10 and 12 scenarios, 502 scans were exact, 22 ended in an error, and none was wrong.
 
 A scan still expires if a replica that restarted after the cut becomes leader. That leader could fetch the page from a
 replica that has the snapshot. It is not built.
