@@ -180,7 +180,9 @@ impl Partition {
     pub(crate) fn retime(&mut self, Retime { basis, time, since, older_ms, newer_ms }: Retime) {
         let doubt = self.time_basis().and_then(|basis| basis.doubt);
         let made_up_ms = if doubt.is_some() { newer_ms } else { newer_ms.saturating_sub(older_ms) };
-        let until = time.latest.max(self.highest_time());
+        // A time that is set back here does not count, but one that was set back before does.
+        let set_back_from = self.timeline.unwrap_or_default().set_back_from;
+        let until = time.latest.max(if older_ms < 0 { set_back_from } else { self.highest_time() });
         let made_up = &mut self.set_basis(basis, time, older_ms).skipped;
         if made_up_ms > 0 {
             let total =
