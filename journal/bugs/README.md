@@ -160,7 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-153-copy-delayed-past-its-id](bug-153-copy-delayed-past-its-id.md) | A copy that is delayed past its chosen ID's time was applied again. | Each copy has a date, and an old one is not run. | Fixed. |
 | [bug-160-woken-leader](bug-160-woken-leader.md) | A leader that woke from a pause used its old time for about 0.3 s. | A follower checks the time before it is used. | Fixed. |
 | [bug-161-lifetimes-that-grow](bug-161-lifetimes-that-grow.md) | A pause or a stop prolonged lifetimes that began before it. | Followers vouch for a leader's time, a counter's version says how old its lifetime is, and a restore keeps the doubt. | Fixed. |
-| [bug-162-paused-majority](bug-162-paused-majority.md) | A majority that is paused together confirms its own old time. | The next leader moves its lifetimes. It can still show an expired key as it wakes. | Open. |
+| [bug-162-paused-majority](bug-162-paused-majority.md) | A majority that is paused together confirms its own old time. | The next leader moves its lifetimes. It can still show an expired key as it wakes. | What is left is an assumption of `one-rule-for-time`. |
 | [bug-163-backlog-without-a-log](bug-163-backlog-without-a-log.md) | A replica whose log was damaged kept a full backlog, and never caught up. | A backlog goes with its log. | Fixed. |
 | [bug-170-one-down-and-one-full](bug-170-one-down-and-one-full.md) | With one node down and one at its disk limit, even deletes timed out. | Once a replica is at its disk limit, a replica that is down counts as having no room. | Fixed. |
 | [bug-171-transfer-fills-its-sender](bug-171-transfer-fills-its-sender.md) | A slow transfer kept its sender's file from being rewritten. | A peer pins no file on a node near its limit. | Fixed. |
@@ -249,27 +249,27 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-326-leap-taken-for-a-stop](bug-326-leap-taken-for-a-stop.md) | Replicas that were off while the time was set forward expired their keys by the leap. | A log in doubt goes by the same sums. | Fixed. |
 | [bug-327-tie-taken-for-a-leap-back](bug-327-tie-taken-for-a-leap-back.md) | A paused node's vote made a leap back of accepted clocks, and lifetimes ended early. | The leap goes by the furthest clock. | Fixed. |
 | [bug-330-copied-time-outvotes](bug-330-copied-time-outvotes.md) | Machines that took their time from a paused one outvoted those that had run. | A copied time has no vote against a later one. | Fixed. |
-| [bug-331-time-of-a-paused-machine](bug-331-time-of-a-paused-machine.md) | A paused machine's time prevails if no other node has run without a break. | Save the reasons to doubt a time, and let a steady time win a tie. | Open in part. |
-| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that reboots with wrong clocks overrules the nodes that ran on. | Wait 3 s for them, with no time at all. | Open in part. |
+| [bug-331-time-of-a-paused-machine](bug-331-time-of-a-paused-machine.md) | A paused machine's time prevails if no other node has run without a break. | Save the reasons to doubt a time, and let a steady time win a tie. | What is left is an assumption of `one-rule-for-time`. |
+| [bug-328-stop-believed-too-soon](bug-328-stop-believed-too-soon.md) | A majority that reboots with wrong clocks overrules the nodes that ran on. | Wait 3 s for them, with no time at all. | Fixed by `one-rule-for-time`. |
 | [bug-329-abort-of-an-old-id](bug-329-abort-of-an-old-id.md) | While a stop was in doubt, a batch whose ID was too old could get an abort. | It waits, as it would to commit. | Fixed. |
 | [bug-370-tie-that-wrong-clocks-decide](bug-370-tie-that-wrong-clocks-decide.md) | With one node paused and one down, wrong wall clocks let keys outlive their TTLs. | Either wall clock, or the gap between them, can show the pause. | Fixed. |
 | [bug-371-slow-clock-hid-a-second-stop](bug-371-slow-clock-hid-a-second-stop.md) | With a node down, one slow clock hid a second stop, and keys outlived their TTLs. | Either bound of the stop can show it. | Fixed. |
 | [bug-373-pause-at-the-end-of-a-doubt](bug-373-pause-at-the-end-of-a-doubt.md) | Keys outlived their TTLs if a doubt ended just as their paused leader woke. | The leap that ends a doubt is checked for a gap too. | Fixed. |
 | [bug-372-doubt-below-version-3](bug-372-doubt-below-version-3.md) | The fix of 328 let an older cluster show expired keys while a node stayed down. | That fix was undone. | Fixed. |
-| [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | A scan says so, and an export fails. No more is possible. | Open in part. |
+| [bug-410-expiry-in-doubt](bug-410-expiry-in-doubt.md) | A row that is put while a stop is in doubt says too early a time. | A scan says so, and an export fails. No more is possible. | What is left is an assumption of `one-rule-for-time`. |
 | [bug-411-bounds-that-swap](bug-411-bounds-that-swap.md) | A clock that was fast and then slow hid a second stop. | Bounds that are apart may hide one. | Fixed. |
 | [bug-412-fast-clock-hid-a-pause](bug-412-fast-clock-hid-a-pause.md) | A fast clock hid a pause at the end of a doubt. | A jump of a peer's clock shows it. | Fixed. |
-| [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | Count a suspension, and let an operator say that there was a pause. | Open in part. |
+| [bug-413-all-machines-paused](bug-413-all-machines-paused.md) | A pause of all machines together counts towards no lifetime. | Count a suspension, and let an operator say that there was a pause. | What is left is an assumption of `one-rule-for-time`. |
 | [bug-495-events-aged-by-a-pause](bug-495-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by that pause. | A replica ages an event from when it first had it. | Open after a restart or a snapshot. |
 | [bug-497-starts-that-differ](bug-497-starts-that-differ.md) | A Kafka consumer with a rack looped at a deleted offset, and a reader failed if replicas' starts differed. | The leader redirects only for an offset that it has. A replica reads from a peer what it has deleted. | Fixed. |
 | [bug-510-doubt-of-a-lost-history](bug-510-doubt-of-a-lost-history.md) | A doubt in a history that was lost stopped a replica's retention. | It gives up that history's clock with its events. | Fixed. |
 | [bug-511-end-of-a-lagging-peer](bug-511-end-of-a-lagging-peer.md) | A page that was read from a lagging peer ended before acknowledged events. | It ends no earlier than the serving replica does. | Fixed. |
-| [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A follower checks the time before every entry, and a leader waits out a tie. | Open if a majority is paused, or a paused machine's time prevails. |
+| [bug-496-commit-time-after-a-pause](bug-496-commit-time-after-a-pause.md) | An event that is stamped just after a pause has too early a commit time. | A follower checks the time before every entry, and a leader waits out a tie. | What is left is an assumption of `one-rule-for-time`. |
 | [bug-470-events-aged-by-a-stop](bug-470-events-aged-by-a-stop.md) | An event that is stamped just after a reboot is aged by the stop before it. | Retention goes by what the partition's log knows of its doubts. | Fixed. Events may be kept longer after a doubt. |
 | [bug-471-events-aged-by-a-pause](bug-471-events-aged-by-a-pause.md) | An event that is stamped just after a pause is aged by it. | Retention allows for the node's last pause, and for those in the log. | Fixed. Events may be kept longer after a pause. |
 | [bug-414-pause-before-a-stop](bug-414-pause-before-a-stop.md) | `--after-pause` did nothing if all machines had rebooted since the pause. | The pause counts in a leap over a stop too. | Fixed. |
 | [bug-540-pause-that-no-lead-shows](bug-540-pause-that-no-lead-shows.md) | It also did nothing if the clocks had no lead before the stop. | The whole leap may then be the pause. | Fixed. |
-| [bug-541-pause-taken-for-a-stop](bug-541-pause-taken-for-a-stop.md) | A reboot that puts slow clocks right makes a short stop seem longer. | None. | Open. |
+| [bug-541-pause-taken-for-a-stop](bug-541-pause-taken-for-a-stop.md) | A reboot that puts slow clocks right makes a short stop seem longer. | None. | Fixed by `one-rule-for-time`. |
 | [bug-545-lead-taken-for-the-pause](bug-545-lead-taken-for-the-pause.md) | `--after-pause` took any lead of the clocks before a stop for the whole pause. | Ignore the lead, and wait for the whole leap. | Fixed. |
 | [bug-245-past-the-memory-limit](bug-245-past-the-memory-limit.md) | A follower that was past its memory limit never learned of deletes. | It may load as much as it will free. | Fixed. |
 | [bug-246-needed-but-held](bug-246-needed-but-held.md) | With one link cut, a follower at its disk limit did not help deletes to commit. | It reports the partition as full. | Fixed. |
@@ -286,13 +286,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-286-trickle-holds-writes](bug-286-trickle-holds-writes.md) | A transfer that slowed to a trickle held up a partition's writes. | It must keep half of its last rate. | Fixed. |
 | [bug-287-waits-for-memory-unsaid](bug-287-waits-for-memory-unsaid.md) | The status did not say that a follower waited for memory. | It says so. | Fixed. |
 | [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
-| [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Open. |
+| [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Fixed by `one-rule-for-time`. |
 | [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None. | Open. |
 | [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None. | Open. |
 | [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Fixed. |
 | [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
 | [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | A bucket of their own. | Fixed. |
-| [bug-590-old-id-behind-slow-clocks](bug-590-old-id-behind-slow-clocks.md) | A batch can run after its ID's window, if all machines reboot with their clocks behind. | None. | Open. |
+| [bug-590-old-id-behind-slow-clocks](bug-590-old-id-behind-slow-clocks.md) | A batch can run after its ID's window, if all machines reboot with their clocks behind. | None. | What is left is an assumption of `one-rule-for-time`. |
 | [bug-591-cut-after-a-truncation](bug-591-cut-after-a-truncation.md) | A replica whose log was truncated after a restart keeps no state for a backup, which can then give up. | None. A restart ends it. | Fixed. |
 | [bug-592-late-first-copy-unjudged](bug-592-late-first-copy-unjudged.md) | The simulator missed a batch that arrived during its last read. | It asks for that outcome too. | Fixed. |
 | [bug-593-waste-takes-the-room](bug-593-waste-takes-the-room.md) | Fast overwrites can take the room that is kept for a rewrite, and the node then cannot free its waste. | None. A larger disk ends it. | Fixed. |

@@ -63,3 +63,5 @@ It held only that request, so one client's clock harmed no other. In the simulat
 - **HTTP, plain gRPC and Kafka have no date,** and the node that forwards for them may be a paused one. Nor has a client that first connects to a woken node.
 
 So it would need a second clock in four libraries, slow some clients for good, and leave the bug open on every other path. It was dropped.
+
+[One rule for time](../one-rule-for-time.md) ends nothing early here. The lateness that is left is a stated assumption.

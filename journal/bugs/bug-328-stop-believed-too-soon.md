@@ -31,3 +31,5 @@ whole cluster then began with a doubt, though all clocks were right. A key that 
 A wait before the doubt would leave both faults wherever one machine is slow to boot. That is far more common than a majority of wrong clocks, so the change was undone.
 
 The test of what remains is `nor_while_the_nodes_that_ran_on_are_cut_off`, which is expected to fail.
+
+Fixed by [one rule for time](../one-rule-for-time.md).

@@ -46,3 +46,5 @@ To go by the later time would end lifetimes early in the second run, which canno
 So lifetimes end by the earlier time. If a majority has gone by that, and a node with the right time later prevails, the lifetimes that began meanwhile end early. Those nodes have no sign of a pause, as in [bug 162](bug-162-paused-majority.md).
 
 The test of what remains is `machines_that_boot_in_turn_after_a_pause_prolong_no_key`, which is expected to fail.
+
+[One rule for time](../one-rule-for-time.md) ends nothing early here. The lateness that is left is a stated assumption.

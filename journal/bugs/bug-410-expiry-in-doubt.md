@@ -21,3 +21,5 @@ Retention [allows for that](bug-470-events-aged-by-a-stop.md). `an_event_that_co
 
 **Test.** `so_does_one_that_is_put_while_a_stop_is_in_doubt`, in `sim/tests/sim/clocks_after_a_stop.rs`, is expected to fail. The tests of the fix are `a_scan_says_so_if_its_rows_expire_by_a_time_in_doubt`,
 and `a_row_is_not_exported_with_a_time_by_which_an_import_would_end_it` on real processes.
+
+Fixed for synchronised clocks by [one rule for time](../one-rule-for-time.md). Without them it is a stated assumption.

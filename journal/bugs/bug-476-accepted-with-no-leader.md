@@ -12,3 +12,5 @@ as much of the time since the last entry as no replica has measured. Their rows 
 **What is left to try.** Each node could keep the pauses that it has found across an epoch, moved by the leap, and a new leader could ask the nodes that ran on.
 
 **Test.** `accepting_the_clocks_while_a_partition_has_no_leader_delays_no_expiry`, in `sim/tests/sim/clocks_accepted.rs`, is expected to fail. It first shows that the same outage delays nothing without the command.
+
+Fixed by [one rule for time](../one-rule-for-time.md).

@@ -58,3 +58,5 @@ The paused machines are [a majority of the partition](bug-162-paused-majority.md
 The first lasts until heartbeats have spread the time, which takes about 0.3 s if the other nodes can be heard. The second can last long. The nodes cannot wait for the others, as those may have failed.
 
 The test is `commit_time_is_right_after_leader_and_follower_are_paused`, which is expected to fail.
+
+This is now a stated assumption of [one rule for time](../one-rule-for-time.md).

@@ -11,3 +11,5 @@ After a longer stop, that flag [keeps the lifetimes](bug-540-pause-that-no-lead-
 **Why it is not fixed.** The nodes read the same as after a true stop of 25 s. To doubt every stop would make each short power cut wait for an operator.
 
 **Test.** `nor_if_that_pause_and_the_stop_are_short`, in `sim/tests/sim/clocks_outvoted.rs`, is expected to fail. It first shows that the same stop ends nothing early without the pause.
+
+Fixed by [one rule for time](../one-rule-for-time.md).

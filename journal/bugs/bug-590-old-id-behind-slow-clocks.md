@@ -13,3 +13,5 @@ since cluster time goes on from where it stopped. That was the case in two of th
 The IDs that are dated before the stop, as in 70117721, could wait, which would narrow the bug. That has not been tried. It would hold up the retries that follow even the shortest such stop.
 
 **Test.** `nor_is_an_old_id_run_if_the_clocks_come_back_behind`, in `sim/tests/sim/clocks_after_a_stop.rs`, is expected to fail. Its ID is dated during the stop.
+
+This is now a stated assumption of [one rule for time](../one-rule-for-time.md).
