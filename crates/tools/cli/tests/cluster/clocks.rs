@@ -26,23 +26,36 @@ impl WallClock {
         Self::found_with(seconds_ahead, Kore::options(3)).await
     }
 
-    pub async fn found_with(seconds_ahead: i64, options: Options) -> Option<(Self, Kore)> {
-        let Some(library) = kore_local::libfaketime() else {
+    pub async fn found_with(seconds_ahead: i64, mut options: Options) -> Option<(Self, Kore)> {
+        let clock = Self::new(seconds_ahead)?;
+        // That file never exists, so the clock is unsynchronised whatever this machine's is.
+        options
+            .flags
+            .push(format!("--clock-sync-file={}", clock.0.path().join("synchronised").display()));
+        let kore = Kore::start_with(Options { env: clock.env(), ..options }).await;
+        until_all_are(&kore, ClockState::Following).await;
+        Some((clock, kore))
+    }
+
+    pub fn new(seconds_ahead: i64) -> Option<Self> {
+        if kore_local::libfaketime().is_none() {
             eprintln!("left out, because libfaketime is not installed");
             return None;
-        };
+        }
         let clock = Self(TempDir::new().unwrap());
         clock.set(seconds_ahead);
+        Some(clock)
+    }
+
+    /// What a process needs, to have this clock.
+    pub fn env(&self) -> Vec<(String, String)> {
         let env = [
-            ("LD_PRELOAD", library.display().to_string()),
-            ("FAKETIME_TIMESTAMP_FILE", clock.0.path().join("clock").display().to_string()),
+            ("LD_PRELOAD", kore_local::libfaketime().unwrap().display().to_string()),
+            ("FAKETIME_TIMESTAMP_FILE", self.0.path().join("clock").display().to_string()),
             ("FAKETIME_CACHE_DURATION", "1".into()),
             ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
         ];
-        let env = env.map(|(name, value)| (name.into(), value)).into();
-        let kore = Kore::start_with(Options { env, ..options }).await;
-        until_all_are(&kore, ClockState::Following).await;
-        Some((clock, kore))
+        env.map(|(name, value)| (name.into(), value)).into()
     }
 
     pub fn set(&self, seconds_ahead: i64) {
@@ -214,6 +227,9 @@ async fn a_restored_cluster_goes_on_with_the_old_cluster_s_time() {
         let client = backup::connect(&cluster).await;
         let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(0)));
         assert_eq!(client.fetch(fetch).await.unwrap().records().count(), 1);
+        // The old cluster's clocks were not synchronised, so nothing shows how long ago the backup was.
+        let accept = format!("cluster accept-clocks --yes --servers {}", cluster.address(0));
+        finish(&mut command(&accept)).text();
         assert!(client.get(key("claim")).await.unwrap().is_some());
         committed(client.commit_outcome(Batch::new().put(key("probe"), "done")).await);
     }

@@ -20,7 +20,11 @@ pub struct Dev {
 
 impl Dev {
     pub fn start(flags: &str, home: &Path) -> Self {
-        let mut dev = command(&format!("dev --json {flags}"));
+        Self::start_as(&mut Command::new(BINARY), flags, home)
+    }
+
+    pub fn start_as(dev: &mut Command, flags: &str, home: &Path) -> Self {
+        dev.args(["dev", "--json"]).args(flags.split_whitespace());
         dev.env("XDG_STATE_HOME", home).env("TMPDIR", home).current_dir(home);
         let mut process = dev.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut suggestions = Vec::new();
@@ -36,6 +40,12 @@ impl Dev {
         Self { process, nodes: ready["nodes"].as_array().unwrap().clone(), suggestions }
     }
 
+    /// As Ctrl-C does.
+    pub fn stop(mut self) {
+        kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();
+        assert!(self.process.wait().unwrap().success());
+    }
+
     fn is_listening(&self) -> bool {
         self.nodes.iter().any(|node| TcpStream::connect(node["address"].as_str().unwrap()).is_ok())
     }
@@ -49,7 +59,7 @@ impl Drop for Dev {
 }
 
 /// From another directory, and with no address.
-fn run(line: &str, home: &Path) -> Finished {
+pub fn run(line: &str, home: &Path) -> Finished {
     finish(command(line).arg("--timeout=60s").env("XDG_STATE_HOME", home).current_dir("/"))
 }
 

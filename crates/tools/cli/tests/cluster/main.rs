@@ -47,6 +47,7 @@ mod memory;
 mod outages;
 mod outcomes;
 mod random;
+mod reboots;
 mod recovery;
 mod refused_connections;
 mod request_ids;
