@@ -9,9 +9,9 @@ use kore_model::{
 
 use super::history::Operation;
 use super::{History, Judgement, OperationId, require};
-use crate::{Time, wall_clock};
+use crate::{Shape, Time, wall_clock};
 
-/// How long an ID or a key may outlive its time, because that is uncertain. Wrong clocks add nothing.
+/// How long an ID or a key may outlive its time, because that is uncertain.
 pub(super) const LAG_MAX: Duration = Duration::from_millis(1020);
 
 pub fn check(history: &History) -> Judgement {
@@ -68,7 +68,12 @@ fn check_age(
         RequestId::Chosen { .. } => None,
     };
     let decided = operation.committed_by().or(operation.final_outcome.as_ref().map(|it| it.0));
-    let unseen = history.lags.unseen(decided.unwrap_or_default());
+    let (decided, Shape { wrong_clock, clock_jumps, .. }) =
+        (decided.unwrap_or_default(), history.shape);
+    // While a stop is in doubt, only the wall clocks can say that the window closed in it.
+    let in_doubt =
+        (wrong_clock || clock_jumps).then(|| history.lags.in_doubt(Time::ZERO..=decided));
+    let unseen = history.lags.unseen(decided) + in_doubt.unwrap_or_default();
     let may_be_closed =
         |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.shape.skew() >= closes);
     let is_closed =
