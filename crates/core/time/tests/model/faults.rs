@@ -1,0 +1,111 @@
+//! What goes wrong in a run.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::machine::{Ntp, Power};
+use crate::world::{Verdict, World};
+
+/// Long enough for the nodes to find each other, and to save what they have found.
+pub const CALM: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Faults {
+    /// Any faults of one machine, lies included, and then calm.
+    OfAMinority,
+    /// All machines lose power, with right clocks.
+    Stops,
+    /// Any faults of any machines, whose kernels admit it when their clocks are wrong.
+    Any,
+    AnyWithLies,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Set(Power),
+    Isolate,
+    Jump(i64),
+    LoseDisk,
+    Heal,
+    /// It wakes or boots, and its wall clock stays wrong.
+    Wake,
+}
+
+impl World {
+    pub fn inflict(&mut self, faults: Faults) -> Verdict {
+        let victim = self.rng.random_range(0..3);
+        match faults {
+            Faults::OfAMinority => {
+                let ntp = std::mem::replace(&mut self.machines[victim].ntp, Ntp::Lying);
+                (0..3).try_for_each(|_| self.strike(&[victim]))?;
+                self.machines[victim].ntp = ntp;
+            }
+            Faults::Stops => {
+                for fault in [Fault::Set(Power::Off), Fault::Heal] {
+                    for machine in (0..3).map(|it| (victim + it) % 3) {
+                        self.apply(fault, machine);
+                        self.run_a_while(1500)?;
+                    }
+                    self.run_a_while(15_000)?;
+                }
+                return Ok(());
+            }
+            Faults::Any | Faults::AnyWithLies => {
+                let victims = [victim, (victim + 1) % 3, (victim + 2) % 3];
+                let count = self.rng.random_range(1..=3);
+                return self.strike(&victims[..count]);
+            }
+        }
+        self.heal()
+    }
+
+    pub fn heal(&mut self) -> Verdict {
+        (0..3).for_each(|machine| self.apply(Fault::Heal, machine));
+        self.run_for(CALM)
+    }
+
+    fn strike(&mut self, victims: &[usize]) -> Verdict {
+        let fault = match self.rng.random_range(0..16) {
+            0..3 => Fault::Set(Power::Paused),
+            3..5 => Fault::Set(Power::Off),
+            5 => Fault::Set(Power::Idle),
+            6 => Fault::Isolate,
+            7 => Fault::Jump(self.rng.random_range(-15_000..15_000)),
+            8 => Fault::Jump(self.rng.random_range(-9_000_000..9_000_000)),
+            9 if victims.len() == 1 => Fault::LoseDisk,
+            9..12 => Fault::Wake,
+            _ => Fault::Heal,
+        };
+        victims.iter().for_each(|&machine| self.apply(fault, machine));
+        self.run_a_while(12_000)
+    }
+
+    fn apply(&mut self, fault: Fault, index: usize) {
+        let others = self.machines.iter().enumerate().filter(|&(at, _)| at != index);
+        let is_spare =
+            others.clone().all(|(_, it)| it.entries == self.entries && it.time.is_some());
+        let machine = &mut self.machines[index];
+        match fault {
+            Fault::Set(Power::Off) => machine.power = Power::Off,
+            Fault::Set(power) if machine.power == Power::Running => machine.power = power,
+            Fault::LoseDisk if is_spare => machine.lose_disk(),
+            Fault::Set(_) | Fault::LoseDisk => return,
+            Fault::Isolate => machine.is_isolated = true,
+            Fault::Jump(error_ms) => machine.wall_error_ms = error_ms,
+            Fault::Wake => machine.start(),
+            Fault::Heal => {
+                (machine.is_isolated, machine.wall_error_ms) = (false, 0);
+                machine.start();
+            }
+        }
+        self.note(format!("{index} {fault:?}"));
+    }
+
+    /// Half the time it is brief, so that the next fault strikes before the nodes have agreed.
+    fn run_a_while(&mut self, most_ms: u64) -> Verdict {
+        let most_ms = if self.rng.random() { most_ms } else { most_ms / 12 };
+        let span = Duration::from_millis(self.rng.random_range(0..most_ms));
+        self.run_for(span)
+    }
+}

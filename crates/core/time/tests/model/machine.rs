@@ -1,0 +1,129 @@
+//! One machine: its clocks, its disk, and the node's part in the rule.
+
+use std::time::Duration;
+
+use kore_model::{Instant, Timestamp};
+use kore_time::{Checkers, ClockReport, ClusterClock, Heard, NodeTime, PeerClock, SavedClock};
+
+const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Power {
+    Running,
+    /// The process is down, and the machine's clocks run.
+    Idle,
+    /// The virtual machine is paused, with its clocks.
+    Paused,
+    Off,
+}
+
+/// What a kernel says of its wall clock.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ntp {
+    Absent,
+    /// It is synchronised whenever it is right.
+    Honest,
+    Lying,
+}
+
+pub struct Machine {
+    pub power: Power,
+    pub is_isolated: bool,
+    pub ntp: Ntp,
+    pub wall_error_ms: i64,
+    /// The time that the node last announced.
+    pub time: Option<NodeTime>,
+    pub checkers: Checkers,
+    /// How many of the log's entries it has.
+    pub entries: u64,
+    uptime: Duration,
+    boots: u64,
+    clock: ClusterClock,
+    saved: Option<SavedClock>,
+    is_founder: bool,
+    peers: [Option<(Instant, PeerClock)>; 3],
+}
+
+impl Machine {
+    pub fn new(ntp: Ntp) -> Self {
+        Self {
+            power: Power::Running,
+            is_isolated: false,
+            ntp,
+            wall_error_ms: 0,
+            time: None,
+            checkers: Checkers::new(Instant(0)),
+            entries: 0,
+            uptime: Duration::from_secs(60),
+            boots: 0,
+            clock: ClusterClock::default(),
+            saved: None,
+            is_founder: true,
+            peers: [None; 3],
+        }
+    }
+
+    pub fn instant(&self) -> Instant {
+        Instant(0) + self.uptime
+    }
+
+    pub fn wall(&self, now: Duration) -> Timestamp {
+        (EPOCH + now).moved(self.wall_error_ms)
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.power == Power::Running && !self.is_isolated
+    }
+
+    pub fn pass(&mut self, span: Duration) {
+        match self.power {
+            Power::Running | Power::Idle => self.uptime += span,
+            Power::Paused => self.wall_error_ms -= span.as_millis() as i64,
+            Power::Off => {}
+        }
+    }
+
+    pub fn start(&mut self) {
+        if self.power == Power::Off {
+            (self.boots, self.uptime) = (self.boots + 1, Duration::from_secs(20));
+        }
+        if matches!(self.power, Power::Off | Power::Idle) {
+            let (uptime, now) = (Some((self.boots, self.uptime)), self.instant());
+            self.clock =
+                self.saved.map(|it| ClusterClock::restore(it, uptime, now)).unwrap_or_default();
+            (self.time, self.checkers, self.peers) = (None, Checkers::new(now), [None; 3]);
+        }
+        self.power = Power::Running;
+    }
+
+    pub fn lose_disk(&mut self) {
+        (self.power, self.saved, self.entries, self.is_founder) = (Power::Off, None, 0, false);
+    }
+
+    /// A node saves its time as it sends a heartbeat.
+    pub fn heartbeat(&mut self, now: Duration) -> ClockReport {
+        self.saved = self.clock.save(Some((self.boots, self.uptime)), self.instant());
+        self.clock.report(self.wall(now), self.is_synchronised(), self.instant())
+    }
+
+    pub fn hear(&mut self, from: usize, report: ClockReport) {
+        let now = self.instant();
+        self.peers[from] = Some((now, report.read(now, now)));
+    }
+
+    pub fn update(&mut self, now: Duration) {
+        let instant = self.instant();
+        let recent = self.peers.iter().flatten().filter(|(read, _)| instant - *read < PEER_TIMEOUT);
+        let peers = Vec::from_iter(recent.map(|&(_, clock)| clock));
+        if !peers.is_empty() {
+            let wall = (self.wall(now), self.is_synchronised());
+            let heard = Heard { now: instant, wall, peers, voters: 3, nodes: 3 };
+            self.time = self.clock.update(&heard, || self.is_founder).or(self.time);
+        }
+    }
+
+    fn is_synchronised(&self) -> bool {
+        self.ntp == Ntp::Lying || self.ntp == Ntp::Honest && self.wall_error_ms == 0
+    }
+}
