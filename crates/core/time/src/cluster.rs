@@ -13,7 +13,7 @@ use crate::bounds::{ClockBounds, ClockReading};
 use crate::heartbeat::{AGREEMENT, Estimate, Source};
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, NodeTime,
-    StopLength, TOLERANCE, TimeBounds, millis,
+    StopLength, TOLERANCE, TimeBounds, millis, span,
 };
 
 /// Cluster time loses a millisecond in each of these periods while the wall clocks are a little behind.
@@ -165,19 +165,19 @@ impl ClusterClock {
         {
             (ours.elapsed, self.slewed) = (ours.elapsed.shift(-1), now);
         }
-        if ours.source != Source::Own || !are_fresh {
-            return;
-        }
         let synchronised = heard.agreed_walls(true).filter(|it| it.distance(date) <= TOLERANCE);
-        if let Some(walls) = synchronised.or(heard.majority_walls()) {
+        let is_vote_sound = ours.source == Source::Own && are_fresh;
+        if let Some(walls) = synchronised.or(heard.majority_walls()).filter(|_| is_vote_sound) {
             (ours.lead, ours.was_synchronised) =
                 (walls.earliest - date.latest, synchronised.is_some());
         } else {
-            // Machines may stop one by one. The last must still show that it has not been paused.
-            let expected = date.shift(millis(ours.lead));
-            ours.was_synchronised &= heard.wall.1 && heard.own_wall().distance(expected) <= GAP_MIN;
+            // Machines may stop one by one, or just after one has copied the time of a woken peer. Our own
+            // wall clock must then show that the time has fallen no further behind.
+            let ahead = heard.own_wall().ahead_of(date.shift(millis(ours.lead)));
+            ours.was_synchronised &= heard.wall.1 && ahead.abs() <= millis(GAP_MIN);
+            ours.lead += if ours.was_synchronised { span(ahead) } else { Duration::ZERO };
         }
-        let is_led = synchronised.is_some() && ours.lead >= STEP_MIN;
+        let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;
         self.led_since = self.led_since.or(Some(now)).filter(|_| is_led);
         if self.led_since.take_if(|since| now - *since >= STEP_WAIT).is_some() {
             ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
@@ -287,18 +287,37 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
             if before.source != Source::Floor
                 || floor.elapsed.earliest - before.elapsed.earliest > SLACK =>
         {
-            Estimate { elapsed: ClockBounds::exactly(floor.elapsed.earliest), ..floor }
+            Estimate {
+                elapsed: ClockBounds::exactly(floor.elapsed.earliest),
+                agreed: floor.agreed.max(before.agreed),
+                ..floor
+            }
         }
         (None, _) => before,
     };
     ours.leaps = leaps;
     // A majority has confirmed lifetimes by our old time. They began by a time that was behind, unless
     // a clock that overrules it was part of that majority.
-    let leap = ours.elapsed.earliest - before.elapsed.latest;
-    let mut ahead =
-        heard.times().filter(|it| it.elapsed.earliest - before.elapsed.latest > LEAP_MIN);
-    if leap > LEAP_MIN && ahead.all(|it| it.agreed + AGREEMENT_SPREAD < before.agreed) {
+    let was_in_majority = |it: &Estimate| it.agreed + AGREEMENT_SPREAD >= before.agreed;
+    let vouched = heard.times().filter(was_in_majority).map(|it| it.elapsed.latest);
+    let leap = ours.elapsed.earliest - vouched.fold(before.elapsed.latest, Ord::max);
+    if leap > LEAP_MIN {
         ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
+    }
+    if ours.source == Source::Floor {
+        // Lifetimes may have begun by the time of any node that a majority has not outlived, so each
+        // must show that it followed synchronised clocks.
+        let agreed = all.clone().map(|it| it.agreed).max().unwrap_or_default();
+        let end = |it: &Estimate| match it.source {
+            Source::Floor => it.stopped,
+            _ => it.elapsed.earliest.at(heard.now),
+        };
+        for last in
+            all.filter(|it| it.source > Source::Guess && end(it) + AGREEMENT_SPREAD >= agreed)
+        {
+            ours.was_synchronised &= last.was_synchronised;
+            (ours.lead, ours.stopped) = (ours.lead.max(last.lead), ours.stopped.max(last.stopped));
+        }
     }
     ours
 }

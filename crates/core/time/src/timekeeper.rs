@@ -78,7 +78,7 @@ impl Timekeeper {
             time: date.at(now),
             leaps,
             stop: node.stop,
-            unmeasured_ms: date.earliest.ahead_of(measured),
+            unmeasured_ms: date.latest.ahead_of(measured),
             stopped: node.ours.stopped,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.
