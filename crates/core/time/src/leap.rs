@@ -20,6 +20,8 @@ pub struct Leap {
     pub(crate) unmeasured_ms: i64,
     /// The elapsed time at which the leader's node last went on from a saved time.
     pub(crate) stopped: Timestamp,
+    /// See [`Starts::are_later_than`].
+    pub(crate) is_disputed: bool,
 }
 
 /// Says that a majority of the nodes has agreed with the times at which some lifetimes began.
@@ -41,6 +43,8 @@ pub struct Starts {
     confirmed: Confirm,
     /// The elapsed time at which the log first heard of the last stop.
     doubted: Timestamp,
+    /// The log's elapsed time when the last lifetimes to be confirmed had begun.
+    agreed: Timestamp,
 }
 
 /// How far a [`Leap`] moves the ends of lifetimes.
@@ -93,8 +97,14 @@ impl Starts {
 
     pub fn confirm(&mut self, confirm: Confirm) {
         if (self.confirmed.starts + 1..=self.count).contains(&confirm.starts) {
-            self.confirmed = confirm;
+            (self.confirmed, self.agreed) = (confirm, confirm.elapsed);
         }
+    }
+
+    /// Whether a majority may have confirmed lifetimes without a node that last `agreed` with one then. That
+    /// majority may have been paused, and may have yet to hear that node, and to dispute its time.
+    pub(crate) fn are_later_than(&self, agreed: Timestamp) -> bool {
+        self.agreed > agreed
     }
 
     pub(crate) fn unconfirmed_since(&self) -> Timestamp {
@@ -109,7 +119,7 @@ impl Leap {
         let set_ms = self.leaps.set_ms.saturating_sub(old.set_ms);
         let passed_ms = self.unmeasured_ms.saturating_sub(set_ms).max(0);
         let believed_ms = millis(self.leaps.believed.saturating_sub(old.believed)).min(passed_ms);
-        let is_disputed = self.leaps.disputed > old.disputed;
+        let is_disputed = self.is_disputed || self.leaps.disputed > old.disputed;
         if is_disputed {
             (starts.count, starts.confirmed) = (starts.count + 1, Confirm::default());
         } else if starts.is_confirmed() {

@@ -70,7 +70,8 @@ impl Timekeeper {
         // A node's elapsed time has the believed stops too, which it has not measured.
         let is_all_measured =
             (leaps.believed, leaps.disputed) == (self.leaps.believed, self.leaps.disputed);
-        let by_checkers = (starts.filter(|_| is_all_measured))
+        let was_away = starts.is_some_and(|it| it.are_later_than(node.ours.agreed));
+        let by_checkers = (starts.filter(|_| is_all_measured && !was_away))
             .and_then(|starts| checkers.measured(starts.unconfirmed_since(), node))
             .map(|elapsed| elapsed.shift(self.leaps.set_ms));
         let measured = self.clock.into_iter().chain(by_checkers).fold(by_log_age, Ord::max);
@@ -80,6 +81,7 @@ impl Timekeeper {
             stop: node.stop,
             unmeasured_ms: date.latest.ahead_of(measured),
             stopped: node.ours.stopped,
+            is_disputed: was_away && date.earliest - measured > LEAP_MIN,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.
         let may_follow_stop = self.clock.is_none() && node.stop.is_some();

@@ -22,7 +22,7 @@ pub enum Faults {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     Set(Power),
     Isolate,
     Jump(i64),
@@ -81,7 +81,7 @@ impl World {
         self.run_a_while(12_000)
     }
 
-    fn apply(&mut self, fault: Fault, index: usize) {
+    pub fn apply(&mut self, fault: Fault, index: usize) {
         let others = self.machines.iter().enumerate().filter(|&(at, _)| at != index);
         let is_spare =
             others.clone().all(|(_, it)| it.entries == self.entries && it.time.is_some());

@@ -3,6 +3,7 @@
 
 mod faults;
 mod machine;
+mod stories;
 mod world;
 
 use faults::Faults;

@@ -9,7 +9,7 @@ use kore_time::{Leap, NodeTime, Starts, TimeBasis, TimeBounds, Timekeeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::faults::{CALM, Faults};
+use crate::faults::{CALM, Fault, Faults};
 use crate::machine::{Machine, Ntp, Power};
 
 const STEP: Duration = Duration::from_millis(50);
@@ -101,19 +101,37 @@ impl World {
         }
     }
 
-    pub fn run(mut self, faults: Faults) -> Verdict {
+    fn begin(&mut self, faults: Faults) -> Verdict {
         self.faults = faults;
         if faults == Faults::AnyWithLies || self.bug == Some(Bug::TrustsEveryClock) {
             self.machines.iter_mut().for_each(|it| it.ntp = Ntp::Lying);
         }
-        self.run_for(CALM)?;
+        self.run_for(CALM)
+    }
+
+    pub fn run(mut self, faults: Faults) -> Verdict {
+        self.begin(faults)?;
         let count = if matches!(faults, Faults::OfAMinority | Faults::Stops) { 3 } else { 14 };
         (0..count).try_for_each(|_| self.inflict(faults))?;
+        self.finish()
+    }
+
+    /// Plays these faults. Each strikes some machines, and is followed by so many milliseconds.
+    pub fn play(mut self, faults: Faults, story: &[(Fault, &[usize], u64)]) -> Verdict {
+        self.begin(faults)?;
+        for &(fault, machines, then_ms) in story {
+            machines.iter().for_each(|&machine| self.apply(fault, machine));
+            self.run_for(Duration::from_millis(then_ms))?;
+        }
+        self.finish()
+    }
+
+    fn finish(mut self) -> Verdict {
         self.heal()?;
         self.load = 0;
         self.run_for(Duration::from_millis(LIFETIME_MAX_MS) + CALM)?;
         // Only a pause that the majority did not see can set the time back, and so keep them longer.
-        let is_exact = matches!(faults, Faults::OfAMinority | Faults::Stops);
+        let is_exact = matches!(self.faults, Faults::OfAMinority | Faults::Stops);
         self.require(self.lifetimes.is_empty() || !is_exact, || "a lifetime never ended".into())?;
         let needs_nobody = is_exact && self.machines[0].ntp == Ntp::Honest;
         self.require(self.basis.doubt.is_none() || !needs_nobody, || "a doubt never ended".into())
