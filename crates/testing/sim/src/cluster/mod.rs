@@ -124,8 +124,11 @@ pub enum Observation {
     Mapped(Arc<ClusterMap>),
     Hot(PartitionId),
     Flushing(HostId),
-    /// A node doubts the length of a stop. It says so every second, with a date that is this far behind.
-    StopInDoubt(Duration),
+    /// A node doubts the length of a stop. It says so every second, unless it has stalled `since` it last did.
+    StopInDoubt {
+        since: Time,
+        lag: Duration,
+    },
     /// The pauses that no majority saw now add up to this.
     Unseen(Duration),
     Elected(HostId),

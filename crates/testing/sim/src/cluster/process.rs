@@ -545,7 +545,11 @@ impl Cluster {
                     let is_in_doubt = origin.behind == kore_model::TimeOrigin::IN_DOUBT;
                     if is_in_doubt {
                         let lag = wall_clock(self.now()) - time;
-                        self.observations.push_back(Observation::StopInDoubt(lag));
+                        let since = self[host]
+                            .process()
+                            .and_then(|it| it.time)
+                            .map_or(self.now(), |(_, at)| at);
+                        self.observations.push_back(Observation::StopInDoubt { since, lag });
                     }
                     self.running(host).date =
                         Some((date, self.uptime(host) - kore_model::Instant(0)));

@@ -13,21 +13,25 @@ const DOUBT_PERIOD: Duration = Duration::from_millis(1250);
 pub struct Lags {
     /// The sum of the pauses that no majority saw.
     pub unseen: Vec<(Time, Duration)>,
-    /// How far behind a node's date was, each time that it said that it doubted a stop.
-    pub doubts: Vec<(Time, Duration)>,
+    /// How far behind a node's date was, in each span at whose end it said that it doubted a stop.
+    pub doubts: Vec<(RangeInclusive<Time>, Duration)>,
 }
 
 impl Lags {
     pub fn unseen(&self, by: Time) -> Duration {
-        greatest(&self.unseen, Time::ZERO..=by)
+        self.unseen.iter().rfind(|&&(at, _)| at <= by).map_or(Duration::ZERO, |&(_, sum)| sum)
     }
 
     /// The most that a date which was given in this span may lack of a stop.
     pub fn in_doubt(&self, span: RangeInclusive<Time>) -> Duration {
-        greatest(&self.doubts, span.start().saturating_sub(DOUBT_PERIOD)..=*span.end())
+        let overlaps = |it: &RangeInclusive<Time>| {
+            it.start() <= span.end() && *span.start() <= *it.end() + DOUBT_PERIOD
+        };
+        self.doubts
+            .iter()
+            .filter(|(it, _)| overlaps(it))
+            .map(|&(_, lag)| lag)
+            .max()
+            .unwrap_or_default()
     }
-}
-
-fn greatest(lags: &[(Time, Duration)], span: RangeInclusive<Time>) -> Duration {
-    lags.iter().filter(|(at, _)| span.contains(at)).map(|&(_, lag)| lag).max().unwrap_or_default()
 }

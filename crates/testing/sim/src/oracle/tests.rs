@@ -223,7 +223,11 @@ fn a_key_that_is_put_in_doubt_is_judged_by_the_true_time() {
         [(4900, 7000, true), (4900, 7100, false), (3000, 7000, false), (5100, 7000, false)]
     {
         let mut story = Story::new();
-        story.0.lags.doubts.push((Time::from_millis(doubt), Duration::from_secs(4)));
+        story
+            .0
+            .lags
+            .doubts
+            .push((Time::from_millis(doubt)..=Time::from_millis(doubt), Duration::from_secs(4)));
         let lease = Batch::new().put_with_ttl(key("a"), "mine", Duration::from_secs(1));
         story.batch(lease, 5000, 9000, wrote(&[1], &[]));
         let expires = Some(wall_clock(Time::from_millis(2005)));
