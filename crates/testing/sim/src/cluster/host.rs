@@ -202,6 +202,7 @@ impl Cluster {
     pub fn cut_power(&mut self, host: HostId) {
         if !self[host].is_out_of_service() {
             info!("{host} loses power");
+            self.note_hidden_pause(host);
             self.stop(host, HostState::Off);
             self[host].power_cuts += 1;
             self.note_power(None);
@@ -242,6 +243,7 @@ impl Cluster {
 
     fn stop(&mut self, host: HostId, after: HostState) {
         self.restart_clocks(host);
+        self.note_doubt(host);
         if let HostState::Running(mut process) = std::mem::replace(&mut self[host].state, after) {
             let disk = self[host].disk_id.0;
             self[host].stamps.insert(disk, process.rollback.memory().clone());

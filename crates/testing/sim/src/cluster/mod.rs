@@ -124,13 +124,15 @@ pub enum Observation {
     Mapped(Arc<ClusterMap>),
     Hot(PartitionId),
     Flushing(HostId),
-    /// A node doubts the length of a stop. It says so every second, unless it has stalled `since` it last did.
+    /// A node doubts the length of a stop. Its dates have been this far behind `since` then.
     StopInDoubt {
         since: Time,
         lag: Duration,
     },
     /// The pauses that no majority saw now add up to this.
     Unseen(Duration),
+    /// So much of a pause may be taken for a part of the next stop.
+    HiddenPause(Duration),
     Elected(HostId),
     Stopped(HostId),
 }

@@ -27,7 +27,6 @@ use super::planning::Planning;
 use super::retention::PlannedDeletions;
 use super::{Cluster, Due, HostId, Observation, events};
 use crate::Time;
-use crate::wall_clock;
 
 /// A running Kore process.
 pub struct Process {
@@ -541,20 +540,13 @@ impl Cluster {
                 Effect::ShortOfMemory(..) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, age, date, origin, .. } => {
-                    process.time_origin = Some(origin);
-                    let is_in_doubt = origin.behind == kore_model::TimeOrigin::IN_DOUBT;
-                    if is_in_doubt {
-                        let lag = wall_clock(self.now()) - time;
-                        let since = self[host]
-                            .process()
-                            .and_then(|it| it.time)
-                            .map_or(self.now(), |(_, at)| at);
-                        self.observations.push_back(Observation::StopInDoubt { since, lag });
-                    }
+                    self.note_doubt(host);
+                    self.running(host).time_origin = Some(origin);
                     self.running(host).date =
                         Some((date, self.uptime(host) - kore_model::Instant(0)));
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
+                    self.note_doubt(host);
                     self[host].heartbeats_without_time.get_or_insert(heartbeats);
                     self.plan_deletions(host, time, age);
                     self.fill_holes(host);

@@ -13,8 +13,10 @@ const DOUBT_PERIOD: Duration = Duration::from_millis(1250);
 pub struct Lags {
     /// The sum of the pauses that no majority saw.
     pub unseen: Vec<(Time, Duration)>,
-    /// How far behind a node's date was, in each span at whose end it said that it doubted a stop.
+    /// How far behind a node's date was, in each span in which it doubted a stop.
     pub doubts: Vec<(RangeInclusive<Time>, Duration)>,
+    /// The longest pause that a wall clock still lacked as its machine lost power a moment later.
+    pub hidden: Duration,
 }
 
 impl Lags {

@@ -234,7 +234,9 @@ impl<'a> Search<'a> {
                 }
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
                     || self.history.is_drop_requested(&touch.key.table, transaction.to);
-                let born = transaction.began.saturating_sub(self.history.shape.skew());
+                let born = transaction
+                    .began
+                    .saturating_sub(self.history.shape.skew() + self.history.lags.hidden);
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
             })
