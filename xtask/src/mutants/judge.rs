@@ -23,6 +23,8 @@ pub enum Judge {
     Lib(String, String),
     /// A test in `crates/io/storage/tests/storage`.
     Storage(String),
+    /// A test in `crates/core/time/tests/model`.
+    Time(String),
     /// A test on real processes, in `crates/tools/cli/tests/cluster`.
     Cluster(String),
     /// A test of `crates/core/control`.
@@ -75,6 +77,7 @@ impl Judge {
             // With the features that the cluster tests have, so that both share one build.
             Self::Lib(package, name) => test(&format!("-p kore-cli -p {package} --lib"), name),
             Self::Storage(name) => test("-p kore-storage --test storage", name),
+            Self::Time(name) => test("-p kore-time --test model", name),
             Self::Cluster(name) => test("-p kore-cli --test cluster", name),
             Self::Control(name) => test("-p kore-control --tests", name),
             Self::Timers(seeds) => {
@@ -108,6 +111,7 @@ impl fmt::Display for Judge {
             | Self::Control(name)
             | Self::Lib(_, name)
             | Self::Storage(name)
+            | Self::Time(name)
             | Self::Cluster(name) => {
                 write!(f, "the test {name}")
             }

@@ -299,8 +299,8 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
     // A majority has confirmed lifetimes by our old time. They began by a time that was behind, unless
     // a clock that overrules it was part of that majority.
     let was_in_majority = |it: &Estimate| it.agreed + AGREEMENT_SPREAD >= before.agreed;
-    let vouched = heard.times().filter(was_in_majority).map(|it| it.elapsed.latest);
-    let leap = ours.elapsed.earliest - vouched.fold(before.elapsed.latest, Ord::max);
+    let trusted = heard.times().filter(was_in_majority).map(|it| it.elapsed.latest);
+    let leap = ours.elapsed.earliest - trusted.fold(before.elapsed.latest, Ord::max);
     if leap > LEAP_MIN {
         ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
     }

@@ -10,6 +10,7 @@ use faults::Faults;
 use world::{Bug, World};
 
 /// `KORE_TIME_RUNS` raises it, for a longer search.
+#[expect(clippy::disallowed_methods, reason = "it sets only how many seeds are run")]
 fn runs() -> u64 {
     std::env::var("KORE_TIME_RUNS").map_or(400, |it| it.parse().expect("a number"))
 }

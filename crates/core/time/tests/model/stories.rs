@@ -38,7 +38,7 @@ fn a_pause_is_no_part_of_a_stop_for_a_node_that_was_off_in_it() {
 }
 
 #[test]
-fn a_floor_that_is_a_little_ahead_does_not_vouch_for_one_that_is_far_ahead() {
+fn a_floor_that_is_a_little_ahead_does_not_hide_the_leap_to_one_that_is_far_ahead() {
     play(
         Faults::Any,
         &[

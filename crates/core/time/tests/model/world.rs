@@ -255,6 +255,7 @@ impl World {
         let counts = !node.may_lag(theirs, began, now) && !node.may_have_woken(began, wall, now);
         if counts {
             machine.checkers.note_answer(NodeId(from as u32), theirs, node, now);
+            machine.checkers.end_round();
         }
         counts
     }
