@@ -146,7 +146,7 @@ impl Partition {
         let is_first = self.starts.is_none();
         self.forget_empty_late_ranges();
         let (mut basis, version) =
-            (self.time_basis().unwrap_or_default(), Version(self.position.0));
+            (self.time_basis().unwrap_or(leap.first_basis()), Version(self.position.0));
         let moves =
             leap.apply(&mut basis, self.starts.get_or_insert(Starts::new(version)), version);
         self.set_basis(basis, leap.time, moves.set_ms);

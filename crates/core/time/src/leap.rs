@@ -113,6 +113,11 @@ impl Starts {
 }
 
 impl Leap {
+    /// The basis of a log that has named none before this leap.
+    pub fn first_basis(&self) -> TimeBasis {
+        TimeBasis { leaps_ms: self.leaps.unlogged_ms, ..TimeBasis::default() }
+    }
+
     /// Applies the leap to a log whose last row has `version`.
     pub fn apply(self, basis: &mut TimeBasis, starts: &mut Starts, version: Version) -> Moves {
         let (old, doubt) = (basis.leaps(), basis.doubt);

@@ -23,6 +23,9 @@ pub struct Leaps {
     pub(crate) disputed: Duration,
     /// The end of the last leap, or the time from which one went back.
     pub(crate) until: Timestamp,
+    /// The part of `set_ms` that dates from cluster version 2, whose logs followed a leap without
+    /// recording it. It must move no lifetime now.
+    pub(crate) unlogged_ms: i64,
 }
 
 impl Leaps {
@@ -47,6 +50,7 @@ impl Leaps {
             believed: self.believed.max(other.believed),
             disputed: self.disputed.max(other.disputed),
             until: self.until.max(other.until),
+            unlogged_ms: self.unlogged_ms.max(other.unlogged_ms),
         }
     }
 
@@ -58,7 +62,7 @@ impl Leaps {
         disputed: Duration,
     ) -> Self {
         let set_ms = total_ms.saturating_sub(millis(believed.saturating_add(disputed)));
-        Self { epoch, set_ms, believed, disputed, until: Timestamp(0) }
+        Self { epoch, set_ms, believed, disputed, ..Self::default() }
     }
 
     /// From the form in which backups keep them.

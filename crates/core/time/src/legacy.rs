@@ -30,7 +30,7 @@ pub struct SavedTime {
     uptime: Option<(u64, Duration)>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedStanding {
     is_copy: bool,
     is_steady: bool,
@@ -45,7 +45,11 @@ pub struct Pause(Timestamp, Timestamp, Duration, Timestamp);
 impl SavedTime {
     /// Nothing says that the clocks were synchronised, so a stop that follows is in doubt.
     pub fn upgrade(self, sums: LeapSums, standing: SavedStanding) -> SavedClock {
-        let leaps = Leaps::of_sums(self.epoch, self.skipped, sums);
+        let mut leaps = Leaps::of_sums(self.epoch, self.skipped, sums);
+        // Cluster version 2 saved nothing beside the time.
+        if (sums, standing) == Default::default() {
+            leaps.unlogged_ms = leaps.set_ms;
+        }
         let [earliest, latest] =
             [self.earliest, self.latest.unwrap_or(self.earliest)].map(|it| it.moved(-leaps.set_ms));
         let source = match self.latest {

@@ -137,6 +137,7 @@ impl Timekeeper {
             }
             (old, new) => old != new,
         };
-        has_stop_changed || self.leaps(node) != self.leaps
+        let leaps = Leaps { unlogged_ms: self.leaps.unlogged_ms, ..self.leaps(node) };
+        has_stop_changed || leaps != self.leaps
     }
 }
