@@ -4,9 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
+use kore_client::{Client, ClusterStatus};
 use kore_control::{ClusterMap, GroupId};
+use kore_health::ProblemCause;
 use kore_local::Cluster;
 use kore_model::{LogIndex, NodeId};
 use kore_wire::{NodeStatus, ReplicaStatus};
@@ -74,17 +76,26 @@ impl Lab {
         .await
     }
 
-    /// Waits until all the nodes are members, and any one of them could be stopped.
+    /// Waits until all the nodes are members, and any one of them could be stopped. It follows a
+    /// recovery, so the operator clears the batches that this has torn.
     pub async fn expect_redundancy(&mut self) -> Result<()> {
         let (operator, nodes) = (self.operator()?, self.nodes());
         self.may_have_moved = true;
         wait::until("any node can be stopped", || async {
             let status = operator.status().await;
             let health = status.health();
+            clear_if_torn(&operator, &status).await?;
             ensure!(status.members.len() == nodes && health.can_stop_any_node(), "{health:?}");
             Ok(())
         })
         .await
+    }
+
+    /// Only for a scenario that may lose writes. Otherwise what it tore would be a fault of the next.
+    pub async fn clear_torn_batches(&self) -> Result<()> {
+        let operator = self.operator()?;
+        let clear = || async { clear_if_torn(&operator, &operator.status().await).await };
+        wait::until("the torn batches are cleared", clear).await
     }
 
     pub async fn expect_no_probation(&self, nodes: &[usize]) -> Result<()> {
@@ -159,6 +170,16 @@ pub fn placement(map: &ClusterMap, cluster: &Cluster) -> Vec<Vec<usize>> {
         .iter()
         .map(|placed| placed.replicas.iter().filter_map(node_of).collect())
         .collect()
+}
+
+/// Fails if the status has torn batches, and clears them so that a later one need not.
+async fn clear_if_torn(operator: &Client, status: &ClusterStatus) -> Result<()> {
+    let problems = status.health().problems;
+    let Some(torn) = problems.iter().find(|it| it.cause == ProblemCause::TornBatches) else {
+        return Ok(());
+    };
+    operator.clear_torn_batches().await?;
+    bail!("{torn:?}")
 }
 
 async fn groups(nodes: &[Node]) -> Result<Groups> {

@@ -68,7 +68,8 @@ pub async fn play(
 
 async fn settle(lab: &mut Lab) -> Result<()> {
     lab.expect_recovery().await?;
-    lab.expect_rest().await
+    lab.expect_rest().await?;
+    lab.clear_torn_batches().await
 }
 
 pub async fn expect_writes(lab: &mut Lab, progress: &Mutex<Progress>) -> Result<()> {

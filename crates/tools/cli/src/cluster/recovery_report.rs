@@ -158,6 +158,9 @@ impl fmt::Display for Outcome {
             )?;
         }
         self.in_doubt.iter().try_for_each(|batch| writeln!(f, "- {batch}"))?;
+        if self.rebuilt != AffectedGroups::default() {
+            writeln!(f, "{}", super::torn::ADVICE)?;
+        }
         writeln!(f, "Add nodes if need be, and wait for `kore cluster status` to be healthy.")
     }
 }

@@ -13,6 +13,11 @@ pub const WARNING: &str = "\
 This mends nothing. A torn batch has changed some of its keys and streams and not the others, and \
 the nodes' logs name only those that were found.";
 
+/// For the commands that can tear a batch.
+pub const ADVICE: &str = "\
+If `kore cluster status` reports torn batches, mend their data, and then run \
+`kore cluster clear-torn-batches`.";
+
 #[derive(Serialize)]
 struct Cleared {
     cleared: bool,

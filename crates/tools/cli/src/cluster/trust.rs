@@ -95,7 +95,13 @@ impl Trust {
                 Trusted::All { trusted: waiting.iter().map(|it| it.address.clone()).collect() }
             }
         };
-        Ok(output.print(&trusted)?)
+        output.print(&trusted)?;
+        if matches!(&trusted, Trusted::One { .. })
+            || matches!(&trusted, Trusted::All { trusted } if !trusted.is_empty())
+        {
+            note(super::torn::ADVICE);
+        }
+        Ok(())
     }
 }
 
