@@ -69,7 +69,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         previous: None,
         last_flush: None,
         may_have_original: false,
-        is_single_node: false,
+        is_single_node: nodes == 1,
         disk,
         boot: None,
         shards: SHARDS,
