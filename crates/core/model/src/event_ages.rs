@@ -8,7 +8,7 @@
 //! - It says nothing of an event until the log has noted it.
 //! - It has one run for each period in which dates and ages kept in step, and a bounded number.
 //!
-//! See `journal/one-rule-for-time.md`.
+//! See `journal/event-ages.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -93,6 +93,14 @@ impl ClusterClock {
         Some(SavedClock { time, steady_since: self.steady_since, uptime })
     }
 
+    /// Whether the time must be saved again before a lifetime begins by it. By `saved`, a pause that we
+    /// have just found would count as a part of the next stop.
+    pub fn has_outdated(&self, saved: &SavedClock) -> bool {
+        let Estimate { was_synchronised, lead, .. } = saved.time;
+        let has_fallen_behind = |it: Estimate| !it.was_synchronised || it.lead > lead + LEAP_MIN;
+        was_synchronised && self.ours.is_some_and(has_fallen_behind)
+    }
+
     pub fn report(&self, wall: Timestamp, is_synchronised: bool, now: Instant) -> ClockReport {
         let time = self.ours.map(|ours| ours.map(|clock| clock.at(now)));
         ClockReport { wall, is_synchronised, time }

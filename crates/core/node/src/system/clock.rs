@@ -54,8 +54,9 @@ impl NodeClock {
         }
     }
 
-    pub fn save(&self, cx: &mut Context) {
-        if let Some(saved) = self.clock.save(uptime(cx), cx.now.instant) {
+    pub fn save(&mut self, cx: &mut Context) {
+        self.saved = self.clock.save(uptime(cx), cx.now.instant);
+        if let Some(saved) = self.saved {
             cx.state.wal.append(GroupId::Control, &WalRecord::Clock(saved.into()));
         }
     }
@@ -88,6 +89,9 @@ impl NodeClock {
         if let Some(time) = usable.and_then(|heard| self.clock.update(heard, may_begin)) {
             if time.is_in_doubt() {
                 rare!("the length of a stop was in doubt");
+            }
+            if self.saved.is_some_and(|it| self.clock.has_outdated(&it)) {
+                self.save(cx);
             }
             announce(LocalMessage::Clock(time.into()), cx);
         }

@@ -103,7 +103,7 @@ impl Machine {
 
     /// A node saves its time as it sends a heartbeat.
     pub fn heartbeat(&mut self, now: Duration) -> ClockReport {
-        self.saved = self.clock.save(Some((self.boots, self.uptime)), self.instant());
+        self.save();
         self.clock.report(self.wall(now), self.is_synchronised(), self.instant())
     }
 
@@ -120,7 +120,14 @@ impl Machine {
             let wall = (self.wall(now), self.is_synchronised());
             let heard = Heard { now: instant, wall, peers, voters: 3, nodes: 3 };
             self.time = self.clock.update(&heard, || self.is_founder).or(self.time);
+            if self.saved.is_some_and(|it| self.clock.has_outdated(&it)) {
+                self.save();
+            }
         }
+    }
+
+    fn save(&mut self) {
+        self.saved = self.clock.save(Some((self.boots, self.uptime)), self.instant());
     }
 
     fn is_synchronised(&self) -> bool {

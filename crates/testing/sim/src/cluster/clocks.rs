@@ -151,7 +151,7 @@ impl Cluster {
                 let is_right = !is_older(ages, date, most, age);
                 assert!(
                     is_right,
-                    "{host} takes {partition}'s event of {date} for over {most:?} old"
+                    "{host} takes {partition}'s event of {date} for over {most:?} old at {age}: {ages:?}"
                 );
             }
         }
