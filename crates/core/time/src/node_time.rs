@@ -127,7 +127,9 @@ impl NodeTime {
     /// may be ahead while we are cut off, and a majority may yet set it back.
     pub fn agreed_age(&self, now: Instant) -> Option<Timestamp> {
         let Estimate { agreed, leaps, elapsed, .. } = self.ours;
-        (elapsed.earliest.at(now) - agreed < HEARING_TIME)
-            .then(|| agreed.moved(leaps.set_ms - leaps.total_ms()))
+        // The vote may have set us back since, to the time of machines that were paused.
+        let elapsed = elapsed.earliest.at(now);
+        (elapsed - agreed < HEARING_TIME)
+            .then(|| agreed.min(elapsed).moved(leaps.set_ms - leaps.total_ms()))
     }
 }
