@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_ok};
 use kore_client::{Connecting, Detour};
-use kore_control::ClusterId;
+use kore_control::{ClusterId, NodeKey};
 use kore_model::NodeId;
 use kore_tls::MaybeTlsStream;
 use parking_lot::Mutex;
@@ -126,7 +126,8 @@ impl Drop for SearchUnlessConnected {
 }
 
 /// Answers [`Hello::Relay`], and copies bytes until either end closes. The caller has shown a node's
-/// certificate, so it gains no right by this node's.
+/// certificate, so it gains no right by this node's. But each end sees only this node's key, so the
+/// copying also ends when the key of either is revoked.
 pub async fn relay(
     mut caller: MaybeTlsStream,
     cluster: ClusterId,
@@ -141,9 +142,21 @@ pub async fn relay(
     let descriptors = DescriptorLimit::of_process();
     if descriptors.admits_client(caller.tcp())? && descriptors.admits_client(onward.tcp())? {
         handshake::respond(&mut caller, &HelloResponse::Relaying).await?;
-        copy_bidirectional(&mut caller, &mut onward).await?;
+        let keys = [caller.node_key(), onward.node_key()];
+        tokio::select! {
+            biased;
+            () = until_any_is_revoked(keys, node) => {}
+            copied = copy_bidirectional(&mut caller, &mut onward) => copied.map(drop)?,
+        }
     }
     Ok(())
+}
+
+async fn until_any_is_revoked(keys: [Option<NodeKey>; 2], node: &Node) {
+    let mut map = node.view.map();
+    while !keys.iter().flatten().any(|&key| map.node_keys.is_revoked(key)) {
+        map = node.view.map_after(map.version).await;
+    }
 }
 
 fn address_of(peer: NodeId, node: &Node) -> io::Result<String> {

@@ -103,7 +103,9 @@ impl AuditEntry {
 impl AuditLog {
     pub fn start(dir: &Path) -> Result<Self, Error> {
         let (admin, refusals) = (dir.join("admin.log"), dir.join("refusals.log"));
-        let ready = create_private_directory(dir).and_then(|()| open(&admin));
+        let is_ours =
+            |name: &str| name.starts_with("admin.log") || name.starts_with("refusals.log");
+        let ready = create_private_directory(dir, is_ours).and_then(|()| open(&admin));
         match ready {
             Err(cause) if cause.kind() != io::ErrorKind::StorageFull => {
                 return Err(Error::AuditLog { dir: dir.into(), cause });

@@ -53,7 +53,8 @@ impl RealDisk {
         let root = root.into();
         let failed = |cause| Error::io(&root.to_string_lossy(), cause);
         let absolute = std::path::absolute(&root).map_err(failed)?;
-        create_durably(&absolute).and_then(|()| privacy::close_directory(&root)).map_err(failed)?;
+        create_durably(&absolute).map_err(failed)?;
+        privacy::close_directory(&root, privacy::is_in_data_directory).map_err(failed)?;
         let directory = fs::File::open(&root).map_err(failed)?;
         let pinned = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
         let pinned = if is_same_file(&directory, &pinned) { pinned } else { root.clone() };
@@ -136,7 +137,7 @@ impl Disk for RealDisk {
     }
 
     fn create_directory(&self, directory: &str) -> Result<()> {
-        self.with_full_path(directory, create_private_directory)?;
+        self.with_full_path(directory, |full| create_private_directory(full, |_| true))?;
         self.sync_directory("")
     }
 

@@ -8,10 +8,13 @@ use std::time::Duration;
 use kore_client::{Client, Connector};
 use kore_control::ClusterMap;
 use kore_local::{Cluster, Options};
-use kore_server::formats::{Hello, PEER_MAGIC, put_frame};
+use kore_model::{Batch, NodeId};
+use kore_server::formats::{Hello, HelloResponse, PEER_MAGIC, put_frame};
 use kore_tls::{MaybeTlsStream, NodeCertificates};
-use tokio::io::AsyncWriteExt;
+use kore_wire::pb;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
+use tonic::transport::Endpoint;
 
 use super::{UNAUTHENTICATED, until_closed};
 use crate::support::command::{command, finish};
@@ -29,10 +32,14 @@ async fn ask_who(address: &str, connector: Connector) -> Vec<u8> {
     else {
         return Vec::new();
     };
-    let mut hello = PEER_MAGIC.to_vec();
-    put_frame(&mut hello, |out| out.extend(postcard::to_stdvec(&Hello::GetNodeInfo).unwrap()));
-    _ = socket.write_all(&hello).await;
+    _ = socket.write_all(&framed(&Hello::GetNodeInfo)).await;
     until_closed(socket).await
+}
+
+fn framed(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = PEER_MAGIC.to_vec();
+    put_frame(&mut bytes, |out| out.extend(postcard::to_stdvec(message).unwrap()));
+    bytes
 }
 
 #[tokio::test]
@@ -248,4 +255,34 @@ async fn a_removed_nodes_key_loses_its_rights_even_on_a_connection_that_is_open(
     kore.nodes.wipe(3).unwrap();
     kore.nodes.restart(3).unwrap();
     kore.nodes.wait_ready().unwrap();
+}
+
+/// The node at the far end sees only the relay's key, so it is the relay that must end the connection.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_nodes_key_loses_its_rights_on_a_relayed_connection() {
+    let kore = Kore::secured(4).await;
+    let connector = NodeCertificates::load(&kore.nodes.node_certs_dir(3)).unwrap().connector();
+    let relay = kore.nodes.address(0);
+    let socket = TcpStream::connect(relay).await.unwrap();
+    let mut socket = connector.handshake(socket, relay).await.unwrap();
+    socket.write_all(&framed(&Hello::Relay(kore.client.map().cluster, NodeId(2)))).await.unwrap();
+    let relaying = framed(&HelloResponse::Relaying);
+    let mut response = vec![0; relaying.len()];
+    socket.read_exact(&mut response).await.unwrap();
+    assert_eq!(response, relaying);
+
+    let entrance = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Endpoint::from_shared(format!("http://{}", entrance.local_addr().unwrap()));
+    let copying = tokio::spawn(async move {
+        _ = copy_bidirectional(&mut entrance.accept().await.unwrap().0, &mut socket).await;
+    });
+    let grpc = Client::builder().grpc(&endpoint.unwrap());
+    let commits = async || {
+        let batch = Some(Batch::new().put(key("k"), "by the node").into());
+        grpc.clone().batch(pb::BatchRequest { batch, options: None }).await.is_ok()
+    };
+    until("the node's key has its rights", commits).await;
+
+    kore.client.set_node_state(NodeId(4), kore_control::NodeState::Removing).await.unwrap();
+    until("the connection ends", async || !commits().await && copying.is_finished()).await;
 }

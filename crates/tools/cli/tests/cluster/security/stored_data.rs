@@ -66,6 +66,27 @@ async fn a_node_closes_a_data_directory_that_was_open_to_others() {
     assert_private(&kore.nodes.data_dir(0));
 }
 
+/// The node shares a directory with somebody else's files, both for its data and for its audit log.
+#[tokio::test]
+async fn a_node_closes_only_its_own_files_in_a_directory_that_it_shares() {
+    let mut kore = with_a_card(true).await;
+    kore.nodes.stop(0).unwrap();
+    let (data, logs) = (kore.nodes.data_dir(0), kore.nodes.dir().join("logs"));
+    fs::rename(data.join("audit"), &logs).unwrap();
+    let ours = Vec::from_iter([&data, &logs].into_iter().flat_map(|it| tree(it)));
+    let theirs = [data.join("index.html"), logs.join("syslog"), data, logs.clone()];
+    theirs[..2].iter().for_each(|it| fs::write(it, "theirs").unwrap());
+    for path in ours.iter().chain(&theirs) {
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+    }
+    kore.nodes.options_mut().flags.push(format!("--audit-dir={}", logs.display()));
+    start(&mut kore.nodes);
+    for path in &theirs {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o755, "{path:?}");
+    }
+    ours.iter().filter(|it| it.exists() && !theirs.contains(it)).for_each(|it| assert_private(it));
+}
+
 /// Checks that the node refuses to run without security, until it is told `--insecure`.
 async fn assert_needs_insecure(cluster: &mut Cluster) {
     cluster.options_mut().secure = false;
