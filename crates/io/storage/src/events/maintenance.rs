@@ -50,6 +50,8 @@ impl PartitionLog {
             }
             self.write(&sets.iter().flat_map(RecordSet::batches).collect::<Vec<_>>(), *write_lock)?;
             self.tail.lock().mark_written(sets.len());
+            // A record batch that overlaps a segment was not written, and may now leave a hole.
+            self.flag.raise();
         }
     }
 

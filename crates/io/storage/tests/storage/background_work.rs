@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
-use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, StoreTime};
+use kore_storage::{Disk, EventStore, EventStoreConfig, MemoryDisk, StoreTime};
 
 const STREAMS: u32 = 50;
 const PARTITIONS: u32 = 40;
@@ -16,7 +16,11 @@ fn append(store: &EventStore, stream: u32, partition: u32, offset: u64) {
 
 /// Every log has one event in a segment, and nothing is left to do.
 fn settled() -> EventStore {
-    let store = EventStore::open(Arc::new(MemoryDisk::new()), EventStoreConfig::default()).unwrap();
+    settled_on(Arc::new(MemoryDisk::new()))
+}
+
+fn settled_on(disk: Arc<MemoryDisk>) -> EventStore {
+    let store = EventStore::open(disk, EventStoreConfig::default()).unwrap();
     for stream in 1..=STREAMS {
         for partition in 0..PARTITIONS {
             append(&store, stream, partition, 0);
@@ -73,4 +77,42 @@ fn a_hole_in_a_settled_log_is_reported_until_it_is_gone() {
     }
     store.maintain().unwrap();
     assert_eq!(visits(&store, || assert_eq!(store.holes(), [])), 0);
+}
+
+#[test]
+fn a_settled_log_that_loses_a_file_has_a_hole() {
+    let disk = Arc::new(MemoryDisk::new());
+    let store = settled_on(disk.clone());
+    disk.remove(&format!("events/{}", disk.list("events").unwrap()[0])).unwrap();
+    store.scrub(1 << 20).for_each(|step| _ = step.unwrap());
+    assert_eq!(store.missing_events().into_values().sum::<u64>(), 1);
+}
+
+#[test]
+fn a_settled_log_deletes_the_files_before_its_new_start() {
+    let disk = Arc::new(MemoryDisk::new());
+    let store = settled_on(disk.clone());
+    let before = disk.list("events").unwrap();
+    store.delete_before(StreamId(1), PartitionId(0), Offset(1));
+    store.maintain().unwrap();
+    let after = disk.list("events").unwrap();
+    assert_eq!(before.iter().filter(|it| !after.contains(it)).count(), 1);
+}
+
+/// Memory covers the hole for a while, but a record batch that overlaps a segment is never written.
+#[test]
+fn a_hole_that_a_replayed_batch_does_not_fill_is_reported_again() {
+    let (store, peer, stream, partition) = (settled(), settled(), StreamId(1), PartitionId(0));
+    let events = vec![Event::new("key", "value"); 9];
+    peer.append(stream, partition, Offset(1), Timestamp(1), &events).unwrap();
+    let batch = peer.read(stream, partition, Offset(1), 1 << 20).unwrap().unwrap().record_batches;
+    store.extend_to(stream, partition, Offset(10));
+    let mut later_half = store.hole(stream, partition, Offset(5)..Offset(10));
+    store.fill(&mut later_half, batch.concat().into()).unwrap();
+    store.append(stream, partition, Offset(1), Timestamp(1), &events).unwrap();
+    (0..2).for_each(|_| store.maintain().unwrap());
+    assert_eq!(store.holes(), []);
+
+    store.sync(stream, partition).unwrap();
+    assert_eq!(store.missing_events(), BTreeMap::from([(partition, 4)]));
 }
