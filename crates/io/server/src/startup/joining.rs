@@ -13,6 +13,7 @@ use tracing::{info, warn};
 
 use super::bootstrap::{self, BootstrapStep};
 use super::planner;
+use super::settings::GivenSettings;
 use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
 use crate::error::IdentityMismatch;
 use crate::listener::native::NativeListener;
@@ -51,10 +52,11 @@ impl Backoff {
 }
 
 /// Founds or joins a cluster, however long that takes, and returns a map that has this node's disk.
-/// It gives up if `check` fails.
+/// It gives up if `check` fails, and asks no cluster to admit it whose settings are not as `given`.
 pub async fn find_cluster(
     listener: &NativeListener,
     settings: ClusterSettings,
+    given: GivenSettings,
     check: impl Fn() -> Result<(), Error>,
 ) -> Result<ClusterMap, Error> {
     let (security, me) = (&*listener.security, &listener.node_info());
@@ -76,10 +78,13 @@ pub async fn find_cluster(
             }
             BootstrapStep::NewDiskId => return Err(Error::CopiedWhileEmpty),
             BootstrapStep::Adopt(map) => return Ok(map.clone()),
-            BootstrapStep::Join(map) => match request_admission(me, map, security).await {
-                Ok(map) => return Ok(map),
-                Err(why) => (why, Some(map)),
-            },
+            BootstrapStep::Join(map) => {
+                given.check(map.settings)?;
+                match request_admission(me, map, security).await {
+                    Ok(map) => return Ok(map),
+                    Err(why) => (why, Some(map)),
+                }
+            }
             BootstrapStep::Wait(reason, found) => (reason.to_string(), found),
         };
         let awaited = match found.map(|map| map.node_at(&me.address)) {

@@ -75,6 +75,9 @@ const READERS_MAX: usize = 16;
 /// The runtimes for gRPC, Kafka, HTTP and TLS each get one thread for this many shards. Fewer
 /// threads batch more, and so cost less.
 const SHARDS_PER_CLIENTS_THREAD: usize = 4;
+/// A new log's first segment is preallocated, or a full disk would stop the log there, short of the
+/// room that it owns in the next. It is small, so that it does not delay the start.
+const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
 /// The heap is prefaulted only with this many shards. A smaller node needs the memory more than the
 /// speed.
 const PREFAULT_SHARDS_MIN: usize = 3;
@@ -161,6 +164,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let (membership, wal) = match identity.membership {
         Some(mut membership) => {
             version::check(membership.min_version)?;
+            options.given_settings.check(membership.map.settings)?;
             if membership.is_single_node && options.single_node == Some(false) {
                 return Err(Error::SingleNodeForGood);
             }
@@ -186,11 +190,11 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             // A lone founder has just drawn the cluster's ID, so no process has been there before it.
             is_new |= membership.map.members.len() == 1;
             Wal::claim(&*disk, membership.map.cluster.0)?;
+            options.given_settings.check(membership.map.settings)?;
             (membership, wal)
         }
     };
     let ClusterMembership { node: id, map, is_single_node, .. } = membership.clone();
-    options.given_settings.check(map.settings)?;
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
     let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
@@ -401,9 +405,17 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &ServerConfig) -> Result<Wal, E
     if let Some(found) = kore_storage::identity::find_data(&**disk)? {
         return Err(Error::NoIdentity { found });
     }
-    let wal = Wal::open(disk.clone(), wal_config(options))?;
-    let is_empty = wal.health() == WalHealth::Intact && wal.replay().next().is_none();
-    if is_empty { Ok(wal) } else { Err(Error::NoIdentity { found: "a write-ahead log".into() }) }
+    let config = wal_config(options);
+    let segment_bytes = config.segment_bytes.min(FIRST_SEGMENT_BYTES);
+    let wal = Wal::open(disk.clone(), WalConfig { segment_bytes })?;
+    if wal.health() != WalHealth::Intact || wal.replay().next().is_some() {
+        return Err(Error::NoIdentity { found: "a write-ahead log".into() });
+    }
+    match wal.preallocator().preallocate() {
+        Ok(_) | Err(kore_storage::Error::Full) => drop(wal),
+        Err(error) => return Err(error.into()),
+    }
+    Ok(Wal::open(disk.clone(), config)?)
 }
 
 async fn join(
@@ -413,7 +425,8 @@ async fn join(
 ) -> Result<ClusterMembership, Error> {
     // A volume that has come meanwhile may hold the very member that this node would replace.
     let check_directory = || disk.is_at(&options.data_dir).then_some(()).ok_or(Error::MountedOver);
-    let map = match joining::find_cluster(listener, options.settings, check_directory).await {
+    let (settings, given) = (options.settings, options.given_settings);
+    let map = match joining::find_cluster(listener, settings, given, check_directory).await {
         Err(why @ Error::MountedOver) => return Err(start_again(why)),
         Err(why @ Error::CopiedWhileEmpty) => {
             Identity { disk: DiskId(rand::random()), membership: None }.save(disk)?;

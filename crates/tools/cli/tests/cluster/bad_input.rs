@@ -16,6 +16,7 @@ use kore_wire::{CallResponse, pb};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key};
 
 /// Sound parts, which a bad one must take down with it.
@@ -245,4 +246,16 @@ async fn a_node_refuses_a_founding_setting_that_its_cluster_does_not_have() {
     kore.nodes.options_mut().flags = vec!["--partitions=5".into()];
     kore.nodes.restart(0).unwrap();
     kore.nodes.wait_ready().unwrap();
+}
+
+/// A node that was admitted and then stopped would be given replicas that it never serves.
+#[tokio::test]
+async fn a_node_with_another_founding_setting_is_not_admitted() {
+    let kore = Kore::start(3).await;
+    let seed = kore.nodes.address(0);
+    let ports = "--listen 127.0.0.1:0 --kafka-listen off --http-listen off";
+    let mut serve = command(&format!("serve {ports} --seeds {seed} --partitions 1024"));
+    let refusal = finish(serve.current_dir(kore.nodes.dir())).stderr;
+    assert!(refusal.contains("--partitions is 1024, but this cluster"), "{refusal}");
+    assert_eq!(kore.client.describe().await.unwrap().members.len(), 3);
 }

@@ -71,7 +71,16 @@ async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
     until("the node owns the room", async || size("ballast") > ROWS * ROW_BYTES).await;
 
     fill_volume();
-    until("the waste is gone", async || size(FILE) < ROWS * ROW_BYTES / 10 * 11).await;
+    until("the waste is gone", async || {
+        // The other writer takes whatever is given up to it, unless a rewrite is writing there now.
+        let is_rewriting = data_dir().join(FILE).with_extension("draft").exists();
+        let has_waste = size(FILE) >= ROWS * ROW_BYTES / 10 * 11;
+        if has_waste && !is_rewriting {
+            fill_volume();
+        }
+        !has_waste
+    })
+    .await;
     committed(kore.client.commit_outcome(Batch::new().delete(kore.key_on(0, "0"))).await);
     assert!(kore.value(&kore.key_on(0, "1")).await.is_some());
 }
@@ -81,10 +90,6 @@ async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
 async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections() {
     let test = "a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections";
     let Some(mut kore) = on_a_small_volume(test, 3, "256MiB").await else { return };
-    // A log's first segment is made on demand, and so is not preallocated.
-    for _ in 0..100 {
-        kore.client.put(kore.key_on(0, "large"), vec![7; 100_000]).await.unwrap();
-    }
     kore.nodes.kill(1);
     let key = kore.key_on(0, "order");
     kore.client.put(key.clone(), "paid").await.unwrap();

@@ -63,6 +63,20 @@ async fn a_node_marks_its_directory_before_it_writes_and_only_once_the_old_nodes
     assert_eq!(membership.min_version, ClusterVersion::LATEST);
 }
 
+/// The earlier release ignored the flag, so an upgrade is where an operator first meets the refusal.
+#[tokio::test]
+async fn a_node_that_refuses_a_founding_setting_can_still_go_back() {
+    let _room = Kore::room().await;
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/stored/fixtures");
+    let (mut nodes, _) = unpack(&fixtures.join("7e9ce451-killed.tar.zst"));
+    let before = files(&nodes.data_dir(0));
+    nodes.options_mut().flags.push("--replace-after=9h".into());
+    nodes.restart(0).unwrap();
+    assert_eq!(nodes.await_end(0).and_then(|it| it.code()), Some(1));
+    assert!(log(&nodes, 0).contains("--replace-after is 9h"));
+    assert!(files(&nodes.data_dir(0)) == before, "the directory was changed");
+}
+
 #[tokio::test]
 async fn a_directory_that_a_later_release_has_marked_is_refused() {
     let mut kore = Kore::start(1).await;
