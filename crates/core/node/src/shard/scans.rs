@@ -217,7 +217,6 @@ impl Scanner {
             }
             ScanView::Live => {}
             _ if page.is_done => {}
-            _ if !self.leases.has_room_for_local() => return Response::NotAttempted(BUSY),
             ScanView::NewSnapshot | ScanView::NewPartitionSnapshot => {
                 let key = (*page.snapshot.insert(SnapshotId(cx.state.rng.random())), table);
                 partition.take_local_snapshot(key);

@@ -1,9 +1,11 @@
 //! Bounds the table snapshots of one replica in time and in memory.
 //!
-//! A snapshot is dropped when its lease runs out, or when the rows kept for all of them take more
-//! memory than one snapshot could need. Those that would expire soonest go first, because nobody
-//! has read them lately. See `journal/table-snapshots.md`.
+//! A snapshot is dropped when its lease runs out. Some go sooner if there are too many, or if the rows
+//! kept for all of them take more memory than one snapshot could need. None is ever refused: most are
+//! abandoned after one page, and must not stand in the way of a new scan. See
+//! `journal/table-snapshots.md`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -14,6 +16,9 @@ use crate::context::{Context, Interval};
 
 /// The most snapshots that a replica holds. Each takes about 300 bytes besides its rows.
 const SNAPSHOTS_MAX: usize = 4096;
+/// How many stay once there have been more. At the highest rate of cuts, taking so many lasts longer
+/// than a scan with the default lease waits to renew its own.
+const SNAPSHOTS_KEPT: usize = SNAPSHOTS_MAX * 7 / 8;
 const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
 /// What the snapshots of all of a cluster's partitions may take, however small their tables are.
 /// Each partition has its share.
@@ -45,14 +50,14 @@ impl Lease {
     fn expires(&self) -> Instant {
         (self.renewed + self.period * 3 / 2).min(self.taken + limits::SNAPSHOT_AGE_MAX)
     }
+
+    /// Whether a scan has come back for more, and seems to be going on.
+    fn is_in_use(&self, now: Instant) -> bool {
+        self.renewed > self.taken && now - self.renewed <= self.period
+    }
 }
 
 impl SnapshotLeases {
-    /// Half of the room is kept for the cuts, which a replica cannot refuse.
-    pub fn has_room_for_local(&self) -> bool {
-        self.leases.len() < SNAPSHOTS_MAX / 2
-    }
-
     pub fn begin(&mut self, key: SnapshotKey, period: Duration, is_local: bool, now: Instant) {
         self.leases.insert(key, Lease { period, taken: now, renewed: now, is_local });
         self.tables.insert(key.1);
@@ -78,7 +83,7 @@ impl SnapshotLeases {
         }
         let now = cx.now.instant;
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
-            self.drop_through(now, partition);
+            self.drop_expired(now, partition);
         }
         let memory = partition.snapshot_memory(self.tables.iter().copied());
         let floor = FLOOR_BYTES / cx.state.map.settings.partitions as usize;
@@ -89,10 +94,10 @@ impl SnapshotLeases {
         // What is being freed may be enough, unless the writers are outrunning that.
         let is_over = memory.bytes > if memory.is_collecting { 2 * limit } else { limit };
         if is_over || self.leases.len() > SNAPSHOTS_MAX {
-            let mut ends: Vec<_> = self.leases.values().map(Lease::expires).collect();
-            ends.sort_unstable();
-            if let Some(&end) = ends.get(ends.len().saturating_sub(1) / 2) {
-                self.drop_through(end, partition);
+            let kept = if is_over { self.leases.len() / 2 } else { SNAPSHOTS_KEPT };
+            for key in self.most_wanted_first(now).into_iter().skip(kept) {
+                self.leases.remove(&key);
+                partition.drop_snapshot(key);
             }
         }
         self.tables.retain(|&table| {
@@ -105,10 +110,23 @@ impl SnapshotLeases {
         });
     }
 
-    /// Drops every snapshot that expires by then.
-    fn drop_through(&mut self, end: Instant, partition: &mut Partition) {
+    /// Those in use come first, and then those that expire last. But the tables take turns, and so do
+    /// each table's two kinds of snapshot, so that a flood of readers displaces only its own kind.
+    fn most_wanted_first(&self, now: Instant) -> Vec<SnapshotKey> {
+        let mut leases = Vec::from_iter(&self.leases);
+        leases.sort_by_key(|(_, lease)| Reverse((lease.is_in_use(now), lease.expires())));
+        let mut turns = BTreeMap::<_, usize>::new();
+        let ranked = leases.into_iter().map(|(&key @ (_, table), lease)| {
+            (*turns.entry((table, lease.is_local)).and_modify(|it| *it += 1).or_default(), key)
+        });
+        let mut ranked: Vec<_> = ranked.collect();
+        ranked.sort_by_key(|&(turn, _)| turn);
+        ranked.into_iter().map(|(_, key)| key).collect()
+    }
+
+    fn drop_expired(&mut self, now: Instant, partition: &mut Partition) {
         self.leases.retain(|&key, lease| {
-            let stays = lease.expires() > end && partition.has_snapshot(key);
+            let stays = lease.expires() > now && partition.has_snapshot(key);
             if !stays {
                 partition.drop_snapshot(key);
             }
