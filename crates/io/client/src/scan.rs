@@ -70,7 +70,7 @@ impl Client {
     /// the start of the table. The scan's own partition and cursor are ignored.
     pub async fn scan_page(&self, scan: &Scan, cursor: ScanCursor) -> Result<TablePage, Error> {
         let (partitions, began) = (self.partitions_of(scan), Instant::now());
-        cursor.check(scan)?;
+        cursor.check(scan, &partitions)?;
         let mut at = match cursor.partition.0 < partitions.start {
             true => cursor.start_of(partitions.start),
             false => cursor,
@@ -118,7 +118,7 @@ impl Client {
             }
         };
         let (start, partitions) = (ScanCursor::default(), self.partitions_of(scan));
-        start.check(scan)?;
+        start.check(scan, &partitions)?;
         // The first partition's first page takes the snapshot.
         let (first, next) = count_from(start.start_of(partitions.start)).await?;
         let rest = stream::iter(partitions.skip(1)).map(|it| count_from(next.start_of(it)));
@@ -176,8 +176,9 @@ impl ScanCursor {
     }
 
     /// A scan cannot become a snapshot halfway, and must not stop being one unnoticed.
-    fn check(&self, scan: &Scan) -> Result<(), Error> {
+    fn check(&self, scan: &Scan, partitions: &Range<u32>) -> Result<(), Error> {
         let why = match (scan.view, self.snapshot) {
+            _ if self.partition.0 >= partitions.end => "that cursor is past the end of this scan",
             (ScanView::NewPartitionSnapshot, _) => {
                 "only `scan_partition` reads one partition alone"
             }
@@ -232,7 +233,10 @@ impl fmt::Display for ScanCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.", self.partition)?;
         self.after.iter().try_for_each(|byte| write!(f, "{byte:02x}"))?;
-        self.snapshot.map_or(Ok(()), |id| write!(f, ".{:016x}", id.0))
+        let Some(SnapshotId(id)) = self.snapshot else { return Ok(()) };
+        // Without a checksum, a garbled position would skip rows unnoticed.
+        let fields = [&id.to_be_bytes()[..], &self.partition.0.to_be_bytes(), &self.after].concat();
+        write!(f, ".{id:016x}{:08x}", murmur2::murmur2(&fields, 0))
     }
 }
 
@@ -243,12 +247,15 @@ impl FromStr for ScanCursor {
         let parse = || {
             let (partition, hex) = text.split_once('.')?;
             let (hex, snapshot) = match hex.split_once('.') {
-                Some((hex, id)) => (hex, Some(SnapshotId(u64::from_str_radix(id, 16).ok()?))),
+                Some((hex, id)) => {
+                    (hex, Some(SnapshotId(u64::from_str_radix(id.get(..16)?, 16).ok()?)))
+                }
                 None => (hex, None),
             };
             let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
             let after = (0..hex.len()).step_by(2).map(byte).collect::<Option<_>>()?;
-            Some(Self { partition: PartitionId(partition.parse().ok()?), after, snapshot })
+            let cursor = Self { partition: PartitionId(partition.parse().ok()?), after, snapshot };
+            (snapshot.is_none() || cursor.to_string() == text).then_some(cursor)
         };
         parse().ok_or_else(|| Invalid::Malformed("that is not a scan's cursor".into()))
     }

@@ -157,3 +157,44 @@ async fn a_live_cursor_shows_later_writes_and_never_passes_for_a_snapshots() {
     let mixed = kore.client.scan_page(&scan.live(), held).await;
     assert!(matches!(mixed, Err(Error::NotAttempted(NotAttempted::Invalid(_)))), "{mixed:?}");
 }
+
+/// A program that shows only the first page of a merchant's rows leaves a snapshot each time.
+#[tokio::test]
+async fn abandoned_snapshots_hold_up_no_scan_and_displace_none_that_is_in_use() {
+    let kore = Kore::start(1).await;
+    let rows = (0..3).map(|number| Key::new(TABLE, number.to_string()).routed_by("merchant"));
+    kore.client.commit(rows.fold(Batch::new(), |batch, row| batch.put(row, "v"))).await.unwrap();
+    let whole = Scan::new(TABLE).with_lease(limits::SNAPSHOT_LEASE_MAX / 2);
+    let routed = Scan { limit: 1, ..whole.clone().routed_by("merchant") };
+    let next = async |scan: &Scan, cursor| kore.client.scan_page(scan, cursor).await;
+    let whole = kore.client.snapshot(whole).await.unwrap();
+    let unread = next(&routed, ScanCursor::default()).await.unwrap().next.unwrap();
+    let second = next(&routed, ScanCursor::default()).await.unwrap().next.unwrap();
+    let third = next(&routed, second).await.unwrap().next.unwrap();
+
+    let abandoned = routed.clone().with_lease(limits::SNAPSHOT_LEASE_MAX);
+    for _ in 0..5000 {
+        next(&abandoned, ScanCursor::default()).await.unwrap();
+    }
+    assert_eq!(next(&routed, third).await.unwrap().rows[0].key, "2");
+    assert_eq!(read(&kore, whole).await.unwrap().len(), 3);
+    assert_eq!(next(&routed, unread).await, Err(Invalid::SnapshotExpired.into()));
+}
+
+#[tokio::test]
+async fn a_garbled_cursor_is_refused_and_skips_no_rows() {
+    let kore = Kore::start_with_http(1).await;
+    kore.client.commit(generation(0)).await.unwrap();
+    let first = kore.run("table scan orders --limit 2 --json").json();
+    let cursor = first["cursor"].as_str().unwrap();
+    let changed = (0..cursor.len()).map(|at| {
+        let digit = if cursor[at..].starts_with('1') { 2 } else { 1 };
+        format!("{}{digit}{}", &cursor[..at], &cursor[at + 1..])
+    });
+    // Its first two characters may be `0.`, which is the start of the table.
+    let cut_short = (3..cursor.len()).map(|length| cursor[..length].to_owned());
+    for garbled in changed.chain(cut_short).chain(["9999.&live=true".into()]) {
+        let answer = kore.http(0).get(&format!("/v1/tables/orders/rows?cursor={garbled}")).await;
+        assert_eq!(answer.json(400)["reason"], "invalid", "{garbled}");
+    }
+}
