@@ -105,6 +105,34 @@ func TestScansPageAndSelect(t *testing.T) {
 	equal(t, must(client.Count(ctx, kore.Scan{Table: name, Prefix: "k1"})).Rows, 1000)
 }
 
+func TestOnlyALiveScanShowsLaterWrites(t *testing.T) {
+	ctx, client, name := connect(t)
+	putAll := func(text string) {
+		batch := kore.NewBatch()
+		for i := range 1001 {
+			batch.Put(kore.Key{Table: name, Name: strconv.Itoa(i)}, []byte(text))
+		}
+		must(client.Commit(ctx, batch))
+	}
+	for live, expected := range map[bool]string{false: "old", true: "new"} {
+		putAll("old")
+		var values []string
+		for entry, err := range client.Scan(ctx, kore.Scan{Table: name, Live: live, Lease: 10 * time.Minute}) {
+			check(err)
+			if values = append(values, string(entry.Value)); len(values) == 1 {
+				putAll("new")
+			}
+		}
+		equal(t, values[1000:], []string{expected})
+	}
+}
+
+func TestAScansLeaseHasALimit(t *testing.T) {
+	ctx, client, name := connect(t)
+	_, err := client.Count(ctx, kore.Scan{Table: name, Lease: 11 * time.Minute})
+	is(t, err, kore.TooLarge)
+}
+
 func TestAChangeStreamShowsAnExpiry(t *testing.T) {
 	ctx, client, name := connect(t)
 	check(client.CreateTableWithChanges(ctx, name+".holds", name+".changes", kore.StreamConfig{}))

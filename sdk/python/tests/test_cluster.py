@@ -102,6 +102,27 @@ def test_scans_and_counts(client: Client, name: str) -> None:
     assert (client.count(name).rows, client.count(name, "a/").rows) == (5, 4)
 
 
+@pytest.mark.parametrize(("live", "last"), [(False, b"old"), (True, b"new")])
+def test_only_a_live_scan_shows_later_writes(client: Client, name: str, live: bool, last: bytes) -> None:
+    def put_all(value: str) -> None:
+        batch = Batch()
+        for n in range(1001):
+            batch.put(Key(name, str(n)), value)
+        client.commit(batch)
+
+    put_all("old")
+    entries = client.scan(name, live=live, lease=600)
+    assert next(entries).row.value == b"old"
+    put_all("new")
+    assert [it.row.value for it in entries][999:] == [last]
+
+
+def test_a_scans_lease_has_a_limit(client: Client, name: str) -> None:
+    with pytest.raises(kore.NotAttemptedError) as refusal:
+        next(client.scan(name, lease=601))
+    assert refusal.value.reason == Reason.TOO_LARGE
+
+
 def test_a_change_stream_has_expiries(client: Client) -> None:
     client.create_table_with_changes("holds", "holds.changes")
     client.put(Key("holds", "h", "m"), "held", ttl=0.01)

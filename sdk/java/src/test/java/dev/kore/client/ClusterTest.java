@@ -180,6 +180,35 @@ class ClusterTest {
   }
 
   @Test
+  void onlyALiveScanShowsLaterWrites() {
+    assertEquals(3, sizeOfLastValue(Scan.of(name).withLease(Duration.ofMinutes(10))));
+    assertEquals(5, sizeOfLastValue(Scan.of(name).live()));
+  }
+
+  @Test
+  void aScansLeaseHasALimit() {
+    var scan = Scan.of(name).withLease(Duration.ofMinutes(11));
+    var refusal = assertThrows(NotAttemptedException.class, () -> client.count(scan));
+    assertEquals(Reason.TOO_LARGE, refusal.reason());
+  }
+
+  /** Replaces every value with a longer one after the scan's first page. */
+  private int sizeOfLastValue(Scan scan) {
+    putManyRows("old");
+    var entries = client.scan(scan).iterator();
+    entries.next();
+    putManyRows("newer");
+    IntStream.range(1, 1000).forEach(i -> entries.next());
+    return entries.next().valueBytes();
+  }
+
+  private void putManyRows(String value) {
+    var batch = new Batch();
+    IntStream.rangeClosed(0, 1000).forEach(i -> batch.put(Key.of(name, "k" + i), value));
+    client.commit(batch);
+  }
+
+  @Test
   void aTimerFiresOnTheChangeStream() throws InterruptedException {
     client.createTableWithChanges("timers", "timers.changes", StreamConfig.DEFAULT);
     Key timer = Key.of("timers", "hold/1").routedBy("merchant/3");
