@@ -82,6 +82,14 @@ rest. This snapshot is not logged, so that listing a merchant's rows writes noth
 - A count sometimes expired a few seconds after a restart, with no fault. A replica on probation skipped the Take, as
   it does a backup's Cut, and was then handed the leadership. It now keeps it.
 - In two runs of the fault suite, of 10 and 12 scenarios, 502 scans were exact, 22 ended in an error, and none was wrong.
+- Abandoned snapshots stood in the way of new ones. A partition refused to take its own once it held 2,048 of any kind,
+  so 2,048 first pages of a merchant's rows, in 2.5 s, made every such scan `busy` until their leases ended. A poller of
+  an empty table did the same to all partitions, and then displaced another table's snapshot that was being read. Now
+  none is refused. Over a bound, each table and kind keeps an equal number, and those in use come first.
+- A cursor with a garbled position skipped rows with no error. A snapshot's cursor now has a checksum.
+- On three processes under transfers, with escrow, TTLs, 6 kills, 14 freezes and 11 backups, all 1,233 scans that ended
+  were exact and had every earlier write. With 40 readers that asked for the longest lease, a node with a limit of
+  256 MiB grew from 75 MB to 170 MB and stayed there, and no write failed.
 
 A scan still expires if a replica that restarted after the cut becomes leader. That leader could fetch the page from a
 replica that has the snapshot. It is not built.
