@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kore_model::{Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{CALL_TIMEOUT, Delivery, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
+};
 
 use crate::leases::{MINUTE, SECOND};
 
@@ -76,18 +78,29 @@ fn no_part_of_a_batch_is_applied_until_its_leaders_time_is_checked() -> Judgemen
 fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judgement {
     for seed in 0..20 {
         let (mut world, [here, there]) = two_partitions(seed)?;
-        let [home, paused] = [HOME, AWAY].map(|it| leader(&world, it));
-        world.cluster.kill(HostId(3 - home.0 - paused.0));
-        world.run_for(4 * SECOND)?;
+        let paused = leader(&world, AWAY);
+        let node = world.cluster[paused].node();
+        // Its followers cannot elect another, and no heartbeat tells it the time.
+        let hold_back = |world: &mut World| {
+            world.cluster.network.intercept(move |Packet { from, to, envelope }| {
+                let is_its = [Some(*from), Some(*to)].contains(&node);
+                let is_cut =
+                    if is_its { envelope.is_heartbeat() } else { envelope.group() == AWAY.into() };
+                if is_cut { Delivery::Drop } else { Delivery::Pass }
+            })
+        };
         let id = RequestId::chosen("lease".into(), MINUTE);
-        let put = Batch::new().put_with_ttl(there.clone(), "", 20 * SECOND).with_id(id);
+        let put = Batch::new().put_with_ttl(there.clone(), "", SECOND / 2).with_id(id);
         world.call(Request::Batch(put), CALL_TIMEOUT)?;
         world.run_for(Duration::from_millis(seed))?;
+        hold_back(&mut world);
         world.cluster.pause(paused);
-        world.run_for(30 * SECOND)?;
-        world.cluster.resume_machine(paused, 30 * SECOND);
+        world.run_for(2 * SECOND)?;
+        world.cluster.resume_machine(paused, 2 * SECOND);
         let request = at_home(&world, Batch::new().expect(there, Expect::Absent).put(here, ""));
-        let answer = world.call(request, CALL_TIMEOUT)?;
+        world.call(request.clone(), SECOND / 4)?;
+        world.cluster.network.heal();
+        let answer = world.call(request, 2 * CALL_TIMEOUT)?.ignoring_replay();
         assert!(matches!(answer, Response::Final(Ok(_))), "seed {seed}: {answer:?}");
     }
     Ok(())
