@@ -25,8 +25,12 @@ These were argued, and only the last was built.
 - A record that is on its hash's partition chooses nothing, and nor does a native event that names its partition or has no key.
 - A stream from before this setting may have native writers that must not be refused after the upgrade. So only a native batch settles it.
 - After partitions are added, producers hash by the old number for minutes. The map keeps the last four numbers, and a record may match any of them.
-- A writer waits at most a second for its claim. If the control group is down for that long while a stream is unsettled, both kinds of writer are served until it is back.
+- A writer that has to choose is not served while its node's map shows the stream as open. At first it waited a second and then went ahead, so that a healthy partition never needed the control group.
+  With that group down, both kinds of writer were then acknowledged for one key on two partitions, and the producer's claim could win afterwards and stop native batches that were already flowing.
 
 ## The cost
 
-A stream's first keyed write waits for one entry of the control group. After that each keyed event costs three look-ups in the map, twice. That was not measured.
+A stream's first keyed write needs one entry of the control group. After that each keyed event costs three look-ups in the map. That was not measured.
+
+A stray record can still settle a new stream before its first native keyed event. That event is then refused, with the command that mends it. Remembering the few keys that a producer has misplaced, and
+refusing only those, was argued: it moves the refusal from the first batch of a deployment to one merchant's payment at any later time.

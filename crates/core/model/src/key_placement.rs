@@ -43,6 +43,15 @@ impl KeyPlacement {
         configs.insert(Self::SETTING.into(), name.into());
     }
 
+    /// The refusal of a batch that would hash a key in a stream whose keys Kafka's producers place.
+    pub fn refusal_to_hash(stream: &Name) -> Invalid {
+        Invalid::Malformed(format!(
+            "a Kafka producer has placed the keys of `{stream}` by another hash, so this event \
+             could overtake those of its key; name its partition, or give the producers \
+             partitioner=murmur2_random and run `kore stream alter {stream} --key-placement hashed`"
+        ))
+    }
+
     /// Records that the stream had this many partitions until now.
     pub fn store_former_count(count: u32, configs: &mut TopicConfigs) {
         let counts = [count].into_iter().chain(former_counts(configs));
@@ -95,17 +104,5 @@ impl Catalog {
             batch.events.iter().filter(|it| it.partition.is_none() && it.event.key.is_some());
         let streams = hashed.filter_map(|it| self.streams.get_key_value(&it.stream));
         streams.map(|(name, stream)| (name, stream, self.key_placement(stream.id)))
-    }
-
-    /// Refuses a batch that would hash a key in a stream whose keys Kafka's producers place.
-    pub fn check_key_placement(&self, batch: &Batch) -> Result<(), Invalid> {
-        match self.streams_hashed_by(batch).find(|it| it.2 == KeyPlacement::Producers) {
-            None => Ok(()),
-            Some((name, ..)) => Err(Invalid::Malformed(format!(
-                "a Kafka producer has placed the keys of `{name}` by another hash, so this event \
-                 could overtake those of its key; name its partition, or give the producers \
-                 partitioner=murmur2_random and run `kore stream alter {name} --key-placement hashed`"
-            ))),
-        }
     }
 }

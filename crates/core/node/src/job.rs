@@ -103,7 +103,6 @@ impl Job {
             Request::Batch(batch) => {
                 ForgetOrder::of(request)?;
                 let plan = BatchPlan::with_options(catalog, batch, AddLocking::Shared, date)?;
-                catalog.check_key_placement(batch)?;
                 (plan.home(), JobBody::Batch(plan))
             }
             Request::Get(key) => {

@@ -77,8 +77,8 @@ pub trait BrokerBackend: Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Response> + Send;
 
-    /// Tries to record that Kafka's producers place the keys of the stream, unless it has changed since
-    /// this revision. It waits briefly for this node's map to show which.
+    /// Tries to record that Kafka's producers place the keys of the stream, unless native batches do. It
+    /// waits briefly for this node's map to show which.
     fn claim_keys(&self, name: &Name, stream: &StreamInfo) -> impl Future<Output = ()> + Send;
 
     /// Sends a request to this node's group coordinator, which serves only the groups that it owns.

@@ -3,7 +3,7 @@
 
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
-use kore_model::{Batch, KeyPlacement};
+use kore_model::{Batch, KeyPlacement, NotAttempted};
 
 use crate::error::KafkaError;
 use crate::topic_partition::Topic;
@@ -22,6 +22,9 @@ impl<H: BrokerBackend> Broker<H> {
         let placement = map.catalog.key_placement(topic.stream.id);
         if placement == KeyPlacement::Open && has_stray_key(&map, to, batch) {
             self.backend.claim_keys(topic.name, topic.stream).await;
+            if self.backend.map().catalog.key_placement(to.stream) == KeyPlacement::Open {
+                return Err(NotAttempted::Unavailable { partition: None }.into());
+            }
         } else if !splits_a_key(&map, to, batch) {
             return Ok(());
         }

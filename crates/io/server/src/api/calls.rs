@@ -8,7 +8,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult, GroupSubscription};
@@ -106,15 +105,18 @@ impl Api {
             batch.id.clone_from(generated_id);
         }
         let given_id = owner.make_id_private(request);
-        let plan = |map: &Arc<ClusterMap>| Job::dated(map, request, date.filter(|_| direct));
-        let mut planned = self.forwarder.look_up(look_up_timeout(), direct, plan).await;
-        if planned.is_ok()
-            && let claims @ [_, ..] = &self.key_claims.begin_for(request)[..]
-        {
-            let settled = join_all(claims.iter().map(|it| self.key_claims.wait(it)));
-            _ = tokio::time::timeout(look_up_timeout(), settled).await;
-            planned = self.forwarder.look_up(look_up_timeout(), direct, plan).await;
-        }
+        let plan = |map: &Arc<ClusterMap>| {
+            let job = Job::dated(map, request, date.filter(|_| direct))?;
+            Ok(self.key_claims.admit(map, request)?.then_some(job))
+        };
+        let planned = loop {
+            match self.forwarder.look_up(look_up_timeout(), direct, plan).await.transpose() {
+                Some(planned) => break planned,
+                None => tokio::time::timeout(look_up_timeout(), self.key_claims.settle(request))
+                    .await
+                    .map_err(|_| NotAttempted::Unavailable { partition: None })?,
+            }
+        };
         let job = match planned {
             Err(NotAttempted::Invalid(invalid)) if generated_id.is_none() => {
                 match Box::pin(self.replay_or_refuse(request, given_id, invalid, look_up_timeout()))

@@ -9,8 +9,8 @@ use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Rig
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Batch, Invalid, KeyPlacement, Name, NodeId, NotAttempted, Offset, PartitionId, Request,
-    Response, StreamId, StreamInfo, Timestamp,
+    Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
+    StreamInfo, Timestamp,
 };
 use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
@@ -24,6 +24,8 @@ use crate::shared::inbox::RequestCost;
 /// The timeout for a request to another node. For Kafka's clients, stale metadata is better than
 /// late.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a record waits for its stream's key placement, before its producer is told to retry.
+const CLAIM_WAIT: Duration = Duration::from_secs(1);
 
 /// The node's API, with the principal that one Kafka connection has logged in as.
 pub struct KafkaBackend(pub Arc<Api>, pub Principal);
@@ -159,9 +161,7 @@ impl BrokerBackend for KafkaBackend {
     }
 
     async fn claim_keys(&self, name: &Name, stream: &StreamInfo) {
-        if let Some(claim) = self.0.key_claims.begin(name, stream, KeyPlacement::Producers) {
-            self.0.key_claims.wait(&claim).await;
-        }
+        _ = timeout(CLAIM_WAIT, self.0.key_claims.settle_for_producers(name, stream.id)).await;
     }
 
     async fn call_coordinator(

@@ -1,44 +1,32 @@
 //! Settles a stream's [`KeyPlacement`] before its first writer's events are appended.
 //!
 //! A claim is a change of the stream's settings, on the condition that the stream has not changed. So of
-//! two rival claims one wins, and the other's writer is refused. Writers wait only briefly for it,
-//! because a healthy partition must commit without the control group. The claim goes on by itself.
+//! two rival claims one wins, and the other's writer is refused. No writer that has to choose is served
+//! while this node's map shows the stream as open: the map may be stale, and the rival may have won.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::StreamChange;
-use kore_model::{KeyPlacement, Name, Request, StreamId, StreamInfo};
+use kore_control::{ClusterMap, StreamChange};
+use kore_model::{Invalid, KeyPlacement, Name, Request, StreamId, StreamInfo};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 use tracing::debug;
 
 use crate::peer::forwarder::Forwarder;
 use crate::shared::node::Node;
 
-/// How long after a claim began writers still wait for it.
-const WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
-
-/// A stream's ID and revision.
-type Revision = (StreamId, u64);
 
 /// The claims that this node is making.
 pub struct KeyClaims {
     node: Arc<Node>,
     forwarder: Arc<Forwarder>,
     runtime: Handle,
-    /// Until when writers wait for each. There is at most one for each stream in the map.
-    pending: Mutex<HashMap<Revision, Instant>>,
-}
-
-/// A claim that a writer should wait for.
-pub struct Claim {
-    name: Name,
-    revision: Revision,
-    until: Instant,
+    /// Each has a task, which ends once the stream is settled or dropped.
+    pending: Mutex<HashMap<StreamId, KeyPlacement>>,
 }
 
 impl KeyClaims {
@@ -46,57 +34,78 @@ impl KeyClaims {
         Arc::new(Self { node, forwarder, runtime, pending: Mutex::default() })
     }
 
-    /// Claims each stream that the request is the first to hash a key in.
-    pub fn begin_for(self: &Arc<Self>, request: &Request) -> Vec<Claim> {
-        let Request::Batch(batch) = request else { return Vec::new() };
-        let map = self.node.view.borrow_map();
-        (map.catalog.streams_hashed_by(batch))
-            .filter(|it| matches!(it.2, KeyPlacement::Open | KeyPlacement::Unrecorded))
-            .filter_map(|(name, stream, _)| self.begin(name, stream, KeyPlacement::Hashed))
-            .collect()
+    /// Whether a native request may run by this map. If not, the streams that it waits for are being
+    /// claimed. It is invalid if it would hash a key that Kafka's producers place.
+    pub fn admit(self: &Arc<Self>, map: &ClusterMap, request: &Request) -> Result<bool, Invalid> {
+        let Request::Batch(batch) = request else { return Ok(true) };
+        let mut may_run = true;
+        for (name, stream, placement) in map.catalog.streams_hashed_by(batch) {
+            match placement {
+                KeyPlacement::Hashed | KeyPlacement::Any => continue,
+                KeyPlacement::Producers => return Err(KeyPlacement::refusal_to_hash(name)),
+                KeyPlacement::Open => may_run = false,
+                // No producer can claim it, so there is no rival to wait for.
+                KeyPlacement::Unrecorded => {}
+            }
+            self.begin(name, stream.id, KeyPlacement::Hashed);
+        }
+        Ok(may_run)
     }
 
-    /// Returns `None` if this node has been claiming the stream for too long to wait any more.
-    pub fn begin(
-        self: &Arc<Self>,
-        name: &Name,
-        stream: &StreamInfo,
-        placement: KeyPlacement,
-    ) -> Option<Claim> {
-        let revision = (stream.id, stream.revision);
-        let until = *self.pending.lock().entry(revision).or_insert_with(|| {
-            self.runtime.spawn(self.clone().run(name.clone(), revision, placement));
-            Instant::now() + WAIT_MAX
-        });
-        (Instant::now() < until).then(|| Claim { name: name.clone(), revision, until })
-    }
-
-    /// Waits until the stream has changed in this node's map, by this claim or otherwise.
-    pub async fn wait(&self, claim: &Claim) {
-        _ = timeout_at(claim.until, self.changed(&claim.name, claim.revision)).await;
-    }
-
-    async fn changed(&self, name: &Name, revision: Revision) {
+    /// Waits until a native request is admitted or invalid.
+    pub async fn settle(self: &Arc<Self>, request: &Request) {
         let mut map = self.node.view.map();
-        while map.catalog.stream(name).is_ok_and(|it| (it.id, it.revision) == revision) {
+        while self.admit(&map, request) == Ok(false) {
             map = self.node.view.map_after(map.version).await;
         }
     }
 
-    async fn run(self: Arc<Self>, name: Name, revision: Revision, placement: KeyPlacement) {
+    /// Claims the stream for Kafka's producers, and waits until it is settled either way.
+    pub async fn settle_for_producers(self: &Arc<Self>, name: &Name, id: StreamId) {
+        let mut map = self.node.view.map();
+        while unsettled(&map, name, id).is_some() {
+            self.begin(name, id, KeyPlacement::Producers);
+            map = self.node.view.map_after(map.version).await;
+        }
+    }
+
+    /// Where both kinds of writer wait, this node claims the stream for native batches.
+    fn begin(self: &Arc<Self>, name: &Name, id: StreamId, placement: KeyPlacement) {
+        let mut pending = self.pending.lock();
+        let claimed = pending.entry(id).or_insert_with(|| {
+            self.runtime.spawn(self.clone().run(name.clone(), id));
+            placement
+        });
+        if placement == KeyPlacement::Hashed {
+            *claimed = placement;
+        }
+    }
+
+    async fn run(self: Arc<Self>, name: Name, id: StreamId) {
         loop {
-            let stored = self.node.view.map().catalog.topic_configs.get(&revision.0).cloned();
-            let mut configs = stored.unwrap_or_default();
+            let (map, stream, placement) = {
+                let mut pending = self.pending.lock();
+                let map = self.node.view.map();
+                let Some(stream) = unsettled(&map, &name, id) else {
+                    pending.remove(&id);
+                    return;
+                };
+                (map, stream, pending[&id])
+            };
+            let mut configs = map.catalog.topic_configs.get(&id).cloned().unwrap_or_default();
             placement.store_in(&mut configs);
-            let (configs, if_revision) = (Some(configs), Some(revision.1));
+            let (configs, if_revision) = (Some(configs), Some(stream.revision));
             let change = StreamChange { configs, if_revision, ..StreamChange::default() };
             if let Err(error) = self.forwarder.client().alter_stream(name.clone(), change).await {
                 debug!(%error, stream = %name, "cannot record how a stream's keys are placed");
             }
-            if timeout(RETRY_PERIOD, self.changed(&name, revision)).await.is_ok() {
-                self.pending.lock().remove(&revision);
-                return;
-            }
+            _ = timeout(RETRY_PERIOD, self.node.view.map_after(map.version)).await;
         }
     }
+}
+
+fn unsettled(map: &ClusterMap, name: &Name, id: StreamId) -> Option<StreamInfo> {
+    let is_unsettled =
+        matches!(map.catalog.key_placement(id), KeyPlacement::Open | KeyPlacement::Unrecorded);
+    map.catalog.streams.get(name).filter(|it| it.id == id && is_unsettled).copied()
 }

@@ -176,9 +176,10 @@ impl Api {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
-            match Job::dated(&self.node.view.borrow_map(), &call.request, call.options.date) {
-                // The task waits for the claim.
-                Ok(_) if !self.key_claims.begin_for(&call.request).is_empty() => {}
+            let map = self.node.view.borrow_map();
+            match Job::dated(&map, &call.request, call.options.date) {
+                // The task waits for a claim, or refuses the batch.
+                Ok(_) if self.key_claims.admit(&map, &call.request) != Ok(true) => {}
                 Ok(job) => {
                     hot_keys::observe(&call.request);
                     let job = job

@@ -1,7 +1,10 @@
 //! Kafka's producers and native batches never put one key on two partitions unnoticed.
 
+use std::time::Duration;
+
 use kafka_protocol::ResponseError as Code;
-use kore_model::{Event, Offset};
+use kore_local::Options;
+use kore_model::{Event, Offset, PartitionId};
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -50,4 +53,41 @@ async fn a_producer_that_has_yet_to_hear_of_new_partitions_is_not_refused() {
 
     assert_eq!(wire.produce(0, batch(&event)).await, Ok(1));
     assert_eq!(wire.produce(2, batch(&event)).await, Err(Code::InvalidRecord));
+}
+
+#[tokio::test]
+async fn no_writer_chooses_for_an_open_stream_while_the_control_group_is_down() {
+    let flags = vec!["--replicas=1".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    kore.settle().await;
+    let map = kore.client.describe().await.unwrap();
+    let node_of = |partition| {
+        let replica = map.placement(PartitionId(partition).into()).unwrap().replicas[0];
+        kore.nodes.node_at(&map.members[&replica].address).unwrap()
+    };
+    let mut pairs = (0..Kore::PARTITIONS).flat_map(|a| (0..a).map(move |b| (a, b)));
+    let (hashed, stray) = pairs.find(|&(a, b)| node_of(a) == node_of(b)).unwrap();
+    let survivor = node_of(hashed);
+    let (mut wire, event) = (Wire::to(&kore, survivor).await, [kore.event_on(hashed, "paid")]);
+    let mut produce = async |events: &[Event]| wire.produce(stray as i32, batch(events)).await;
+    let keyless = [Event { key: None, ..event[0].clone() }];
+    until("the node has the stream", async || produce(&keyless).await.is_ok()).await;
+    let others = || (0..3).filter(|&node| node != survivor);
+    others().for_each(|node| kore.nodes.kill(node));
+
+    assert_eq!(produce(&event).await, Err(Code::NotLeaderOrFollower));
+    let hasty = kore.client.with_timeout(Duration::from_secs(4));
+    assert!(hasty.append(STREAM, event[0].clone()).await.unwrap_err().is_retryable());
+    assert_eq!(kore.end(hashed).await, Offset(0));
+
+    others().for_each(|node| kore.nodes.restart(node).unwrap());
+    until("one of them is served, and the other is refused", async || {
+        let appended = kore.client.append(STREAM, event[0].clone()).await;
+        match (appended, produce(&event).await) {
+            (Ok(_), Ok(_)) => panic!("the key is split"),
+            (Ok(_), Err(code)) => code == Code::InvalidRecord,
+            (Err(error), produced) => !error.is_retryable() && produced.is_ok(),
+        }
+    })
+    .await;
 }
