@@ -195,12 +195,14 @@ impl Args {
 
 async fn conclude(lab: &mut Lab) -> Result<()> {
     say!(lab, "audit");
+    let races = lab.load.key_races.judge().await.context("in the races for a stream's keys");
     let ended = lab.load.end().await;
     let scans = lab.load.scans.judge().await.context("in the scans of the transfers");
     let timers = lab.load.timers.judge().await.context("in the timers and their change stream");
     audit::run(&lab.load.clients).await?;
     ended?;
     say!(lab, "every scan that ended was of one instant: {:?}", scans?);
+    say!(lab, "no key was split between a producer and native batches: {:?}", races?);
     let timers = timers?;
     say!(lab, "the change stream folds to its table: {timers:?}");
     lab.load.drain().await?;

@@ -5,6 +5,7 @@ mod actor;
 mod consumers;
 mod groups;
 mod kafka;
+mod key_races;
 mod native_member;
 mod probes;
 mod raw;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, interval};
 use self::actor::Actor;
 use self::consumers::Consumers;
 use self::groups::Groups;
+use self::key_races::KeyRaces;
 use self::snapshot_scans::SnapshotScans;
 use self::timers::Timers;
 use crate::clients::Clients;
@@ -38,6 +40,7 @@ pub struct Load {
     pub clients: Arc<Clients>,
     pub timers: Timers,
     pub scans: SnapshotScans,
+    pub key_races: KeyRaces,
     rate: u32,
     stage: Stage,
     consumers: Consumers,
@@ -80,11 +83,12 @@ impl Load {
         let stage = Stage { clients: clients.clone(), places, ending: watch::Sender::new(false) };
         let mut pacer = JoinSet::new();
         pacer.spawn(pace(stage.clone(), rate, seed));
+        let key_races = KeyRaces::start(&clients, drivers.clone());
         let (consumers, groups) =
             (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 3));
         let timers = Timers::start(&clients, seed);
         let scans = SnapshotScans::start(&clients, seed);
-        Self { clients, timers, scans, rate, consumers, groups, stage, _pacer: pacer }
+        Self { clients, timers, scans, key_races, rate, consumers, groups, stage, _pacer: pacer }
     }
 
     /// Starts two seconds' worth of actors at one instant, however many are at work already.
