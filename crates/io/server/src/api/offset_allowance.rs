@@ -46,6 +46,10 @@ impl OffsetAllowance {
                 let partitions = catalog.streams.get(stream).map_or(0, |it| it.partitions);
                 vec![row(stream, None, partitions as usize, 0)]
             }
+            // A group that has no offset still has a row, which stays if the group becomes dormant.
+            GroupRequest::Join(join) if join.member.is_empty() => {
+                vec![row(&Name::default(), None, 1, group.len() + join.protocol_type.len())]
+            }
             _ => return true,
         };
         let growth = |(row, bytes): &(u64, usize)| {
@@ -60,5 +64,33 @@ impl OffsetAllowance {
             *counted = bytes.max(*counted);
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kore_model::group::{ClientInfo, JoinGroup};
+
+    use super::*;
+
+    #[test]
+    fn kafka_groups_that_join_and_never_commit_are_bounded_too() {
+        let join = GroupRequest::Join(JoinGroup {
+            member: "".into(),
+            instance: None,
+            client: ClientInfo::default(),
+            session_timeout: Duration::from_secs(5),
+            rebalance_timeout: Duration::from_secs(5),
+            protocol_type: "consumer".into(),
+            protocols: Vec::new(),
+            needs_id: true,
+            can_skip_assignment: true,
+        });
+        let (mut allowance, catalog) = (OffsetAllowance::default(), Catalog::new(1));
+        let mut admit = |n: usize| allowance.admit(&n.to_string().into(), &join, &catalog, 10_000);
+        assert!(!(0..10_000 / ROW_BYTES).all(&mut admit));
+        assert!(admit(0), "a group is counted once");
     }
 }

@@ -17,6 +17,7 @@ mod clocks_synchronised;
 mod cloned_disk;
 mod contention;
 mod damaged_log;
+mod dormant_groups;
 mod ended_forwards;
 mod expiry;
 mod fast_gets;
