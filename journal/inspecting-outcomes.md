@@ -30,3 +30,11 @@ outcome only after the caller has been told that the batch committed.
 
 An outcome is marked as a replay unless this very request brought it about. Copies that join a batch in flight
 are marked too, so that at most one response for an ID is unmarked. There may be none, if that response is lost.
+
+## A cancellation that comes too late
+
+**The cancellation of a chosen ID is reported as an abort only if the caller gives the time of the first send, and that is within the ID's time to keep. Otherwise it is "too old".**
+
+An add of 30 committed, its ID was forgotten, and `cancel` then said that nothing was written. The first fix changed only the words, and made the time an option. But programs read the kind of the outcome,
+and every library's table of errors tells them to follow an abort with a new batch. A filter of forgotten IDs on each partition was argued: at a payments network's rate it fills, and then gives the same answer.
+The rule is in the libraries, the command and HTTP. The protocol still says `cancelled`, so plain gRPC callers and older libraries must check the age themselves.

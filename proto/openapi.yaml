@@ -63,7 +63,8 @@ paths:
       summary: Looks up a batch's outcome by its request ID, and changes nothing.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
-        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-Keep, in: header, description: The time to keep that the batch was sent with., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -73,7 +74,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
         "409":
-          description: The batch was aborted or cancelled, and nothing will be written under this ID. Only with Idempotency-First-Sent does that also rule out a commit from before the key's time to keep.
+          description: The batch was aborted or cancelled, and nothing will be written under this ID.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }
@@ -94,8 +95,8 @@ paths:
       summary: Aborts a request ID unless it has an outcome, and returns the batch's final outcome.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
-        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
-        - { name: Idempotency-Keep, in: header, description: How long the key stays cancelled., schema: { type: string, default: 24h } }
+        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-Keep, in: header, description: How long the key stays cancelled. Give what the batch was sent with., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -105,7 +106,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
         "409":
-          description: The batch was aborted or cancelled, and nothing will be written under this ID. Only with Idempotency-First-Sent does that also rule out a commit from before the key's time to keep.
+          description: The batch was aborted or cancelled, and nothing will be written under this ID.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Error" }

@@ -83,7 +83,7 @@ const (
 const (
 	TimedOut    Reason = "timed_out"
 	Interrupted Reason = "interrupted"
-	// TooOld means that the cluster has forgotten the ID. A retry does not help.
+	// TooOld means that the cluster may have forgotten the ID. A retry does not help.
 	TooOld Reason = "too_old"
 	// NoOutcome is what [Client.Inspect] finds while no batch has been decided under the ID.
 	NoOutcome Reason = "no_outcome"

@@ -11,33 +11,38 @@ import (
 
 // Inspect answers "did this batch commit?", and changes nothing. It returns the receipt, an
 // [*AbortedError], or else an [*UnknownOutcomeError]: with [NoOutcome] if a copy of the batch may
-// still arrive, with [TooOld] if the ID has been forgotten, or with why the lookup failed.
+// still arrive, with [TooOld] if the ID may have been forgotten, or with why the lookup failed.
 func (c *Client) Inspect(ctx context.Context, id RequestID) (*Receipt, error) {
-	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Inspect{Inspect: id.message()}})
+	return c.lookUp(ctx, id, time.Time{}, &korepb.Call{Request: &korepb.Call_Inspect{Inspect: id.message()}})
 }
 
 // Cancel is like Inspect, but gives a final answer: an ID with no outcome is aborted as [Cancelled], so
 // that its batch can never commit. A batch that has committed stays committed. It is safe to retry.
 //
-// A chosen ID is forgotten after its time to keep, so its abort says only that the batch will not run
-// from now on. [Client.CancelSince] says more.
+// A chosen ID does not show its age, so its batch may have committed and been forgotten. Its cancellation
+// is therefore an unknown outcome, as [TooOld]. Use [Client.CancelSince] for it.
 func (c *Client) Cancel(ctx context.Context, id RequestID) (*Receipt, error) {
-	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
+	return c.CancelSince(ctx, id, time.Time{})
 }
 
-// CancelSince is like Cancel, but an abort also means that the batch never committed. If it may have
-// done so and been forgotten, the outcome is unknown, as [TooOld], and the ID is still cancelled. The ID
-// must have the time to keep that the batch was sent with.
+// CancelSince is like Cancel, for a chosen ID. The outcome is [TooOld] only if the ID's time to keep has
+// passed since firstSent, and the ID is then still cancelled. That must be the time that the batch was
+// sent with.
 func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.Time) (*Receipt, error) {
-	receipt, err := c.Cancel(ctx, id)
-	if errors.Is(err, ErrAborted) && id.isChosen && time.Since(firstSent) >= id.keep {
-		return nil, &UnknownOutcomeError{Reason: TooOld, ID: id}
+	return c.lookUp(ctx, id, firstSent, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
+}
+
+// mayHideACommit says whether the batch may have committed and been forgotten before this error was
+// stored. With no time of the first send, any cancellation may have come too late.
+func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
+	if firstSent.IsZero() {
+		return id.isChosen && errors.Is(err, Cancelled)
 	}
-	return receipt, err
+	return id.isChosen && errors.Is(err, ErrAborted) && time.Since(firstSent) >= id.keep
 }
 
 // lookUp never fails as not attempted, which a caller could take for the fate of the batch.
-func (c *Client) lookUp(ctx context.Context, id RequestID, message *korepb.Call) (*Receipt, error) {
+func (c *Client) lookUp(ctx context.Context, id RequestID, firstSent time.Time, message *korepb.Call) (*Receipt, error) {
 	r, err := c.ask(ctx, func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfID(id) }, message)
 	var (
 		refusal *NotAttemptedError
@@ -52,7 +57,11 @@ func (c *Client) lookUp(ctx context.Context, id RequestID, message *korepb.Call)
 	case refusal != nil:
 		return nil, &UnknownOutcomeError{Reason: TimedOut, ID: id, Cause: errors.Join(opaque(refusal), refusal.Cause)}
 	}
-	return r.outcome(&Batch{}, id)
+	receipt, err := r.outcome(&Batch{}, id)
+	if mayHideACommit(id, firstSent, err) {
+		return nil, &UnknownOutcomeError{Reason: TooOld, ID: id}
+	}
+	return receipt, err
 }
 
 // Update is a read-modify-write. It reads the keys at one instant, and commits the batch that decide

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, PartitionId, Timestamp};
+use crate::{AbortReason, Invalid, PartitionId, Timestamp};
 
 /// Identifies a batch across its retries.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,11 +58,12 @@ impl RequestId {
         Self::Chosen { name, routing_key: None, keep }
     }
 
-    /// Whether a batch that was first sent this long ago may have committed and been forgotten
-    /// without a trace. An abort under its ID then does not show that nothing was written. A
+    /// Whether a batch that was first sent `age` ago may have committed and been forgotten, although a
+    /// look-up of its ID finds this abort. With no age, any cancellation may have come too late. A
     /// generated ID holds its own age, so the cluster reports it as too old instead.
-    pub fn may_be_forgotten_after(&self, age: Duration) -> bool {
-        matches!(*self, Self::Chosen { keep, .. } if age >= keep)
+    pub fn may_hide_a_commit(&self, abort: &AbortReason, age: Option<Duration>) -> bool {
+        let Self::Chosen { keep, .. } = *self else { return false };
+        age.map_or(*abort == AbortReason::Cancelled, |age| age >= keep)
     }
 
     /// Returns a fixed-size digest of the ID. It is unique in practice, even against a caller who

@@ -1,6 +1,6 @@
 //! Finding out what became of a batch: by its request ID, or from a replayed response.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use kore_model::{
     AbortReason, Batch, FinalOutcome, Outcome, Receipt, Request, RequestId, Response,
@@ -15,13 +15,13 @@ use crate::{Client, Error};
 pub enum Inspection {
     /// A batch committed under the ID. This is final.
     Committed(Receipt),
-    /// The ID was aborted or cancelled, and nothing will be written under it. This is final. For a
-    /// chosen ID it says nothing of a batch from before its time to keep: see [`Client::cancel_since`].
+    /// The ID was aborted or cancelled, and nothing will be written under it. This is final.
     Aborted(AbortReason),
     /// The ID has no outcome so far, and a copy of its batch may still commit. A chosen ID also has
     /// none once its time to keep has passed. [`Client::cancel`] gives a final answer.
     NoOutcome,
-    /// The generated ID is older than the ID window. Its batch may have committed, and will not now.
+    /// Its batch may have committed, and will not now. A generated ID is older than the ID window, or
+    /// a chosen ID was cancelled, perhaps after its time to keep. [`Client::cancel_since`] tells which.
     Forgotten,
 }
 
@@ -51,7 +51,10 @@ impl Client {
     /// Looks up the outcome of a request ID, linearizably, and changes nothing. A chosen ID's time
     /// to keep is ignored.
     pub async fn inspect(&self, id: RequestId) -> Result<Inspection, Error> {
-        match self.call(Request::Inspect(id), self.timeout).await {
+        match self.call(Request::Inspect(id.clone()), self.timeout).await {
+            Response::Final(Err(abort)) if id.may_hide_a_commit(&abort, None) => {
+                Ok(Inspection::Forgotten)
+            }
             Response::Final(Ok(receipt)) => Ok(Inspection::Committed(receipt)),
             Response::Final(Err(reason)) => Ok(Inspection::Aborted(reason)),
             Response::NoOutcome => Ok(Inspection::NoOutcome),
@@ -64,29 +67,36 @@ impl Client {
     /// [`AbortReason::Cancelled`], so that no copy of its batch can commit later. A batch that has
     /// committed stays committed. It is safe to retry.
     ///
-    /// A chosen ID stays cancelled for its time to keep. A generated ID that is older than the ID
-    /// window fails with [`UnknownOutcome::TooOld`]. A chosen ID does not show its age, so its abort
-    /// says only that the batch will not run from now on. [`Self::cancel_since`] says more.
+    /// A generated ID that is older than the ID window fails with [`UnknownOutcome::TooOld`]. So does
+    /// a chosen ID that is cancelled, because it does not show its age: use [`Self::cancel_since`].
     pub async fn cancel(&self, id: RequestId) -> Result<FinalOutcome, Error> {
-        match self.call(Request::Cancel(id), self.timeout).await {
-            Response::Final(outcome) => Ok(outcome),
-            other => Err(Error::from_unexpected(other)),
-        }
+        self.cancel_aged(id, || None).await
     }
 
-    /// Like [`Self::cancel`], but an abort also means that the batch never committed. If it may have
-    /// done so and been forgotten, this fails with [`UnknownOutcome::TooOld`], and the ID is still
-    /// cancelled. The ID must have the time to keep that the batch was sent with.
+    /// Like [`Self::cancel`], for a chosen ID, which stays cancelled for its time to keep. That must be
+    /// the time that the batch was sent with. It fails with [`UnknownOutcome::TooOld`] only if that time
+    /// has passed since `first_sent`, and the ID is then still cancelled.
     pub async fn cancel_since(
         &self,
         id: RequestId,
         first_sent: SystemTime,
     ) -> Result<FinalOutcome, Error> {
-        let outcome = self.cancel(id.clone()).await?;
-        if outcome.is_err() && id.may_be_forgotten_after(first_sent.elapsed().unwrap_or_default()) {
-            return Err(UnknownOutcome::TooOld.into());
+        self.cancel_aged(id, || Some(first_sent.elapsed().unwrap_or_default())).await
+    }
+
+    /// The ID may be forgotten while the call is on its way, so its age is taken afterwards.
+    async fn cancel_aged(
+        &self,
+        id: RequestId,
+        age: impl FnOnce() -> Option<Duration>,
+    ) -> Result<FinalOutcome, Error> {
+        match self.call(Request::Cancel(id.clone()), self.timeout).await {
+            Response::Final(Err(abort)) if id.may_hide_a_commit(&abort, age()) => {
+                Err(UnknownOutcome::TooOld.into())
+            }
+            Response::Final(outcome) => Ok(outcome),
+            other => Err(Error::from_unexpected(other)),
         }
-        Ok(outcome)
     }
 }
 

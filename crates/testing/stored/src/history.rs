@@ -245,7 +245,11 @@ impl History {
         );
         self.shell.run(&committed)?;
         for line in [&aborted, &format!("batch cancel {era}-cancelled --keep {LONG}")] {
-            ensure!(self.shell.try_run(line)?.code == ABORTED, "`kore {line}` did not abort");
+            let printed = self.shell.try_run(line)?;
+            ensure!(
+                printed.code == ABORTED || printed.is_cancelled(),
+                "`kore {line}` did not abort"
+            );
         }
         if self.version()? >= 3 {
             self.shell.run("cluster forget ids --kept-longer-than 60years --yes")?;

@@ -1,6 +1,7 @@
 //! What the old release printed for each command that reads, and how a later one may differ.
 //!
 //! - It may add fields, and word its errors differently.
+//! - It may report a cancelled ID of the caller's own as too old.
 //! - It may end a TTL later, by up to the time since the report, but never sooner.
 
 use std::collections::BTreeMap;
@@ -29,7 +30,8 @@ impl Report {
         let ask = |command: &String| {
             let printed = shell.try_run(command)?;
             ensure!(
-                [0, ABORTED, NOT_ATTEMPTED].contains(&printed.code),
+                [0, ABORTED, NOT_ATTEMPTED].contains(&printed.code)
+                    || is_cancellation(command, &printed),
                 "`kore {command}` failed: {printed:?}"
             );
             Ok((command.clone(), printed))
@@ -45,6 +47,9 @@ impl Report {
             let ask = if old.code == NOT_ATTEMPTED { Shell::try_run } else { Shell::insist };
             let (old, new) =
                 (essence(command, old.clone()), essence(command, ask(shell, command)?));
+            if is_cancellation(command, &old) && is_cancellation(command, &new) {
+                continue;
+            }
             ensure!(
                 (old.code, old.lines.len()) == (new.code, new.lines.len()),
                 "`kore {command}` printed\n{new:?}\nand the old release\n{old:?}"
@@ -58,6 +63,12 @@ impl Report {
         }
         Ok(())
     }
+}
+
+fn is_cancellation(command: &str, printed: &Printed) -> bool {
+    command.starts_with("batch inspect")
+        && command.ends_with("-cancelled")
+        && printed.is_cancelled()
 }
 
 /// Leaves out what two replicas may rightly differ in. An export's rows are in no order, and each

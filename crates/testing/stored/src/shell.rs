@@ -15,6 +15,7 @@ use serde_json::Value;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// Two of the command's exit codes.
 pub const ABORTED: i32 = 3;
+const UNKNOWN: i32 = 5;
 pub const NOT_ATTEMPTED: i32 = 4;
 
 /// A `kore` program, and the cluster that it talks to.
@@ -91,6 +92,12 @@ impl Shell {
 }
 
 impl Printed {
+    /// Whether a chosen ID was found cancelled. Releases before 0.2.0 call that an abort.
+    pub fn is_cancelled(&self) -> bool {
+        let reason = self.lines.first().and_then(|line| line["reason"].as_str());
+        matches!((self.code, reason), (ABORTED, Some("cancelled")) | (UNKNOWN, Some("too_old")))
+    }
+
     fn success(self, line: &str) -> Result<Vec<Value>> {
         let Self { code, lines } = self;
         ensure!(code == 0, "`kore {line:.200}` ended with {code}: {lines:?}");

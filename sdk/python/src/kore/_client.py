@@ -5,14 +5,14 @@ from __future__ import annotations
 from collections.abc import AsyncIterator, Mapping
 from contextlib import suppress
 from datetime import datetime
-from time import monotonic, time
+from time import monotonic
 from typing import NoReturn, Self
 
 from ._batch import Batch, Headers, set_key
 from ._codec import read_of, row_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
-from ._errors import AbortedError, NotAttemptedError, Reason, UnknownOutcomeError, unexpected_response
+from ._errors import NotAttemptedError, Reason, unexpected_response
 from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
 from ._requests import Requests
@@ -20,7 +20,6 @@ from ._router import Router
 from ._seeds import describe_any
 from ._tail import AsyncTail, resolve_ends
 from ._values import (
-    ChosenId,
     Data,
     Duration,
     Entry,
@@ -35,7 +34,6 @@ from ._values import (
     to_bytes,
     to_millis,
     to_optional_bytes,
-    to_seconds,
 )
 from ._waiting import SILENCE_TIMEOUT
 from .v1.call_pb2 import Call
@@ -87,23 +85,18 @@ class AsyncClient:
         """Answers "did this batch commit?", and changes nothing.
 
         It returns the receipt, or raises `AbortedError`, or else `UnknownOutcomeError`: with `NO_OUTCOME` if a
-        copy may still arrive, with `TOO_OLD` if the ID has been forgotten, or with why the lookup failed.
+        copy may still arrive, with `TOO_OLD` if the ID may be forgotten, or with why the lookup failed.
         """
         return await self._requests.look_up(id, cancel=False)
 
     async def cancel(self, id: RequestId, *, first_sent: datetime | None = None) -> Receipt:
         """Like `inspect`, but final: an ID with no outcome is aborted as `CANCELLED`, and can never commit.
 
-        A chosen ID is forgotten after its time to keep, so its abort says only that the batch will not run from
-        now on. With `first_sent` it also means that the batch never committed: if it may have done so and been
-        forgotten, the outcome is unknown, as `TOO_OLD`. The ID must have the `keep` that the batch was sent with.
+        A chosen ID does not show its age, so give `first_sent`, and the `keep` that the batch was sent with. If that
+        time has passed, or with no `first_sent`, the batch may have committed and been forgotten. The ID is still
+        cancelled, but the outcome is unknown, as `TOO_OLD`.
         """
-        try:
-            return await self._requests.look_up(id, cancel=True)
-        except AbortedError:
-            if first_sent and isinstance(id, ChosenId) and time() - first_sent.timestamp() >= to_seconds(id.keep):
-                raise UnknownOutcomeError(Reason.TOO_OLD, id=id) from None
-            raise
+        return await self._requests.look_up(id, cancel=True, first_sent=first_sent)
 
     async def get(self, key: Key) -> Row | None:
         """Reads one key, linearizably. To read several at one instant, commit a batch of reads."""

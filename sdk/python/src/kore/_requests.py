@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import secrets
 from collections.abc import Iterable
-from time import monotonic
+from datetime import datetime
+from time import monotonic, time
 
 from ._batch import Batch
 from ._caller import Caller
 from ._codec import batch_call, receipt_of, set_id
 from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
-from ._values import GeneratedId, Receipt, RequestId
+from ._values import ChosenId, GeneratedId, Receipt, RequestId, to_seconds
 from ._waiting import SILENCE_TIMEOUT
 from .v1 import batch_pb2
 from .v1.call_pb2 import Call
@@ -73,7 +74,7 @@ class Requests(Caller):
             raise
         return receipt_of(response, id, batch)
 
-    async def look_up(self, id: RequestId, *, cancel: bool) -> Receipt:
+    async def look_up(self, id: RequestId, *, cancel: bool, first_sent: datetime | None = None) -> Receipt:
         """Never fails as not attempted, which a caller could take for the fate of the batch."""
         call = Call()
         set_id(call.cancel if cancel else call.inspect, id)
@@ -85,6 +86,13 @@ class Requests(Caller):
         except UnknownOutcomeError as error:
             error.id = id
             raise
+        if response.HasField("aborted") and isinstance(id, ChosenId):
+            if first_sent is None:
+                may_be_forgotten = response.aborted.HasField("cancelled")
+            else:
+                may_be_forgotten = time() - first_sent.timestamp() >= to_seconds(id.keep)
+            if may_be_forgotten:
+                raise UnknownOutcomeError(Reason.TOO_OLD, id=id)
         return receipt_of(response, id, None)
 
     async def end_offset(self, stream: str, partition: int) -> int:

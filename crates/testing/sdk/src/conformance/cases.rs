@@ -399,9 +399,11 @@ impl Cases<'_> {
             let found: Receipt = self.driver.ok(op(ask(request, "paid"))?).await?;
             ensure!(found.writes == first.writes, "{request} found {found:?}, and not {first:?}");
         }
-        for request in [ask("cancel", "late"), commit(batch("late")), ask("inspect", "late")] {
-            self.fails(request, json!({"kind": "aborted", "reason": "cancelled"})).await?;
+        for request in [ask("cancel", "late"), ask("inspect", "late")] {
+            self.fails(request, json!({"kind": "unknown", "reason": "too_old"})).await?;
         }
+        self.fails(commit(batch("late")), json!({"kind": "aborted", "reason": "cancelled"}))
+            .await?;
         // A batch from before the ID's time to keep may have committed, unless a commit is still known.
         let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let since =

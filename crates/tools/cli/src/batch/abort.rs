@@ -1,35 +1,24 @@
 //! Explains why a batch was aborted. It names the key, where the cluster gives only an index.
 
-use kore_model::{AbortReason, Batch, Condition, Expect, FoundState, Key, RequestId};
+use kore_model::{AbortReason, Batch, Condition, Expect, FoundState, Key};
 use serde_json::json;
 
 use crate::data::JsonBytes;
 use crate::failure::{Failure, Kind};
 
-const NOTHING_WRITTEN: &str =
-    "Nothing was written, and nothing ever will be under this request ID.";
-
 /// Explains the abort of a batch that has just been sent.
 pub fn explain(batch: &Batch, abort_reason: AbortReason) -> Failure {
-    if abort_reason == AbortReason::Cancelled {
-        return explain_lookup(abort_reason, matches!(batch.id, Some(RequestId::Generated(_))));
+    if batch.id.as_ref().is_some_and(|id| id.may_hide_a_commit(&abort_reason, None)) {
+        return failure(batch, abort_reason)
+            .advise("The batch will not run from now on.")
+            .advise("If it was first sent longer ago than its --keep, it may have committed then.")
+            .advise(
+                "Before you send it under a new ID, ask `kore batch cancel` with --first-sent.",
+            );
     }
     failure(batch, abort_reason)
-        .advise(NOTHING_WRITTEN)
+        .advise("Nothing was written, and nothing ever will be under this request ID.")
         .advise("To try again, send the corrected batch under a new ID.")
-}
-
-/// Explains an abort that was found under a request ID. Unless the ID's age is known to be within
-/// its memory, an earlier batch may have committed under it and been forgotten.
-pub fn explain_lookup(abort_reason: AbortReason, is_age_known: bool) -> Failure {
-    let failure = failure(&Batch::new(), abort_reason);
-    if is_age_known {
-        return failure.advise(NOTHING_WRITTEN).advise("To try again, use a new ID.");
-    }
-    failure
-        .advise("The batch will not run from now on.")
-        .advise("If it was first sent longer ago than its --keep, it may have committed then.")
-        .advise("Before you send it under a new ID, ask `kore batch cancel` with --first-sent.")
 }
 
 fn failure(batch: &Batch, abort_reason: AbortReason) -> Failure {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use humantime::format_duration;
 use kore_client::{Error, Inspection};
 use kore_model::{
-    EventOffset, FinalOutcome, Receipt, RequestId, UnknownOutcome, Version, WriteResult,
+    Batch, EventOffset, FinalOutcome, Receipt, RequestId, UnknownOutcome, Version, WriteResult,
 };
 use serde::Serialize;
 
@@ -38,9 +38,9 @@ forgotten. Only 0 and 3 are final.")]
 Example:
   kore batch cancel transfer-5 --keep 7d --first-sent 2026-03-01T09:30:00Z
 
-The exit code is 0 if the batch had committed, and 3 if it will not run from now on. A name of your
-own is forgotten after its --keep, so only with --first-sent does 3 also mean that it never ran.
-If it may have run and been forgotten, the code is then 5.")]
+The exit code is 0 if the batch had committed, 3 if it never ran and never will, and 5 if it may have
+run and been forgotten. A name of your own is forgotten after its --keep, so it needs --first-sent
+to get 3.")]
     Cancel {
         #[command(flatten)]
         id: Id,
@@ -114,13 +114,10 @@ impl Verb {
             Ok(Inspection::Committed(receipt)) => {
                 return Ok(output.print(&Committed::new(&id, receipt))?);
             }
-            Ok(Inspection::Aborted(reason)) => {
-                let is_age_known = first_sent.is_some() || matches!(id, RequestId::Generated(_));
-                abort::explain_lookup(reason, is_age_known)
-            }
+            Ok(Inspection::Aborted(reason)) => abort::explain(&Batch::new(), reason),
             Ok(Inspection::NoOutcome) => no_outcome(&id),
             Ok(Inspection::Forgotten) | Err(Error::Unknown(UnknownOutcome::TooOld)) => {
-                forgotten(&id, client.map().settings.id_window)
+                forgotten(&id, first_sent.is_some(), client.map().settings.id_window)
             }
             Err(error) if error.is_retryable() => Failure::new(Kind::Unknown, error)
                 .unanswered()
@@ -158,7 +155,7 @@ fn no_outcome(id: &RequestId) -> Failure {
     }
 }
 
-fn forgotten(id: &RequestId, window: Duration) -> Failure {
+fn forgotten(id: &RequestId, has_age: bool, window: Duration) -> Failure {
     let failure = Failure::new(Kind::Unknown, UnknownOutcome::TooOld)
         .with_fact("reason", "too_old")
         .advise("The batch may have committed, and will not now. Read its keys to find out.");
@@ -168,9 +165,13 @@ fn forgotten(id: &RequestId, window: Duration) -> Failure {
             .advise(
                 "If this is a name of your own, add --chosen to inspect it, or --keep to cancel.",
             ),
-        RequestId::Chosen { keep, .. } => {
-            failure.advise(format!("It was first sent over {} ago.", format_duration(*keep)))
+        RequestId::Chosen { .. } if has_age => {
+            failure.advise("It was first sent longer ago than its --keep.")
         }
+        RequestId::Chosen { .. } => failure.advise(
+            "It is cancelled. To learn whether that was within its --keep, ask `kore batch cancel` \
+             with --first-sent.",
+        ),
     }
 }
 

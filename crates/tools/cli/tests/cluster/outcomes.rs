@@ -1,6 +1,6 @@
 //! A caller that has lost its batch can still learn the outcome, and can make "no" final.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use kore_client::{Error, Inspection};
 use kore_local::Options;
@@ -12,6 +12,10 @@ use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
 fn chosen(name: &str) -> RequestId {
     RequestId::chosen(name.to_owned().into(), 60 * TEST_TIMEOUT)
+}
+
+fn now() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
 }
 
 fn pay(kore: &Kore, order: &str) -> Batch {
@@ -49,7 +53,7 @@ async fn a_batch_and_its_cancellation_agree_on_one_outcome() {
         let (order, id) = (format!("order/{n}"), chosen(&format!("pay-{n}")));
         let cancel = async {
             tokio::time::sleep(Duration::from_micros(200 * n)).await;
-            kore.client.cancel(id.clone()).await.unwrap()
+            kore.client.cancel_since(id.clone(), SystemTime::now()).await.unwrap()
         };
         let commit = kore.client.commit_outcome(pay(&kore, &order).with_id(id.clone()));
         let (cancelled, outcome) = tokio::join!(cancel, commit);
@@ -100,11 +104,12 @@ async fn an_id_is_inspected_and_cancelled_only_for_its_own_user() {
     let rights = "read,write:table:* write:stream:*";
     let ann = kore.log_in(&kore.create_user("ann", rights).await).await;
     let bob = kore.log_in(&kore.create_user("bob", rights).await).await;
-    assert_eq!(bob.cancel(chosen("pay-1")).await, Ok(Err(AbortReason::Cancelled)));
+    let cancelled = bob.cancel_since(chosen("pay-1"), SystemTime::now()).await;
+    assert_eq!(cancelled, Ok(Err(AbortReason::Cancelled)));
     let receipt =
         committed(ann.commit_outcome(pay(&kore, "order/1").with_id(chosen("pay-1"))).await);
     assert_eq!(ann.inspect(chosen("pay-1")).await, Ok(Inspection::Committed(receipt)));
-    assert_eq!(bob.inspect(chosen("pay-1")).await, Ok(Inspection::Aborted(AbortReason::Cancelled)));
+    assert_eq!(bob.inspect(chosen("pay-1")).await, Ok(Inspection::Forgotten));
     assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));
 }
 
@@ -136,15 +141,17 @@ async fn the_command_and_http_report_the_batch_and_not_the_question() {
     assert_eq!(found["writes"][0]["version"], first["writes"][0]["version"]);
     assert!(kore.run("batch cancel pay-1 --keep 1h").text().contains("pay-1 committed"));
     kore.run("batch cancel pay-2").failed(2, &["--keep"]);
-    kore.run("batch cancel pay-2 --keep 1h").failed(3, &["cancelled"]);
+    kore.run(&format!("batch cancel pay-2 --keep 1h --first-sent {}", now()))
+        .failed(3, &["cancelled"]);
     kore.run(&put.replace("pay-1", "pay-2")).failed(3, &["cancelled", "replay"]);
 
     let keyed = |id| kore.http(1).with("idempotency-key", id);
     assert_eq!(keyed("pay-1").get("/v1/batch/outcome").await.json(200)["replayed"], true);
     assert_eq!(keyed("pay-3").get("/v1/batch/outcome").await.json(404)["reason"], "no_outcome");
-    let cancelled = keyed("pay-3").send("POST", "/v1/batch/cancel", None).await.unwrap();
+    let dated = keyed("pay-3").with("idempotency-first-sent", &now());
+    let cancelled = dated.send("POST", "/v1/batch/cancel", None).await.unwrap();
     assert_eq!(cancelled.json(409)["reason"], "cancelled");
-    assert_eq!(keyed("pay-3").get("/v1/batch/outcome").await.json(409)["reason"], "cancelled");
+    assert_eq!(dated.get("/v1/batch/outcome").await.json(409)["reason"], "cancelled");
     assert_eq!(kore.http(1).get("/v1/batch/outcome").await.status, 400);
 }
 
@@ -170,7 +177,6 @@ async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
 #[tokio::test]
 async fn a_cancel_never_denies_a_batch_that_committed_and_was_forgotten() {
     let kore = Kore::start_with_http(1).await;
-    let now = || humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
     let first_sent = now();
     kore.run("table put orders order/1 paid --request-id pay-1 --keep 2s").text();
     until("it is forgotten", async || {
@@ -187,7 +193,13 @@ async fn a_cancel_never_denies_a_batch_that_committed_and_was_forgotten() {
     };
 
     for command in ["batch cancel pay-1 --keep 1h", "batch inspect pay-1"] {
-        kore.run(command).failed(3, &["from now on", "may have committed"]);
+        kore.run(command).failed(5, &["may have committed", "--first-sent"]);
+    }
+    assert_eq!(kore.client.cancel(chosen("pay-1")).await, Err(UnknownOutcome::TooOld.into()));
+    assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::Forgotten));
+    for (method, route) in [("POST", "/v1/batch/cancel"), ("GET", "/v1/batch/outcome")] {
+        let answer = kore.http(0).with("idempotency-key", "pay-1").send(method, route, None).await;
+        assert_eq!(answer.unwrap().json(504)["reason"], "too_old");
     }
     kore.run(&cancel("pay-1", "2s", &first_sent)).failed(5, &["may have committed"]);
     assert_eq!(over_http("pay-1", "2s", &first_sent).await.json(504)["reason"], "too_old");

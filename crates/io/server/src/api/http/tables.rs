@@ -15,8 +15,8 @@ use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{
-    Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, UnknownOutcome, WriteResult,
-    limits,
+    AbortReason, Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, UnknownOutcome,
+    WriteResult, limits,
 };
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
@@ -103,14 +103,17 @@ async fn ask(
         let (api, id) = (gateway.api()?, required_id(headers)?);
         let first_sent = first_sent(headers)?;
         let called = call(api, principal, question(id.clone()), 0, parameters?.timeout).await?;
-        let is_forgotten = |sent| id.may_be_forgotten_after(api.node.view.now() - sent);
-        let response = match called.response {
-            Response::Final(Err(_)) | Response::Replayed(Err(_)) | Response::NoOutcome
-                if first_sent.is_some_and(is_forgotten) =>
-            {
-                Response::Unknown(UnknownOutcome::TooOld)
+        let age = first_sent.map(|sent| api.node.view.now() - sent);
+        let is_forgotten = |abort| id.may_hide_a_commit(abort, age);
+        let too_old = Response::Unknown(UnknownOutcome::TooOld);
+        let response = match &called.response {
+            Response::Final(Err(abort)) | Response::Replayed(Err(abort)) if is_forgotten(abort) => {
+                too_old
             }
-            response => response,
+            Response::NoOutcome if age.is_some() && is_forgotten(&AbortReason::Cancelled) => {
+                too_old
+            }
+            _ => called.response,
         };
         respond(Some(id), response)
     };

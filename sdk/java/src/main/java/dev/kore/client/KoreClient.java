@@ -207,8 +207,8 @@ public final class KoreClient implements AutoCloseable {
    * Reason#CANCELLED}, so that its batch can never commit. A batch that has committed stays
    * committed. It is safe to retry.
    *
-   * <p>A chosen ID is forgotten after its time to keep, so its abort says only that the batch will
-   * not run from now on. {@link #cancelSince} says more.
+   * <p>A chosen ID does not show its age, so its batch may have committed and been forgotten. Its
+   * cancellation is therefore unknown, as {@link Reason#TOO_OLD}. Use {@link #cancelSince} for it.
    */
   public Receipt cancel(RequestId id) {
     return new OutcomeCall(router, id, true).await(timeout);
@@ -219,8 +219,8 @@ public final class KoreClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #cancel}, but an abort also means that the batch never committed. The ID must have
-   * the time to keep that the batch was sent with.
+   * Like {@link #cancel}, for a chosen ID. It must have the time to keep that the batch was sent
+   * with.
    *
    * @throws UnknownOutcomeException with {@link Reason#TOO_OLD} if the batch may have committed and
    *     been forgotten. The ID is still cancelled.

@@ -40,9 +40,14 @@ final class OutcomeCall extends Call<Receipt> {
 
   @Override
   Receipt decode(CallResponse response) {
-    if (response.hasAborted() && firstSent != null && id.message.hasChosen()) {
-      long ageMs = Duration.between(firstSent, Instant.now()).toMillis();
-      if (ageMs >= id.message.getChosen().getKeepMs()) {
+    if (response.hasAborted() && id.message.hasChosen()) {
+      // With no time of the first send, any cancellation may have come too late.
+      boolean mayBeForgotten =
+          firstSent == null
+              ? response.getAborted().hasCancelled()
+              : Duration.between(firstSent, Instant.now()).toMillis()
+                  >= id.message.getChosen().getKeepMs();
+      if (mayBeForgotten) {
         throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
       }
     }

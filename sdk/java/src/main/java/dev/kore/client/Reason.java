@@ -56,7 +56,7 @@ public enum Reason {
   // The reasons of an UnknownOutcomeException.
   TIMED_OUT,
   INTERRUPTED,
-  /** The cluster has forgotten the ID. A retry does not help. */
+  /** The cluster may have forgotten the ID. A retry does not help. */
   TOO_OLD,
   /** {@link KoreClient#inspect} found that no batch has been decided under the ID so far. */
   NO_OUTCOME,
