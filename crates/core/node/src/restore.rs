@@ -5,9 +5,10 @@
 //! snapshot like any other.
 
 use bytes::Bytes;
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{Instant, LogIndex, NodeId, PartitionId, Term, TimeOrigin};
 use kore_partition::RESTORED_INDEX;
+use kore_time::SavedClock;
 
 use crate::Effect;
 use crate::replica::{LogId, TruncationPoint};
@@ -15,16 +16,21 @@ use crate::stored::encode_control_state;
 use crate::wal::{WalRecord, WorkerWal};
 
 /// The only chunk in the node's log. `term_of` gives the term of each partition's checkpoint, which
-/// must be of a state from [`kore_partition::Partition::into_restored`].
+/// must be of a state from [`kore_partition::Partition::into_restored`]. `time` comes with the
+/// backup's cluster version.
 pub fn restored_log(
     map: &ClusterMap,
     node: NodeId,
-    time: Option<TimeOrigin>,
+    time: Option<(TimeOrigin, ClusterVersion)>,
     term_of: impl Fn(PartitionId) -> Term,
 ) -> Option<Bytes> {
     let (mut wal, LogIndex(commit)) = (WorkerWal::default(), RESTORED_INDEX);
-    if let Some(origin) = time {
-        wal.append(GroupId::Control, &WalRecord::TimeOrigin(origin));
+    if let Some((origin, version)) = time {
+        let record = match version < ClusterVersion::LIFETIMES {
+            true => WalRecord::Clock(SavedClock::from(origin).of_version_2().into()),
+            false => WalRecord::TimeOrigin(origin),
+        };
+        wal.append(GroupId::Control, &record);
     }
     for (group, placement) in map.groups().filter(|(_, placement)| placement.is_held_by(node)) {
         let (term, state) = match group {

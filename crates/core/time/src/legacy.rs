@@ -45,11 +45,7 @@ pub struct Pause(Timestamp, Timestamp, Duration, Timestamp);
 impl SavedTime {
     /// Nothing says that the clocks were synchronised, so a stop that follows is in doubt.
     pub fn upgrade(self, sums: LeapSums, standing: SavedStanding) -> SavedClock {
-        let mut leaps = Leaps::of_sums(self.epoch, self.skipped, sums);
-        // Cluster version 2 saved nothing beside the time.
-        if (sums, standing) == Default::default() {
-            leaps.unlogged_ms = leaps.set_ms;
-        }
+        let leaps = Leaps::of_sums(self.epoch, self.skipped, sums);
         let [earliest, latest] =
             [self.earliest, self.latest.unwrap_or(self.earliest)].map(|it| it.moved(-leaps.set_ms));
         let source = match self.latest {
@@ -59,6 +55,17 @@ impl SavedTime {
         };
         let time = Estimate::new(TimeBounds { earliest, latest }, source);
         let time = Estimate { leaps, lead: standing.walls_ahead, ..time };
-        SavedClock { time, steady_since: earliest, uptime: self.uptime }
+        let saved = SavedClock { time, steady_since: earliest, uptime: self.uptime };
+        // Cluster version 2 saved nothing beside the time.
+        if (sums, standing) == Default::default() { saved.of_version_2() } else { saved }
+    }
+}
+
+impl SavedClock {
+    /// The same time, for logs that have followed its leaps without recording them.
+    pub fn of_version_2(mut self) -> Self {
+        let leaps = &mut self.time.leaps;
+        leaps.unlogged_ms = leaps.set_ms;
+        self
     }
 }

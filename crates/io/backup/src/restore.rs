@@ -144,6 +144,7 @@ impl<'a> Restore<'a> {
         let reached = Timestamp(self.last_time.load(Relaxed));
         let by_logs = TimeOrigin { reached, behind: TimeOrigin::IN_DOUBT, ..TimeOrigin::default() };
         let time = self.manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
+        let time = time.map(|time| (time, self.manifest.cluster_version));
         for (disks, _, events) in &self.nodes {
             assert!(events.holes().is_empty(), "every partition has been written");
             let chunk = kore_node::restored_log(self.map, disks.node, time, term_of);
