@@ -25,6 +25,7 @@ pub(super) struct NodeClock {
     legacy: Option<(SavedTime, LeapSums)>,
     /// When an operator asked us to accept the wall clocks, and whether after a pause of all machines.
     accept_asked: Option<(Instant, bool)>,
+    has_had_time: bool,
     status_reports: Interval,
     time_reports: Interval,
     /// The leaps in the last report. New ones are reported at once, for a backup to keep.
@@ -95,7 +96,10 @@ impl NodeClock {
             }
             announce(LocalMessage::Clock(time.into()), cx);
         }
-        if self.status_reports.is_due(now, REPORT_PERIOD) {
+        // The node may serve as soon as it has a time, and must not look healthy if that is in doubt.
+        let is_first = !self.has_had_time && cx.state.clock.is_some();
+        self.has_had_time |= is_first;
+        if self.status_reports.is_due(now, REPORT_PERIOD) || is_first {
             cx.effects.push(Effect::Clocks(self.clock.status(heard.as_ref())));
         }
         if let Some(time) = cx.state.clock

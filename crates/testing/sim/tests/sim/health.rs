@@ -79,6 +79,29 @@ fn a_follower_that_answers_but_takes_no_entries_shows() -> Judgement {
     recovers(&mut world)
 }
 
+/// An operator who waits for health after a start must not miss the doubt.
+#[test]
+fn a_long_stop_in_doubt_shows_from_the_first_moment() -> Judgement {
+    let mut world = healthy(3)?;
+    crate::leases::restart_all(&mut world, kore_sim::Cluster::cut_power, 3600 * SECOND)?;
+    // Processes that restart on running machines serve within a second.
+    world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+    for host in [A, B, C] {
+        world.cluster.start(host);
+        world.run_for(Duration::from_millis(100))?;
+    }
+    let end = world.now() + LONG;
+    // This health leaves the clocks out.
+    while !health(&mut world).is_healthy() {
+        assert!(world.now() < end, "it never served");
+        world.run_for(Duration::from_millis(10))?;
+    }
+    let leader = world.cluster.leaders(GROUP)[0];
+    let clocks = world.cluster[leader].process().expect("it runs").clocks;
+    assert_eq!(clocks.state, kore_model::ClockState::Unconfirmed);
+    Ok(())
+}
+
 #[test]
 fn a_node_that_is_stopping_shows() -> Judgement {
     let mut world = healthy(3)?;
