@@ -31,6 +31,11 @@ impl Contents {
         self.groups.iter().try_for_each(|group| group.check(shell))
     }
 
+    /// Checks that every TTL ends when it did, as it must unless the time has been set.
+    pub fn check_expiries(&self, shell: &Shell) -> Result<()> {
+        self.report.check_exactly(shell)
+    }
+
     /// Checks that what was under way ends rightly. This changes nothing that is in the report.
     pub fn check_unfinished(&self, shell: &Shell) -> Result<()> {
         self.check_timers(shell)?;

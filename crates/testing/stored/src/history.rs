@@ -17,10 +17,10 @@ use crate::kafka::{self, Group, Producer, TOPIC, record};
 use crate::report::Report;
 use crate::shell::{ABORTED, Shell, text, until};
 use crate::transfers::{self, Transfers};
-use crate::{BACKUPS, Fixture, NODES, ONCE_COMPACTED, PARTITIONS};
+use crate::{BACKUPS, Brief, Fixture, NODES, ONCE_COMPACTED, PARTITIONS, pack};
 
 /// A lifetime that no test will outlast.
-const LONG: &str = "50years";
+pub(crate) const LONG: &str = "50years";
 const TABLES: [&str; 3] = ["orders", "accounts", "holds"];
 const STREAMS: [&str; 7] =
     ["payments", "hold-changes", "trimmed", "grown", "compacted", ONCE_COMPACTED, TOPIC];
@@ -44,6 +44,12 @@ pub struct Recipe {
     /// The nodes listen at 127.77.SUBNET.*, where no test does. A later start dials those addresses
     #[arg(long, default_value_t = 0)]
     subnet: u8,
+    /// Write only a brief history, on so many nodes, and end with SIGKILL
+    #[arg(long, value_name = "NODES")]
+    brief: Option<usize>,
+    /// Secure the cluster
+    #[arg(long, requires = "brief")]
+    secure: bool,
 }
 
 /// A running cluster, and what has been written to it.
@@ -61,6 +67,11 @@ struct History {
 
 impl Recipe {
     pub fn write(&self) -> Result<()> {
+        if let Some(nodes) = self.brief {
+            let mut options = Options { secure: self.secure, env: vec![], ..self.options()? };
+            options.hosts.truncate(nodes);
+            return Brief::write(options, &self.archive);
+        }
         let mut history = History::begin(self.options()?, self.kill)?;
         history.write_era("first")?;
 
@@ -79,7 +90,7 @@ impl Recipe {
         history.back_up("--incremental")?;
         history.write_era("third")?;
         let directories = history.end_amid_transfers(self.kill)?;
-        Fixture { directories, backup_name, backup }.pack(&history.nodes, &self.archive)
+        pack(&Fixture { directories, backup_name, backup }, &history.nodes, &self.archive)
     }
 
     fn options(&self) -> Result<Options> {
@@ -376,7 +387,7 @@ fn fill(shell: &Shell, rows: u32) -> Result<()> {
 }
 
 /// Appends an event that is replaced, and one that is deleted. Waits until they and the tombstone are gone.
-fn compact(shell: &Shell, stream: &str) -> Result<()> {
+pub(crate) fn compact(shell: &Shell, stream: &str) -> Result<()> {
     let set_lag = |lag| {
         kafka::configure(
             shell,

@@ -6,6 +6,7 @@
 //! - Both releases are asked through their own `kore` command, and through Kafka's protocol.
 //! - No check depends on the date, the machine or the nodes' addresses.
 
+mod brief;
 mod contents;
 mod history;
 mod kafka;
@@ -18,8 +19,10 @@ use std::path::Path;
 
 use anyhow::Result;
 use kore_local::Cluster;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::brief::Brief;
 pub use self::contents::Contents;
 pub use self::history::Recipe;
 pub use self::shell::Shell;
@@ -41,34 +44,35 @@ pub struct Fixture {
     pub backup: Contents,
 }
 
-impl Fixture {
-    /// Puts the data directories where these nodes will find them, and the backups beside them.
-    pub fn unpack(archive: &Path, nodes: &Cluster) -> Result<Self> {
-        tar::Archive::new(zstd::Decoder::new(File::open(archive)?)?).unpack(nodes.dir())?;
-        for node in 0..NODES {
-            fs::rename(nodes.dir().join(directory_name(node)), nodes.data_dir(node))?;
-        }
-        Ok(serde_json::from_slice(&fs::read(nodes.dir().join(INDEX))?)?)
+/// Puts an archive's data directories where these nodes will find them, and its backups beside them.
+/// Returns its index, which is a [`Fixture`] or a [`Brief`].
+pub fn unpack<T: DeserializeOwned>(archive: &Path, nodes: &Cluster) -> Result<T> {
+    tar::Archive::new(zstd::Decoder::new(File::open(archive)?)?).unpack(nodes.dir())?;
+    for node in 0..nodes.nodes() {
+        fs::rename(nodes.dir().join(directory_name(node)), nodes.data_dir(node))?;
     }
+    Ok(serde_json::from_slice(&fs::read(nodes.dir().join(INDEX))?)?)
+}
 
-    fn pack(&self, nodes: &Cluster, archive: &Path) -> Result<()> {
-        let mut encoder = zstd::Encoder::new(File::create(archive)?, 19)?;
-        // The three replicas are nearly the same, and the window spans them.
-        encoder.window_log(27)?;
-        encoder.long_distance_matching(true)?;
-        let mut tar = tar::Builder::new(encoder);
-        // This leaves out the files' owners and times.
-        tar.mode(tar::HeaderMode::Deterministic);
-        tar.sparse(false);
-        fs::write(nodes.dir().join(INDEX), serde_json::to_vec_pretty(self)?)?;
-        tar.append_path_with_name(nodes.dir().join(INDEX), INDEX)?;
+fn pack(index: &impl Serialize, nodes: &Cluster, archive: &Path) -> Result<()> {
+    let mut encoder = zstd::Encoder::new(File::create(archive)?, 19)?;
+    // The three replicas are nearly the same, and the window spans them.
+    encoder.window_log(27)?;
+    encoder.long_distance_matching(true)?;
+    let mut tar = tar::Builder::new(encoder);
+    // This leaves out the files' owners and times.
+    tar.mode(tar::HeaderMode::Deterministic);
+    tar.sparse(false);
+    fs::write(nodes.dir().join(INDEX), serde_json::to_vec_pretty(index)?)?;
+    tar.append_path_with_name(nodes.dir().join(INDEX), INDEX)?;
+    if nodes.dir().join(BACKUPS).exists() {
         tar.append_dir_all(BACKUPS, nodes.dir().join(BACKUPS))?;
-        for node in 0..NODES {
-            tar.append_dir_all(directory_name(node), nodes.data_dir(node))?;
-        }
-        tar.into_inner()?.finish()?;
-        Ok(())
     }
+    for node in 0..nodes.nodes() {
+        tar.append_dir_all(directory_name(node), nodes.data_dir(node))?;
+    }
+    tar.into_inner()?.finish()?;
+    Ok(())
 }
 
 fn directory_name(node: usize) -> String {

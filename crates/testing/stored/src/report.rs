@@ -42,7 +42,15 @@ impl Report {
 
     /// `now` is the date by the nodes' clocks.
     pub fn check(&self, shell: &Shell, now: SystemTime) -> Result<()> {
-        let late_max = now.duration_since(self.made).unwrap_or_default() + REPORT_BEHIND_MAX;
+        self.compare(shell, now.duration_since(self.made).unwrap_or_default() + REPORT_BEHIND_MAX)
+    }
+
+    /// Also requires that no TTL ends later.
+    pub fn check_exactly(&self, shell: &Shell) -> Result<()> {
+        self.compare(shell, CLOCK_ERROR)
+    }
+
+    fn compare(&self, shell: &Shell, late_max: Duration) -> Result<()> {
         for (command, old) in &self.commands {
             let ask = if old.code == NOT_ATTEMPTED { Shell::try_run } else { Shell::insist };
             let (old, new) =

@@ -38,9 +38,21 @@ impl Shell {
     /// It runs the nodes' own program, with their clock.
     pub fn of(nodes: &mut Cluster) -> Self {
         let (servers, kafka_addresses) = (nodes.addresses().join(","), nodes.kafka_addresses());
+        let login = [("KORE_CA", nodes.ca_file()), ("KORE_TOKEN_FILE", nodes.root_token_file())];
         let options = nodes.options_mut();
-        let env = options.env.iter().cloned().chain([("KORE_SERVERS".into(), servers)]).collect();
+        let mut env = options.env.clone();
+        env.push(("KORE_SERVERS".into(), servers));
+        if options.secure {
+            env.extend(login.map(|(name, file)| (name.into(), file.display().to_string())));
+        }
         Self { binary: options.binary.clone(), env, kafka_addresses, timeout: TIMEOUT }
+    }
+
+    /// Logs in with this token, and not as root.
+    pub(crate) fn with_token(mut self, token: &str) -> Self {
+        self.env.retain(|(name, _)| name != "KORE_TOKEN_FILE");
+        self.env.push(("KORE_TOKEN".into(), token.into()));
+        self
     }
 
     pub(crate) fn with_timeout(self, timeout: Duration) -> Self {

@@ -17,6 +17,7 @@ use kore_model::{
 };
 use kore_wire::pb;
 
+use crate::stored_data::open_brief;
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, committed, soon, until};
 
@@ -479,6 +480,22 @@ async fn a_new_replica_serves_no_key_whose_tombstone_was_purged_before_compactio
     replace_a_replica_after_a_purge(false).await;
 }
 
+#[tokio::test]
+async fn a_new_replica_serves_no_purged_key_though_compaction_was_turned_off_at_version_2() {
+    let room = Kore::room().await;
+    let mut kore = Kore::connect(open_brief("version-2", Kore::options(3)).0, room).await;
+    until("a replica has marked the stream", async || {
+        let catalog = &kore.client.latest_map().await.unwrap().catalog;
+        catalog.was_ever_compacted(&catalog.streams["latest"])
+    })
+    .await;
+    kore.settle().await;
+    kore.nodes.wipe(2).unwrap();
+    assert_eq!(first_offset_after_a_start(&mut kore, false).await, 2, "it serves a deleted key");
+    // The test means nothing unless the new replica got that key's events from the Raft log.
+    finish(Command::new("grep").args(["-rqF", "deleted"]).arg(kore.nodes.data_dir(2))).text();
+}
+
 /// Its replica takes no part until its map is as new as its peers'.
 #[tokio::test]
 async fn an_old_disk_whose_map_predates_compaction_serves_no_purged_key() {
@@ -540,6 +557,11 @@ async fn purge_a_tombstone(kore: &Kore) {
 }
 
 async fn expect_no_deleted_key_after_a_start(kore: &mut Kore, direct: bool) {
+    let first = first_offset_after_a_start(kore, direct).await;
+    assert_eq!(first, 1, "a reader that went on at a peer would keep key a");
+}
+
+async fn first_offset_after_a_start(kore: &mut Kore, direct: bool) -> u64 {
     kore.nodes.restart(2).unwrap();
     if direct {
         let address = kore.nodes.address(2);
@@ -554,5 +576,5 @@ async fn expect_no_deleted_key_after_a_start(kore: &mut Kore, direct: bool) {
         served.is_some()
     })
     .await;
-    assert_eq!(served.unwrap()[0], 1, "a reader that went on at a peer would keep key a");
+    served.unwrap()[0]
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use kore_control::ClusterVersion;
 use kore_local::{Cluster, Options};
-use kore_stored::{BACKUPS, Contents, Fixture, NODES, ONCE_COMPACTED, PARTITIONS, Shell};
+use kore_stored::{BACKUPS, Brief, Contents, Fixture, NODES, ONCE_COMPACTED, PARTITIONS, Shell};
+use serde::de::DeserializeOwned;
 use test_each_file::test_each_path;
 
 use crate::backup;
@@ -19,6 +20,25 @@ const YEARS: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as directories_open_whole => open }
 test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as directories_open_whole_years_later => open_years_later }
 test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as backup_is_restored_whole => restore }
+
+#[tokio::test]
+async fn a_secured_cluster_keeps_its_users_tokens_and_rights() {
+    let _room = Kore::room().await;
+    open_brief("secured", Options { secure: true, ..Kore::options(NODES) });
+}
+
+#[tokio::test]
+async fn one_node_needs_its_flag_only_at_the_upgrade() {
+    let _room = Kore::room().await;
+    let options = Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
+    let (mut nodes, brief) = open_brief("one-node", options);
+    nodes.kill_all();
+    // Without its flush record, it knows no more than after a reboot.
+    let runtime_dir = tempfile::tempdir().unwrap();
+    nodes.options_mut().flags = vec![format!("--runtime-dir={}", runtime_dir.path().display())];
+    backup::start(&mut nodes);
+    brief.check(&Shell::of(&mut nodes)).unwrap();
+}
 
 struct LogsOnPanic(Vec<PathBuf>);
 
@@ -36,9 +56,22 @@ impl Drop for LogsOnPanic {
 
 /// A fixture's directories, at new addresses. No node runs yet.
 pub fn unpack(archive: &Path) -> (Cluster, Fixture) {
-    let mut nodes =
-        Cluster::prepare(Options { partitions: PARTITIONS, ..Kore::options(NODES) }).unwrap();
-    let fixture = Fixture::unpack(archive, &nodes).unwrap();
+    unpack_for(archive, Kore::options(NODES))
+}
+
+/// Starts the nodes of a brief archive, and checks their contents.
+pub fn open_brief(name: &str, options: Options) -> (Cluster, Brief) {
+    let root = env!("CARGO_MANIFEST_DIR");
+    let archive = format!("{root}/../../testing/stored/brief/7e9ce451-{name}.tar.zst");
+    let (mut nodes, brief): (_, Brief) = unpack_for(archive.as_ref(), options);
+    backup::start(&mut nodes);
+    brief.check(&Shell::of(&mut nodes)).unwrap();
+    (nodes, brief)
+}
+
+fn unpack_for<T: DeserializeOwned>(archive: &Path, options: Options) -> (Cluster, T) {
+    let mut nodes = Cluster::prepare(Options { partitions: PARTITIONS, ..options }).unwrap();
+    let fixture = kore_stored::unpack(archive, &nodes).unwrap();
     // Other tests run copies of these disks meanwhile, and must not share their flush records.
     let runtime_dir = format!("--runtime-dir={}", nodes.dir().display());
     nodes.options_mut().flags.push(runtime_dir);
@@ -48,6 +81,7 @@ pub fn unpack(archive: &Path) -> (Cluster, Fixture) {
 async fn open(archive: &Path) {
     let _room = Kore::room().await;
     let (mut nodes, fixture) = unpack(archive);
+    backup::start(&mut nodes);
     check(&mut nodes, &fixture.directories, Duration::ZERO).await;
 }
 
@@ -63,6 +97,7 @@ async fn open_years_later(archive: &Path) {
         ("FAKETIME_DISABLE_SHM".into(), "1".into()),
         ("FAKETIME_DONT_FAKE_MONOTONIC".into(), "1".into()),
     ];
+    backup::start(&mut nodes);
     check(&mut nodes, &fixture.directories, YEARS).await;
 }
 
@@ -75,6 +110,8 @@ async fn restore(archive: &Path) {
     finish(&mut command(&backup::restore(&location, name, &nodes))).text();
     // A backup with users is taken for that of a secured cluster.
     nodes.options_mut().flags.push("--insecure".into());
+    backup::start(&mut nodes);
+    fixture.backup.check_expiries(&Shell::of(&mut nodes)).unwrap();
     check(&mut nodes, &fixture.backup, Duration::ZERO).await;
 }
 
@@ -82,7 +119,6 @@ async fn restore(archive: &Path) {
 async fn check(nodes: &mut Cluster, contents: &Contents, ahead: Duration) {
     let shell = Shell::of(nodes);
     let _logs = LogsOnPanic((0..NODES).map(|node| nodes.log_file(node)).collect());
-    backup::start(nodes);
     let version = &shell.run("cluster version").unwrap()[0]["cluster_version"];
     assert_eq!(version, ClusterVersion::LATEST.0, "it rises by itself");
     contents.check_reads(&shell, SystemTime::now() + ahead).unwrap();

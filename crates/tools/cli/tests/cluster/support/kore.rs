@@ -50,11 +50,16 @@ impl Kore {
     pub async fn start_with(options: Options) -> Self {
         let room = Self::room().await;
         let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));
-        let client = as_root(&nodes).connect(nodes.addresses()).await.unwrap();
-        let kore = Self { nodes, client, _room: room };
+        let kore = Self::connect(nodes, room).await;
         kore.client.create_table(TABLE).await.unwrap();
         kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
         kore
+    }
+
+    /// Takes over nodes that run already.
+    pub async fn connect(nodes: Cluster, room: SemaphorePermit<'static>) -> Self {
+        let client = as_root(&nodes).connect(nodes.addresses()).await.unwrap();
+        Self { nodes, client, _room: room }
     }
 
     /// A client that has learned nothing yet.
