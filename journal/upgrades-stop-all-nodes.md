@@ -51,3 +51,16 @@ checkpoint item but FormerHistory. The write-ahead log's Pause, Leaps, TimeOrigi
   compares the latest value of each key.
 - *The old release can say how each batch in flight ends.* An entry in one log of three commits or not by who is elected. The test checks instead that each
   is whole or absent, that no acknowledged one is lost, and that a retry of all applies each once.
+
+## Upgrades of real clusters
+
+Both old programs were killed amid payments and upgraded: secured, on one node, on five during a drain or a removal, after a restore, a recovery or
+a reboot, in a doubt about the clocks, and with a node that came late or still ran the old release. Nothing was lost or doubled, and an incremental
+backup on top of an old one was restored. Keys, IDs and events with a lifetime of 40 s were timed across upgrades and restores. That found:
+
+- **Version 2's leaps were applied a second time.** Its nodes summed each accepted leap, and its logs recorded none. A log's first Leap then moved every lifetime by
+  the sum, 5 h in the trial. The sums now say which part is that old. Bounding the move by the log's own leap would not do, as that includes the stop.
+  The archives hid the same fault in a restore, because they let a TTL end later. Their restores now compare expiries to within 10 s.
+- **`kore cluster status --wait` missed a doubt of 37 s,** because a node served before its first report on the clocks.
+- A backup by `b0ff177b` records no leaps. So a restore of it ages events by the leaps that were accepted before it was taken.
+- An ID that version 2 stored during a doubt lasts longer by the stop.
