@@ -29,6 +29,12 @@ would lie unused. Such an append now gives way to a rewrite, if the file is a te
 - The file system shows as much more in use as the largest partition takes. `--disk-limit` does not count it, and new data is refused at the same point as before.
 - On a file system with no `fallocate`, or one that copies on write, the node owns nothing, and watches as it did.
 - Bug 478 is narrowed, and not closed. A follower that used up its log while its partition had a majority without it cannot help later.
-  Nor can one whose present segment was made on demand, as its first is: that is a sparse file.
+  Nor can one whose present segment was made on demand, as after a restore or when a busy log has used up its spares: that is a sparse file.
+  A new node's first segment was such a file too. It is now preallocated, and has only 1 MiB, so that a new node takes no more time or disk.
+
+## What was tried against it
+
+- The first test of the rewrite passed with no lending, because the ballast was given up after ten seconds and the rewrite took the room then. Its other writer now takes whatever is given up.
+- A node on a full 200 MiB volume was killed six times under overwrites, three of them in the middle of a draft. Each time it served within half a second of its start, with every acknowledged value.
 
 The tests are in `crates/tools/cli/tests/cluster/full_disks.rs` and `crates/io/server/src/disk/ballast.rs`.

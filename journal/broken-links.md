@@ -30,6 +30,9 @@ by the time that a frozen relay takes to answer. So a failed connection is repor
 The check of the map travels between system workers, so it has its own relay: after half a second with no answer, the control group's followers
 ask on the node's behalf. A follower's question is later than the one that it relays, so its answer holds for both.
 
+The far end of a relayed connection sees the relay's key. At first that let a removed node keep every right on a connection that was open, since
+only a connection's own key was checked against the revoked ones. The relay now ends the connection when the key of either end is revoked.
+
 ## Costs and limits
 
 - A relayed connection stays until it breaks or the map changes, even after the link has healed. It costs a hop, and the relay's peer thread copies its bytes.

@@ -58,6 +58,7 @@ async fn only_the_owner_can_read_data_logs_backups_and_restored_data() {
 async fn a_node_closes_a_data_directory_that_was_open_to_others() {
     let mut kore = with_a_card(true).await;
     kore.nodes.stop(0).unwrap();
+    fs::write(kore.nodes.data_dir(0).join("founding.copy"), "of an earlier release").unwrap();
     for path in tree(&kore.nodes.data_dir(0)) {
         let mode = if path.is_dir() { 0o755 } else { 0o644 };
         fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
