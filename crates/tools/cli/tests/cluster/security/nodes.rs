@@ -271,10 +271,10 @@ async fn a_removed_nodes_key_loses_its_rights_on_a_relayed_connection() {
     socket.read_exact(&mut response).await.unwrap();
     assert_eq!(response, relaying);
 
-    let entrance = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = Endpoint::from_shared(format!("http://{}", entrance.local_addr().unwrap()));
+    let acceptor = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Endpoint::from_shared(format!("http://{}", acceptor.local_addr().unwrap()));
     let copying = tokio::spawn(async move {
-        _ = copy_bidirectional(&mut entrance.accept().await.unwrap().0, &mut socket).await;
+        _ = copy_bidirectional(&mut acceptor.accept().await.unwrap().0, &mut socket).await;
     });
     let grpc = Client::builder().grpc(&endpoint.unwrap());
     let commits = async || {
