@@ -5,6 +5,7 @@ use std::io;
 use futures::executor::block_on;
 use kore_control::{DiskId, MetadataChange, MetadataProposal};
 use kore_node::{Envelope, Epoch, Incarnation};
+use kore_server::Awaited;
 use kore_server::formats::{FrameReader, Hello, HelloResponse, put_frame};
 
 use crate::batches;
@@ -21,7 +22,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let hello = Hello::Admit(histories[0].map.cluster, MetadataProposal { token: 1, change });
     let epoch = Epoch { number: 1, incarnation: Incarnation(1) };
     let accepted = HelloResponse::Accepted { epoch, accepted_before: Some(epoch), echo: None };
-    let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&accepted)];
+    let awaited = postcard::to_stdvec(&Some(Awaited::Replace));
+    let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&accepted), awaited];
     let mut bodies: Vec<_> = greetings.into_iter().flatten().collect();
     bodies.extend(histories.iter().flat_map(|rig| &rig.envelopes).map(encode));
     // Most are heartbeats and the like, which differ only in their numbers.
@@ -46,6 +48,7 @@ async fn read_frames(mut bytes: &[u8]) -> io::Result<()> {
 fn read_body(body: &[u8]) {
     _ = postcard::from_bytes::<Hello>(body);
     _ = postcard::from_bytes::<HelloResponse>(body);
+    _ = postcard::from_bytes::<Option<Awaited>>(body);
     if let Ok(envelope) = Envelope::decode(body) {
         let bytes = encode(&envelope);
         assert_eq!(Envelope::decode(&bytes).as_ref().map(encode), Ok(bytes));
