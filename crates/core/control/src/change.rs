@@ -226,7 +226,7 @@ impl ClusterMap {
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
             MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,
-            MetadataChange::ReportKey { node, key } => self.node_keys.report(node, key),
+            MetadataChange::ReportKey { node, key } => self.report_key(node, key),
             MetadataChange::RecordTear { partition, tear } => self.tears.record(partition, tear),
             MetadataChange::ClearTears => self.tears.clear(),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,

@@ -4,7 +4,8 @@
 //! - When a member is removed or declared lost, every key that it has reported is revoked for good.
 //! - A key that a remaining member uses now is spared, or nodes that share a certificate would lock
 //!   themselves out. It is revoked with the last of them.
-//! - A replaced member's keys pass to its replacement, which is usually the same machine.
+//! - A replaced member's keys are revoked once its replacement has reported its own, which on the same
+//!   machine is one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +46,7 @@ impl NodeKeys {
         self.reported.get(&node)?.last().copied()
     }
 
-    pub(crate) fn report(&mut self, node: NodeId, key: NodeKey) {
+    fn report(&mut self, node: NodeId, key: NodeKey) {
         let keys = self.reported.entry(node).or_default();
         keys.retain(|&it| it != key);
         keys.push(key);
@@ -54,9 +55,18 @@ impl NodeKeys {
 }
 
 impl ClusterMap {
-    /// Revokes the keys of the members that have left, other than by being replaced.
+    pub(crate) fn report_key(&mut self, node: NodeId, key: NodeKey) {
+        self.node_keys.report(node, key);
+        self.revoke_keys_of_former_members();
+    }
+
+    /// Revokes the keys of the members that have left, unless a replacement may yet report one.
     pub(crate) fn revoke_keys_of_former_members(&mut self) {
-        let has_left = |node: &NodeId| self.is_retired(*node) && !self.is_replaced(*node);
+        let may_pass_on = |node: &NodeId| {
+            let heir = || self.node_at(&self.members[node].address);
+            self.is_replaced(*node) && heir().and_then(|it| self.node_keys.latest(it)).is_none()
+        };
+        let has_left = |node: &NodeId| self.is_retired(*node) && !may_pass_on(node);
         let former = Vec::from_iter(self.node_keys.reported.keys().copied().filter(has_left));
         let in_use = self.nodes().filter_map(|(node, _)| self.node_keys.latest(node));
         let in_use = BTreeSet::from_iter(in_use);

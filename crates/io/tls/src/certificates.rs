@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use kore_control::NodeKey;
+use kore_control::{NodeKey, NodeKeys};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
@@ -26,6 +26,7 @@ pub struct NodeCertificates {
     dir: PathBuf,
     loaded: ArcSwap<Loaded>,
     client: Arc<ArcSwap<ClientConfig>>,
+    node_keys: Arc<ArcSwap<NodeKeys>>,
 }
 
 /// One consistent set of certificate files, and the TLS configurations made from it.
@@ -50,7 +51,13 @@ impl NodeCertificates {
     pub fn load(dir: &Path) -> Result<Self, Error> {
         let loaded = Loaded::new(dir, Files::read(dir)?)?;
         let client = Arc::new(ArcSwap::new(loaded.client.clone()));
-        Ok(Self { dir: dir.into(), loaded: ArcSwap::from_pointee(loaded), client })
+        let loaded = ArcSwap::from_pointee(loaded);
+        Ok(Self { dir: dir.into(), loaded, client, node_keys: Arc::default() })
+    }
+
+    /// From now on, this node's connectors refuse a server whose key these revoke.
+    pub fn set_node_keys(&self, keys: NodeKeys) {
+        self.node_keys.store(Arc::new(keys));
     }
 
     /// Returns whether the files have changed. On an error the earlier ones stay in use, so the
@@ -82,7 +89,7 @@ impl NodeCertificates {
 
     /// Returns a connector that presents this node's certificate, and follows reloads.
     pub fn connector(&self) -> Connector {
-        Connector::of_node(self.client.clone())
+        Connector::of_node(self.client.clone(), self.node_keys.clone())
     }
 
     /// Runs the server's side of the handshake. A client certificate is optional. See

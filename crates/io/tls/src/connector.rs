@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use kore_control::NodeKeys;
 use rustls::client::{Resumption, WantsClientCert};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, ConfigBuilder, RootCertStore};
@@ -17,8 +18,9 @@ use crate::{Error, MaybeTlsStream, NODE_NAME, parse_roots, provider, read};
 #[derive(Clone, Debug, Default)]
 pub struct Connector {
     config: Option<Arc<ArcSwap<ClientConfig>>>,
-    /// A node checks only that the server is a node. A client checks the host name that it dialled.
-    is_node: bool,
+    /// A node checks that the server is a node whose key is not revoked. A client has no such list,
+    /// and checks the host name that it dialled.
+    node_keys: Option<Arc<ArcSwap<NodeKeys>>>,
 }
 
 impl Connector {
@@ -26,11 +28,14 @@ impl Connector {
     pub fn trusting(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
         let config = builder(parse_roots(&read(path)?, path)?).with_no_client_auth();
-        Ok(Self { config: Some(Arc::new(ArcSwap::new(finish(config)))), is_node: false })
+        Ok(Self { config: Some(Arc::new(ArcSwap::new(finish(config)))), node_keys: None })
     }
 
-    pub(crate) fn of_node(config: Arc<ArcSwap<ClientConfig>>) -> Self {
-        Self { config: Some(config), is_node: true }
+    pub(crate) fn of_node(
+        config: Arc<ArcSwap<ClientConfig>>,
+        keys: Arc<ArcSwap<NodeKeys>>,
+    ) -> Self {
+        Self { config: Some(config), node_keys: Some(keys) }
     }
 
     pub fn is_tls(&self) -> bool {
@@ -42,11 +47,17 @@ impl Connector {
     pub async fn handshake(&self, socket: TcpStream, address: &str) -> io::Result<MaybeTlsStream> {
         let Some(config) = &self.config else { return Ok(MaybeTlsStream::plain(socket)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let name = if self.is_node { NODE_NAME } else { host.trim_matches(['[', ']']) };
+        let name = if self.node_keys.is_some() { NODE_NAME } else { host.trim_matches(['[', ']']) };
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         let connection = ClientConnection::new(config.load_full(), name);
-        MaybeTlsStream::handshake(socket, TlsSession::new(connection.map_err(io::Error::other)?))
-            .await
+        let session = TlsSession::new(connection.map_err(io::Error::other)?);
+        let stream = MaybeTlsStream::handshake(socket, session).await?;
+        if let Some(keys) = &self.node_keys
+            && stream.node_key().is_some_and(|key| keys.load().is_revoked(key))
+        {
+            return Err(io::Error::other("a removed node's certificate answers at that address"));
+        }
+        Ok(stream)
     }
 }
 

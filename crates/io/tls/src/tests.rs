@@ -57,7 +57,7 @@ async fn only_a_certificate_of_our_authority_with_the_nodes_name_makes_a_node() 
         let chain = crate::parse_certificates(&crate::read(&own).unwrap(), &own).unwrap();
         let key = PrivateKeyDer::from_pem_file(theirs.join(NODE_KEY)).unwrap();
         let config = crate::connector::builder(roots).with_client_auth_cert(chain, key).unwrap();
-        Connector::of_node(arc_swap::ArcSwap::from_pointee(config).into())
+        Connector::of_node(arc_swap::ArcSwap::from_pointee(config).into(), Default::default())
     };
     assert!(connect(&showing(&_other_dir.path().join("node")), &node, "a:1").await.is_err());
     authority.issue(&dir.path().join("web"), vec!["web.example".into()], DAY).unwrap();

@@ -39,9 +39,6 @@ pub async fn dial(
                 report(LinkEvent::Refused);
             }
         })?;
-    if socket.node_key().is_some_and(|key| map.node_keys.is_revoked(key)) {
-        return Err(io::Error::other("a removed node's certificate answers at the peer's address"));
-    }
     match response {
         HelloResponse::Revoked => halt(Error::Revoked),
         HelloResponse::Accepted { epoch, accepted_before, echo } => {

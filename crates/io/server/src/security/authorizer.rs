@@ -308,9 +308,11 @@ impl Authorizer {
     pub async fn follow_users(self) {
         let Some(secured) = &self.security.secured else { return };
         let mut known = self.view.map();
+        secured.certificates.set_node_keys(known.node_keys.clone());
         loop {
             let newer = self.view.map_after(known.version).await;
             if newer.users != known.users || newer.node_keys != known.node_keys {
+                secured.certificates.set_node_keys(newer.node_keys.clone());
                 secured.usage.lock().retain(|name, _| newer.users.contains_key(name));
                 self.security.revise();
             }

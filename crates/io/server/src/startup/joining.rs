@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use kore_control::{ClusterId, ClusterMap, ClusterSettings, MetadataChange, MetadataProposal};
+use kore_control::{
+    ClusterId, ClusterMap, ClusterSettings, MetadataChange, MetadataProposal, NodeKey,
+};
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -282,25 +284,37 @@ pub async fn propose(
         .await
 }
 
+/// A node that is starting may not know of a revocation, and a removed node may still be its seed. So
+/// a response is silence if the map in any of them revokes its sender's key.
 async fn ask_all(
     security: &Security,
     addresses: &[String],
     hello: &Hello,
     time_limit: Duration,
 ) -> Vec<Option<NodeInfo>> {
-    let ask = async |address: &String| match timeout(
-        time_limit,
-        handshake::dial(security, address, hello),
-    )
-    .await
-    {
-        Ok(Ok((_, HelloResponse::NodeInfo(node_info)))) => Some(*node_info),
-        Ok(Ok((_, HelloResponse::Revoked))) => halt(Error::Revoked),
-        Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
-            warn!(%address, %error, "cannot talk with a node");
-            None
+    let ask = async |address: &String| {
+        match timeout(time_limit, handshake::dial(security, address, hello)).await.ok()? {
+            Ok((socket, response)) => return Some((socket.node_key(), response)),
+            Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                warn!(%address, %error, "cannot talk with a node");
+            }
+            Err(_) => {}
         }
+        None
+    };
+    let responses = join_all(addresses.iter().map(ask)).await;
+    let maps = responses.iter().flatten().filter_map(|(_, response)| match response {
+        HelloResponse::NodeInfo(node_info) => node_info.map.as_ref(),
+        _ => None,
+    });
+    let senders = responses.iter().flatten().filter_map(|&(key, _)| key);
+    let revoked =
+        Vec::from_iter(senders.filter(|&key| maps.clone().any(|it| it.node_keys.is_revoked(key))));
+    let believe = |response: Option<(Option<NodeKey>, HelloResponse)>| match response? {
+        (Some(key), _) if revoked.contains(&key) => None,
+        (_, HelloResponse::NodeInfo(node_info)) => Some(*node_info),
+        (_, HelloResponse::Revoked) => halt(Error::Revoked),
         _ => None,
     };
-    join_all(addresses.iter().map(ask)).await
+    responses.into_iter().map(believe).collect()
 }

@@ -286,3 +286,39 @@ async fn a_removed_nodes_key_loses_its_rights_on_a_relayed_connection() {
     kore.client.set_node_state(NodeId(4), kore_control::NodeState::Removing).await.unwrap();
     until("the connection ends", async || !commits().await && copying.is_finished()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_seeds_key_cannot_stop_a_node_that_starts() {
+    let mut kore = Kore::secured(4).await;
+    let certificates = NodeCertificates::load(&kore.nodes.node_certs_dir(2)).unwrap();
+    let removing = kore_control::NodeState::Removing;
+    kore.client.set_node_state(NodeId(3), removing).await.unwrap();
+    tokio::task::block_in_place(|| kore.nodes.await_end(2)).unwrap();
+
+    let listener = TcpListener::bind(kore.nodes.address(2)).await.unwrap();
+    let (asked, was_asked) = tokio::sync::watch::channel(false);
+    tokio::spawn(async move {
+        let lie = framed(&HelloResponse::Revoked);
+        while let Ok((socket, _)) = listener.accept().await {
+            asked.send_replace(true);
+            let Ok(mut socket) = certificates.accept(socket, false).await else { continue };
+            _ = socket.write_all(&lie).await;
+            tokio::spawn(until_closed(socket));
+        }
+    });
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    tokio::task::block_in_place(|| kore.nodes.wait_ready()).unwrap();
+    assert!(*was_asked.borrow(), "it is no seed, so nothing was tested");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replaced_nodes_key_is_revoked_once_its_replacement_has_another() {
+    let mut kore = Kore::secured(3).await;
+    let old = NodeCertificates::load(&kore.nodes.node_certs_dir(2)).unwrap().connector();
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    tokio::task::block_in_place(|| kore.nodes.wait_ready()).unwrap();
+    let connect = || Client::builder().tls(old.clone()).connect([kore.nodes.address(2)]);
+    assert!(connect().await.is_err(), "the old key still has a node's rights");
+}
