@@ -311,6 +311,10 @@ func (r *router) requestRefresh(g group) {
 			isAnyHealthy = isAnyHealthy || !n.isSuspect.Load()
 		}
 	}
+	// A leader that is leaving the group is no replica, and only its own response ends a suspicion.
+	if known := r.route(g); known != nil && r.nodes[known.leader] != nil {
+		r.monitor.request(known.leader)
+	}
 	if !isAnyHealthy {
 		for id := range r.nodes {
 			r.monitor.request(id)

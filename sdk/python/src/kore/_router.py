@@ -131,6 +131,9 @@ class Router:
         """A caller that still needs a refresh after the next round must ask again."""
         replicas = self.map.replicas(group)
         self.requested.update(replicas if any(map(self._is_healthy, replicas)) else self.nodes)
+        # A leader that is leaving the group is no replica, and only its own response ends a suspicion.
+        if (leader := self._leaders.get(group, 0)) in self.nodes:
+            self.requested.add(leader)
         self.has_work.notify()
 
     async def refresh_until(self, holds: Callable[[], bool], deadline: float) -> None:

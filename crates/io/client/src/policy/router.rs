@@ -66,11 +66,17 @@ impl Router {
     }
 
     /// Returns the nodes to ask about the group: its replicas, and others too if every replica is
-    /// suspected.
+    /// suspected. A replica that is leaving counts while it is said to lead, for only its own
+    /// response can end a suspicion of it.
     pub fn nodes_to_ask(&self, group: GroupId) -> Vec<NodeId> {
         match self.map.placement(group).map(|placement| &placement.replicas) {
             Some(replicas) if replicas.iter().any(|&node| !self.is_suspect(node)) => {
-                replicas.clone()
+                let leader = self.route(group).and_then(|route| route.leader);
+                let is_leaving = |node: &NodeId| {
+                    self.map.placement(group).is_some_and(|it| it.leaving.contains(node))
+                        && !self.map.is_retired(*node)
+                };
+                replicas.iter().copied().chain(leader.filter(is_leaving)).collect()
             }
             replicas => {
                 let mut nodes = self.contacts();

@@ -146,23 +146,34 @@ fn a_trusted_disk_goes_on_yielding_once_it_has_learned_of_the_move() -> Judgemen
 fn sound_disks_that_are_trusted_during_a_move_serve_without_any_one_node() -> Judgement {
     for to in [[1, 2, 4], [4, 5, 6]] {
         for away in [A, C, D] {
-            let mut world = cut_power_early_in_a_move(to)?;
-            let hosts = Vec::from_iter(world.cluster.hosts().filter(|&it| it != away));
-            hosts.iter().for_each(|&host| world.cluster.start(host));
-            world.run_for(A_WHILE)?;
-            trust(&mut world, hosts)?;
-            expect(&mut world, "first")?;
-            write(&mut world, "paid")?;
-            heal_and_expect(&mut world, "paid")?;
+            serve_without(away, to, 0)?;
         }
     }
     Ok(())
 }
 
+/// The move cannot finish without D. In about one run of four, the replica that comes to lead is the
+/// one whose connection the client lost in the power cut.
+#[test]
+fn a_client_finds_a_suspected_leader_that_is_leaving_its_partition() -> Judgement {
+    (0..20).try_for_each(|seed| serve_without(D, [4, 5, 6], seed))
+}
+
+fn serve_without(away: HostId, to: [u32; 3], seed: u64) -> Judgement {
+    let mut world = cut_power_early_in_a_move(to, seed)?;
+    let hosts = Vec::from_iter(world.cluster.hosts().filter(|&it| it != away));
+    hosts.iter().for_each(|&host| world.cluster.start(host));
+    world.run_for(A_WHILE)?;
+    trust(&mut world, hosts)?;
+    expect(&mut world, "first")?;
+    write(&mut world, "paid")?;
+    heal_and_expect(&mut world, "paid")
+}
+
 /// A and B cannot tell whether the new replicas have taken over, until those are declared lost.
 #[test]
 fn sound_disks_go_on_once_the_targets_of_their_move_are_declared_lost() -> Judgement {
-    let mut world = cut_power_early_in_a_move([4, 5, 6])?;
+    let mut world = cut_power_early_in_a_move([4, 5, 6], 0)?;
     [A, B].into_iter().for_each(|host| world.cluster.start(host));
     world.run_for(A_WHILE)?;
     trust(&mut world, [A, B])?;
@@ -317,7 +328,11 @@ fn trusted_old_disks_undo_no_later_write_once_every_known_peer_has_responded() {
 
 /// Also returns the disks of A, B and C as they are at first.
 fn world() -> Judgement<(World, [DiskCopy; 3])> {
-    let mut world = World::new(Shape::plain(6, 1), 0)?;
+    world_of(0)
+}
+
+fn world_of(seed: u64) -> Judgement<(World, [DiskCopy; 3])> {
+    let mut world = World::new(Shape::plain(6, 1), seed)?;
     write(&mut world, "first")?;
     world.run_for(A_WHILE)?;
     world.accept_loss();
@@ -325,8 +340,8 @@ fn world() -> Judgement<(World, [DiskCopy; 3])> {
     Ok((world, copies))
 }
 
-fn cut_power_early_in_a_move(to: [u32; 3]) -> Judgement<World> {
-    let (mut world, _) = world()?;
+fn cut_power_early_in_a_move(to: [u32; 3], seed: u64) -> Judgement<World> {
+    let (mut world, _) = world_of(seed)?;
     start_move(&mut world, to, |it| it.to.0 > 3)?;
     world.run_for(A_WHILE)?;
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));

@@ -45,7 +45,7 @@ final class Monitor {
   private final AtomicBoolean isAsleep = new AtomicBoolean();
 
   // The router's lock guards the rest.
-  private final Set<Integer> requested = new HashSet<>();
+  final Set<Integer> requested = new HashSet<>();
   private int round;
   private long nextRound = Time.now() - BACKOFF_RESET_AFTER;
 

@@ -194,6 +194,11 @@ final class Router {
         isAnyHealthy |= !node.isSuspect;
       }
     }
+    // A leader that is leaving the group is no replica, and only its own response ends a suspicion.
+    Route route = route(group);
+    if (route != null && nodes.containsKey(route.leader)) {
+      monitor.request(route.leader);
+    }
     if (!isAnyHealthy) {
       nodes.keySet().forEach(monitor::request);
     }
