@@ -218,7 +218,7 @@ impl PartitionReplica {
         let is_foreign = matches!(&input, LeaderInput::Txn(txn) if txn.reservation > 0
             && !self.applier.partition.reservations().has_version(txn.reservation));
         if is_open && self.leader_state.is_some() && (is_foreign || self.has_foreign_map(cx)) {
-            return input.refuse_as_busy(cx);
+            return input.refuse(BUSY, cx);
         }
         let leader_state = self.leader_state.as_mut().filter(|_| is_open);
         self.requests += u64::from(leader_state.is_some());
@@ -248,14 +248,24 @@ impl PartitionReplica {
                 }
             }
             (input, ..) if self.held.len() < HELD_MAX => self.held.push_back((now, input)),
-            (input, ..) => input.refuse_as_busy(cx),
+            (input, ..) => input.refuse(self.refusal_of_held(cx), cx),
+        }
+    }
+
+    /// A rebooted node may wait for the time for longer than a call lasts. That is not overload, and a
+    /// client that heard "busy" would go on shedding calls after the wait has ended.
+    fn refusal_of_held(&self, cx: &Context) -> NotAttempted {
+        match cx.state.clock {
+            Some(_) => BUSY,
+            None => NotAttempted::Unavailable { partition: Some(self.id()) },
         }
     }
 
     /// Runs the timers. Returns whether the replica now has work for [`Self::process_ready`].
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         while self.held.front().is_some_and(|(since, _)| cx.now.instant - *since > HOLD_TIMEOUT) {
-            self.held.pop_front().expect("it is there").1.refuse_as_busy(cx);
+            let (_, input) = self.held.pop_front().expect("it is there");
+            input.refuse(self.refusal_of_held(cx), cx);
         }
         self.raft.retry_read_index(cx);
         let raft_has_work = self.raft.tick_fast_election(cx) | self.advance_snapshot_steps(cx);
@@ -400,7 +410,7 @@ impl PartitionReplica {
             leader_state.step_down(None, &self.applier.partition, routes, cx);
         }
         for (_, input) in self.held {
-            input.refuse_as_busy(cx);
+            input.refuse(BUSY, cx);
         }
     }
 
@@ -464,9 +474,9 @@ impl PartitionReplica {
 
 impl LeaderInput {
     /// Refuses a job. A transaction message is just dropped, because its sender will repeat it.
-    fn refuse_as_busy(self, cx: &mut Context) {
+    fn refuse(self, why: NotAttempted, cx: &mut Context) {
         if let Self::Job { caller, .. } = self {
-            cx.refuse(caller, BUSY);
+            cx.refuse(caller, why);
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response, Scan,
+    Batch, ClockState, Expect, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId,
+    Response, Scan,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
@@ -361,5 +362,21 @@ fn nodes_in_doubt_do_not_push_each_others_time_ahead() -> Judgement {
         [0, 1].into_iter().for_each(|host| world.cluster.start(HostId(host)));
         world.run_for(10 * MINUTE)?;
     }
+    Ok(())
+}
+
+/// A client that was told "busy" would go on shedding calls once the cluster serves again.
+#[test]
+fn a_rebooted_leader_that_waits_for_the_time_is_unavailable_and_not_busy() -> Judgement {
+    let mut world = World::new(Shape::plain(4, 1), 0)?;
+    world.recover()?;
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    // The partition's replicas wait for the fourth node, which may know the time.
+    (0..3).for_each(|host| world.cluster.start(HostId(host)));
+    let leaders = |world: &World| world.cluster.leaders(PartitionId(0).into());
+    world.run_until(2 * SECOND, |world| !leaders(world).is_empty())?;
+    let response = world.ask(leaders(&world)[0], Request::Get(Key::new(TABLE, "key")), SECOND)?;
+    let unavailable = NotAttempted::Unavailable { partition: Some(PartitionId(0)) };
+    assert_eq!(response, Some(Response::NotAttempted(unavailable)));
     Ok(())
 }
