@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use kore_backup::{Manifest, Options, Repository, Restore, Verified, restored_map};
-use kore_model::{
-    Append, Batch, Event, Key, NotAttempted, PartitionId, Request, RequestId, Response,
-};
+use kore_model::{Append, Batch, Event, Key, PartitionId, Request, RequestId, Response};
 use object_store::memory::InMemory;
 use tracing::info;
 
@@ -258,15 +256,8 @@ impl Backups {
     /// the backup had it.
     fn check_request_ids(&self, restored: &mut World) -> Judgement {
         for &id in &self.batches {
-            // A node is busy until it has the time, and the client then sheds a few calls unsent.
-            let response = loop {
-                let (began, call) = (restored.now(), restored.begin_call(0, id, CALL_TIMEOUT));
-                match restored.finish(call)? {
-                    Response::NotAttempted(NotAttempted::Busy { .. })
-                        if restored.now() == began => {}
-                    response => break response,
-                }
-            };
+            let call = restored.begin_call(0, id, CALL_TIMEOUT);
+            let response = restored.finish(call)?;
             require!(matches!(response, Response::Final(Ok(_))), "{id} again: {response:?}");
         }
         restored.recover()?;
