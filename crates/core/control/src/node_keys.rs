@@ -63,8 +63,9 @@ impl ClusterMap {
     /// Revokes the keys of the members that have left, unless a replacement may yet report one.
     pub(crate) fn revoke_keys_of_former_members(&mut self) {
         let may_pass_on = |node: &NodeId| {
-            let heir = || self.node_at(&self.members[node].address);
-            self.is_replaced(*node) && heir().and_then(|it| self.node_keys.latest(it)).is_none()
+            let replacement = || self.node_at(&self.members[node].address);
+            self.is_replaced(*node)
+                && replacement().and_then(|it| self.node_keys.latest(it)).is_none()
         };
         let has_left = |node: &NodeId| self.is_retired(*node) && !may_pass_on(node);
         let former = Vec::from_iter(self.node_keys.reported.keys().copied().filter(has_left));
