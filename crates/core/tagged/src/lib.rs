@@ -5,7 +5,7 @@
 //!   `#[serde(alias)]`.
 //! - Earlier releases stored these records in postcard, whose layout is positional. Each such layout
 //!   is kept as a *frozen* type, which is only read and never changes.
-//! - No frozen record starts with [`PREFIX`], so the first bytes say which form a record has.
+//! - No frozen record starts with `PREFIX`, so the first bytes say which form a record has.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
