@@ -15,6 +15,8 @@ pub struct FollowerTime {
     pub(crate) elapsed: Timestamp,
     /// That time has had no leap since it was this.
     pub(crate) steady_since: Timestamp,
+    /// It was this when it last made up for a pause.
+    pub(crate) woke: Timestamp,
 }
 
 /// The followers that have checked this replica's time, and the age of its log.
@@ -32,6 +34,7 @@ pub struct Checkers {
 struct Checker {
     elapsed: ClockReading,
     steady_since: Timestamp,
+    woke: Timestamp,
     /// It has counted towards every round since our elapsed time was this, and was never ahead.
     checks_since: Timestamp,
 }
@@ -78,9 +81,15 @@ impl Checkers {
         let checker = theirs.filter(|&it| !ours.is_behind(it, now)).map(|it| Checker {
             elapsed: ClockReading::new(it.elapsed, now),
             steady_since: it.steady_since,
+            woke: it.woke,
             checks_since: earlier.map_or(ours.for_leader(now).elapsed, |it| it.checks_since),
         });
         self.open.insert(from, checker);
+    }
+
+    /// Whether a node of our quorum has found since then that it had been paused.
+    pub(crate) fn knows_of_a_pause(&self, since: Timestamp, ours: &NodeTime) -> bool {
+        self.last.values().flatten().map(|it| it.woke).chain([ours.woke]).any(|woke| woke > since)
     }
 
     /// The furthest elapsed time that has been measured from every check since `since`.

@@ -40,6 +40,8 @@ pub struct ClusterClock {
     /// Our elapsed time at its last leap, and the instant of that.
     steady_since: Timestamp,
     leapt: Instant,
+    /// The same for the last leap of a time that we knew, which shows a pause and not a reboot.
+    woke: Timestamp,
     /// When the clocks were first compared.
     began: Option<Instant>,
     slewed: Instant,
@@ -54,6 +56,7 @@ pub struct ClusterClock {
 pub struct SavedClock {
     pub(crate) time: Estimate<TimeBounds>,
     pub(crate) steady_since: Timestamp,
+    pub(crate) woke: Timestamp,
     pub(crate) uptime: Uptime,
 }
 
@@ -68,7 +71,7 @@ impl From<TimeOrigin> for SavedClock {
             was_synchronised: behind <= TOLERANCE,
             ..Estimate::new(TimeBounds { earliest: elapsed, latest: elapsed }, Source::Floor)
         };
-        Self { time, steady_since: elapsed, uptime: None }
+        Self { time, steady_since: elapsed, woke: Timestamp::default(), uptime: None }
     }
 }
 
@@ -85,12 +88,13 @@ impl ClusterClock {
                     (ours.source.min(Source::Floor), saved.time.elapsed.earliest);
             }
         }
-        Self { ours: Some(ours), steady_since: saved.steady_since, ..Self::default() }
+        let SavedClock { steady_since, woke, .. } = saved;
+        Self { ours: Some(ours), steady_since, woke, ..Self::default() }
     }
 
     pub fn save(&self, uptime: Uptime, now: Instant) -> Option<SavedClock> {
         let time = self.ours?.map(|clock| clock.at(now));
-        Some(SavedClock { time, steady_since: self.steady_since, uptime })
+        Some(SavedClock { time, steady_since: self.steady_since, woke: self.woke, uptime })
     }
 
     /// Whether the time must be saved again before a lifetime begins by it. By `saved`, a pause that we
@@ -129,6 +133,9 @@ impl ClusterClock {
             self.steady_since = ours.elapsed.earliest.at(now);
         } else if ours.elapsed.earliest - before.elapsed.latest > LEAP_MIN {
             (self.steady_since, self.leapt) = (ours.elapsed.earliest.at(now), now);
+            if before.source >= Source::Copy {
+                self.woke = self.steady_since;
+            }
         }
         note_agreement(&mut ours, heard, self.leapt);
         // Readings from before a pause of our machine lack it, as our time did.
@@ -156,6 +163,7 @@ impl ClusterClock {
             walls,
             stop,
             steady_since: self.steady_since,
+            woke: self.woke,
             heard_since: heard.since(),
             own_wall,
             jumped: self.last.and_then(jumped),

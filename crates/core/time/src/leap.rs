@@ -20,6 +20,9 @@ pub struct Leap {
     pub(crate) unmeasured_ms: i64,
     /// The elapsed time at which the leader's node last went on from a saved time.
     pub(crate) stopped: Timestamp,
+    /// Whether the time has followed synchronised clocks, and no replica knows of a pause. Such clocks
+    /// are believed about a stop, so they are also believed about the keys from just before a reboot.
+    pub(crate) are_dates_right: bool,
     /// See [`Starts::are_later_than`].
     pub(crate) is_disputed: bool,
 }
@@ -132,6 +135,8 @@ impl Leap {
         }
         // Lifetimes that are unconfirmed may have begun by a time that lacked all of this.
         let unchecked_ms = if starts.is_confirmed() { 0 } else { passed_ms - believed_ms };
+        let irreplaceable_ms = set_ms.saturating_add(believed_ms + unchecked_ms);
+        let unchecked_ms = if self.are_dates_right && !is_disputed { 0 } else { unchecked_ms };
         let confirmed = starts.confirmed.version;
 
         let mut late = Vec::from_iter(basis.late.iter());
@@ -167,7 +172,6 @@ impl Leap {
                 .map(|stop| TimeDoubt { since: doubt.map_or(version, |it| it.since), stop }),
             late: late.into_iter().collect(),
         };
-        let irreplaceable_ms = set_ms.saturating_add(believed_ms + unchecked_ms);
         Moves { set_ms, irreplaceable_ms, believed_ms, unchecked_ms, confirmed, doubt }
     }
 }

@@ -55,7 +55,12 @@ impl SavedTime {
         };
         let time = Estimate::new(TimeBounds { earliest, latest }, source);
         let time = Estimate { leaps, lead: standing.walls_ahead, ..time };
-        let saved = SavedClock { time, steady_since: earliest, uptime: self.uptime };
+        let saved = SavedClock {
+            time,
+            steady_since: earliest,
+            woke: Timestamp::default(),
+            uptime: self.uptime,
+        };
         // Cluster version 2 saved nothing beside the time.
         if (sums, standing) == Default::default() { saved.of_version_2() } else { saved }
     }

@@ -24,6 +24,8 @@ pub struct NodeTime {
     pub(crate) stop: Option<StopLength>,
     /// Our elapsed time has had no leap since it was this.
     pub(crate) steady_since: Timestamp,
+    /// It was this when it last made up for a pause.
+    pub(crate) woke: Timestamp,
     /// Each peer that we hear has told us its time since this instant.
     pub(crate) heard_since: Instant,
     /// Our own wall clock, and when that last jumped forward.
@@ -42,6 +44,7 @@ impl NodeTime {
             walls,
             stop: None,
             steady_since: wall,
+            woke: Timestamp::default(),
             heard_since: now,
             own_wall,
             jumped: None,
@@ -100,6 +103,7 @@ impl NodeTime {
         FollowerTime {
             elapsed: self.ours.elapsed.earliest.at(now),
             steady_since: self.steady_since,
+            woke: self.woke,
         }
     }
 

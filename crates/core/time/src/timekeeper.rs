@@ -81,6 +81,9 @@ impl Timekeeper {
             stop: node.stop,
             unmeasured_ms: date.latest.ahead_of(measured),
             stopped: node.ours.stopped,
+            are_dates_right: node.ours.was_synchronised
+                && starts
+                    .is_some_and(|it| !checkers.knows_of_a_pause(it.unconfirmed_since(), node)),
             is_disputed: was_away && date.earliest - measured > LEAP_MIN,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.

@@ -91,6 +91,8 @@ impl Lab {
         options.env = bad_sectors.env();
         // However busy the machine. Gets that go straight to a node are still confirmed by leaders.
         options.flags.push("--fast-gets=on".into());
+        // The machines stand for ones with NTP, whatever this one's kernel says. Wrong clocks lie.
+        options.flags.push("--trust-clock".into());
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
         let mut drivers =
             drivers.map(|home| Drivers::new(home, &cluster.kafka_addresses(), cluster.dir()));
