@@ -88,6 +88,19 @@ fn a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime() ->
     Ok(())
 }
 
+/// Their kernels have yet to notice, so only the follower's own finding shows the pause.
+#[test]
+fn a_known_pause_shortens_no_lifetime_though_the_clocks_claim_to_be_synchronised() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        leases::synchronise(&mut world, true);
+        let ([leader, _], woke, answer) = claim_at_a_paused_majority(&mut world)?;
+        world.cluster.kill(leader);
+        lasts_a_minute_but_waits(&mut world, woke, &answer)?;
+    }
+    Ok(())
+}
+
 /// The woken nodes go straight to the new clock epoch, so none of them finds the pause.
 #[test]
 fn accepting_the_clocks_in_a_majoritys_pause_shortens_no_lifetime() -> Judgement {

@@ -23,6 +23,25 @@ fn synchronised(seed: u64) -> Judgement<World> {
     Ok(world)
 }
 
+/// The first machine to boot measures time that the others, which then make a quorum, have not.
+#[test]
+fn a_key_that_is_put_just_before_a_power_cut_keeps_its_expiry() -> Judgement {
+    for seed in 0..10 {
+        let mut world = synchronised(seed)?;
+        let get = Request::Get(Key::new(TABLE, "lease"));
+        put(&mut world, "lease", HOUR)?;
+        let before = world.call(get.clone(), CALL_TIMEOUT)?;
+        world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+        for host in world.cluster.hosts() {
+            world.run_for(SECOND)?;
+            world.cluster.start(host);
+        }
+        world.run_for(3 * SECOND)?;
+        assert_eq!(world.call(get, CALL_TIMEOUT)?, before, "seed {seed}");
+    }
+    Ok(())
+}
+
 /// The keys are put just before the power goes, so no majority has confirmed their times.
 #[test]
 fn a_weekend_ages_keys_with_no_operator() -> Judgement {
