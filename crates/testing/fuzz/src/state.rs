@@ -1,7 +1,7 @@
 //! Any bytes, as each thing that a node keeps inside its files: a chunk of the log, one record of
-//! a chunk, an entry's commands, a block of a checkpoint, and the identity.
+//! a chunk, an entry's commands, a block of a checkpoint, the identity, the map and a change to it.
 
-use kore_control::DiskId;
+use kore_control::{DiskId, MetadataChange, MetadataProposal, frozen};
 use kore_model::{NodeId, PartitionId};
 use kore_node::{DiskState, Incarnation, WalPosition};
 use kore_partition::{CheckpointLoader, PartitionCommand};
@@ -20,6 +20,7 @@ pub fn run(bytes: &[u8]) {
     _ = postcard::from_bytes::<PartitionCommand>(bytes);
     _ = CheckpointLoader::new(PartitionId(0), ID_WINDOW).load(bytes);
     _ = Identity::decode(bytes);
+    _ = kore_tagged::decode_or::<_, MetadataProposal>(bytes, frozen::MetadataProposal::into);
     _ = workers(NodeId(1), 3, Incarnation(1), DiskState::Intact)[0].load_map(bytes);
 }
 
@@ -27,7 +28,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let identity = Identity { disk: DiskId(1), membership: None };
     let mut seeds = Vec::from_iter(postcard::to_stdvec(&identity));
     seeds.push(kore_tagged::encode(&identity));
+    let change = MetadataChange::SetAddress { node: NodeId(1), address: "a:1".into() };
+    seeds.push(kore_tagged::encode(&MetadataProposal { token: 1, change }));
     for rig in batches::histories() {
+        seeds.push(kore_tagged::encode(&*rig.map));
         let node = &rig.nodes[0];
         assert!(!node.checkpoints.is_empty(), "the history has checkpoints");
         seeds.extend(node.checkpoints.values().flatten().map(|block| block.to_vec()));
