@@ -44,10 +44,27 @@ had to stay, and keeping every promise for a paused minority needs three kinds o
 ## What it costs
 
 - Each burst of writes is followed by one more small entry, the Confirm. A busy log has five a second, which share entries with other commands.
-- If no replica has measured an outage, and one of the quorum has rebooted, the keys of the last second before it are late by the outage, and wait meanwhile. They were exact before, and
+- Without synchronised clocks: if no replica has measured an outage, and one of the quorum has rebooted, the keys of the last second before it are late by the outage, and wait meanwhile. They were exact before, and
   could be early. Nothing tells that outage from a pause of the whole quorum.
 - Without synchronised clocks, even a stop of a second is in doubt.
 - A leap rewrites the partition's request IDs, and the rows that it moves.
+
+## An expiry that moved
+
+As first built, a new leader moved every unconfirmed key by the time that no replica had measured. The model and the simulator passed. The check of promises failed on its
+first run (seed 4102): after an ordinary power cut of all machines, one version of a key showed two expiries, 668 ms apart. The fault suite's timers failed in two of three parts, by 131 ms and 7.2 s.
+The simulator had not objected because its oracle had been widened for just this.
+
+"Paused, then stamped" and "stamped, then off" read the same to replicas that have rebooted. So with one stored expiry, a key cannot both keep it and never end early.
+
+| option | what it costs | |
+|---|---|---|
+| Move the key, and let the checks allow it. | Every power cut changes expiries that callers have seen. | Refused: it weakens a promise in a common case. |
+| Do not move it, if the clocks are synchronised and no replica knows of a pause. | A quorum that is paused with its clocks, and loses power within 0.3 s of waking, ends a key early. In the last release it was enough that the leader did. | Stands, as known issue 162. |
+| The same, for moves of under a second only. | A longer outage of a majority still moves expiries. | Argued, not built. |
+| Keep the expiry that is shown, and delay only the deletion. Requests wait in between. | Every read and change event must know the row's delay. | Not built. It should close 162. |
+
+Request IDs, producers' rows and events still move in every case, as nobody is shown their ends.
 
 ## Wrong guesses
 

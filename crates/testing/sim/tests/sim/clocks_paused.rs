@@ -257,6 +257,21 @@ fn a_woken_majority_that_loses_power_at_once_shortens_no_lifetime() -> Judgement
 }
 
 #[test]
+#[should_panic(expected = "known issue 162")]
+fn a_woken_majority_with_synchronised_clocks_that_loses_power_at_once_ends_no_key_early() {
+    let story = |seed| -> Judgement<bool> {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        leases::synchronise(&mut world, true);
+        let (paused, woke, _) = claim_at_a_paused_majority(&mut world)?;
+        paused.into_iter().for_each(|host| world.cluster.cut_power(host));
+        paused.into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(woke + MINUTE - SECOND - world.now())?;
+        Ok(world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)? == Response::Row(None))
+    };
+    assert!(!(0..10).any(|seed| story(seed).unwrap()), "known issue 162: the key went early");
+}
+
+#[test]
 fn a_majority_whose_wall_clocks_show_its_pause_shows_no_expired_key() -> Judgement {
     for seed in 0..10 {
         assert!(!shows_an_expired_key(seed, |world| {
