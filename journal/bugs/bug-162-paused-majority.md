@@ -65,4 +65,4 @@ It held only that request, so one client's clock harmed no other. In the simulat
 So it would need a second clock in four libraries, slow some clients for good, and leave the bug open on every other path. It was dropped.
 
 [One rule for time](../one-rule-for-time.md) makes the lateness a stated assumption. One early end is still open: that of a key, if the whole
-quorum also loses power before it has found its pause, and its clocks claim to be synchronised. [That entry](../one-rule-for-time.md#an-expiry-that-moved) has the reason and a lead.
+quorum also loses power before it has found its pause, and most of the cluster's clocks are synchronised. [That entry](../one-rule-for-time.md#an-expiry-that-moved) has the reason and a lead.
