@@ -74,3 +74,11 @@ Request IDs, producers' rows and events still move in every case, as nobody is s
 - *The last round's answers are there when the leader settles.* The next round had cleared them, so the leader's own clock passed for a quorum. A trace showed this, and no test did.
 - *`--after-pause` can go.* It is the only way to say that a pause of all machines was time. It is now a disputed leap.
 - *A slew is harmless.* Forward, it ends a key early by a thousandth of its TTL. Cluster time is now set forward in steps, which age nothing.
+- *Any two majorities share a node.* Nodes vote among their neighbours. Three of seven that were paused together were each other's majority, and stayed 2 s behind for good. An event then aged
+  by those 2 s when its leader changed. Now no vote ends before a time that another majority has agreed on. The price is that fast monotonic clocks on most of one node's neighbours
+  pull the whole cluster. Two majorities that cannot hear each other are [still open](bugs/bug-650-two-majorities-with-two-times.md).
+
+## Attacks that failed
+
+On three real processes, no shown expiry moved when each node in turn was frozen, killed or rebooted just after some puts. With trusted clocks, none moved in three power cuts of 12 s or in a restore,
+and the next event's time was within its request. An earlier release's event, with a retention of 40 s, outlived a stop of 45 s and the upgrade, and went after 43 s of running.

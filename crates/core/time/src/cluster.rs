@@ -288,6 +288,16 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
     };
     let voted =
         [Source::Guess, Source::Own].into_iter().filter_map(median_of).reduce(ClockBounds::later);
+    // A node may have few neighbours, and most of them may have been paused with it. They would keep their
+    // time for ever, so no vote may end before a time that another majority has already agreed on.
+    let has_outrun = |it: &Estimate, voted: ClockBounds| {
+        let reached = it.agreed.min(it.elapsed.earliest.at(heard.now));
+        it.source == Source::Own && is_known(it) && reached - voted.latest.at(heard.now) > LEAP_MIN
+    };
+    let voted = voted.map(|voted| {
+        let ahead = all.clone().filter(|it| has_outrun(it, voted));
+        ahead.map(|it| it.elapsed).fold(voted, ClockBounds::later)
+    });
     let mut ours = match (voted, floor) {
         (Some(voted), _) if is_known(&before) => {
             Estimate { elapsed: before.elapsed.clamp(voted, SLACK), ..before }

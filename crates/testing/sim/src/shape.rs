@@ -184,12 +184,6 @@ impl Shape {
             && self.paused_max == 0
     }
 
-    /// How much sooner than it should a lifetime may end. That is twice what sound clocks differ by,
-    /// and one wrong clock adds nothing to it. A pause of under 100 ms is not noticed.
-    pub(crate) fn skew(&self) -> Duration {
-        Duration::from_millis(if self.paused_max > 0 { 120 } else { 20 })
-    }
-
     pub(crate) fn rack(&self, host: HostId) -> String {
         (host.0 % self.racks as usize).to_string()
     }

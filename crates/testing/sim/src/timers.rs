@@ -10,6 +10,7 @@ use kore_model::{
 };
 use kore_timers::{CallId, Summary, Workload};
 
+use crate::cluster::REJOINING;
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
 use crate::{CALL_TIMEOUT, Time, World, wall_clock};
@@ -141,19 +142,16 @@ impl Timers {
     }
 }
 
-/// A machine that has booted cannot say what it checked before. So until the lifetimes from then are
-/// confirmed, a new leader moves those since by the time that no replica has had its last entry.
-const REJOINING: Duration = Duration::from_secs(4);
-
 /// How far the timer that this change sets may be moved. Only one whose date may lack a stop or a pause
-/// may be: it was set while a stop was in doubt, or a machine woke or booted just before it or since.
+/// may be: it was set while a stop was in doubt, or more than a minority of the machines came back just
+/// before it was set, or since. All stops and pauses so far are together no longer than the result.
 fn leap_max(world: &World, partition: PartitionId, offset: Offset) -> Duration {
     let of = (world.cluster.map().catalog.streams[STREAM].id, partition);
     let published = world.changes.published_at[&of][offset.0 as usize];
-    let (logged, _) = world.changes.events(of)[offset.0 as usize];
+    let logged = world.changes.events(of)[offset.0 as usize].0 - wall_clock(Time::ZERO);
     let last_gap = world.cluster.last_gap;
-    let is_behind = !world.history.lags.in_doubt(Time::ZERO..=published).is_zero();
-    if is_behind || logged <= wall_clock(last_gap + REJOINING) { last_gap } else { Duration::ZERO }
+    let is_behind = !world.history.lags.in_doubt(logged..=published).is_zero();
+    if is_behind || logged <= last_gap + REJOINING { last_gap } else { Duration::ZERO }
 }
 
 /// All that any replica has published.

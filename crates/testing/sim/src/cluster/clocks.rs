@@ -20,6 +20,9 @@ pub const SOUND_ERROR_MS: i64 = 5;
 const CAUGHT_UP: Duration = Duration::from_millis(150);
 /// A node looks at its clocks and saves what it sees within this time.
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
+/// A machine that has booted cannot say what it checked before. The lifetimes from then are confirmed
+/// within this time.
+pub(crate) const REJOINING: Duration = Duration::from_secs(4);
 
 /// A machine's pauses.
 #[derive(Debug, Default)]
@@ -31,6 +34,10 @@ pub(super) struct Pauses {
     /// Those that its node has yet to make up for.
     unfound: Vec<Range<Time>>,
     is_excused: bool,
+    /// When it last woke, or started a process.
+    returned: Option<Time>,
+    /// Whether more than a minority has been away, at some time in its present absence.
+    was_one_of_many: bool,
 }
 
 /// The true times against which the nodes' are checked.
@@ -62,8 +69,31 @@ impl Cluster {
         self[host].pauses.unfound.push(since..now);
         self[host].pauses.last = Some(since..now);
         self[host].clock_error_ms -= (now - since).as_millis() as i64;
-        self.last_gap = now;
+        self.observations.push_back(Observation::Woke(now - since));
+        self.note_return(host, true);
         self.excuse_pauses(None);
+    }
+
+    /// A host has started or woken. While the others run on, they measure the time that it lacks.
+    pub(super) fn note_return(&mut self, host: HostId, may_lack_time: bool) {
+        let now = self.now();
+        self[host].pauses.returned = Some(now);
+        let is_away = |&it: &HostId| {
+            let is_back = self[it].process().is_some() && self[it].pauses.since.is_none();
+            let is_founder = it.0 < self.shape.initial_nodes as usize;
+            let is_away = |at| !is_back || now <= at + REJOINING;
+            self[it].pauses.returned.map_or(is_founder && !is_back, is_away)
+        };
+        let away: Vec<_> = self.hosts().filter(is_away).collect();
+        if 2 * away.len() >= self.shape.replicas() as usize {
+            for it in away {
+                let is_out = self[it].process().is_none() || self[it].pauses.since.is_some();
+                self[it].pauses.was_one_of_many |= is_out || it == host;
+            }
+        }
+        if std::mem::take(&mut self[host].pauses.was_one_of_many) && may_lack_time {
+            self.last_gap = now;
+        }
     }
 
     /// The monotonic clock that the host's processes share.
@@ -83,7 +113,6 @@ impl Cluster {
         *unmeasured += all_off_since.take().map_or(Duration::ZERO, |since| now - since);
         *all_off_since = is_all_off.then_some(now);
         if started.is_some() {
-            self.last_gap = now;
             self.excuse_pauses(started);
             // Kore assumes that synchronised clocks are right at the end of a stop.
             self.liars.drain(..).for_each(|liar| self.hosts[liar.0].admits_clock_errors = true);
@@ -131,14 +160,15 @@ impl Cluster {
             && self[host].has_power()
             && self.now() < last.end + LOOK_PERIOD
         {
-            self.observations
-                .push_back(Observation::HiddenPause(behind.min(last.end - last.start)));
+            let (since, lag) = (last.start, behind.min(last.end - last.start));
+            self.observations.push_back(Observation::HiddenPause { since, lag });
         }
     }
 
     /// Checks what a node says of the time: no event has aged by more than has been measured since.
     pub(super) fn check_time(&mut self, host: HostId, date: Timestamp, age: Option<Timestamp>) {
-        let (truth, skew) = (wall_clock(self.now()), self.shape.skew());
+        let paused = self.hosts.iter().map(|it| it.pauses.total).sum();
+        let (truth, skew) = (wall_clock(self.now()), crate::oracle::skew(paused));
         assert!(date <= truth + skew, "{host} says that {date} has come, at {truth}");
         if date + self.true_times.unseen() + CAUGHT_UP >= truth {
             self[host].pauses.unfound.clear();

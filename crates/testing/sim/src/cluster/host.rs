@@ -179,9 +179,7 @@ impl Cluster {
             self.note_power(is_afresh.then_some(host));
             // The lifetimes from before an earlier gap may still be unconfirmed, and this process
             // has not measured the time since its log's last entry.
-            if !self.last_gap.is_zero() {
-                self.last_gap = self.now();
-            }
+            self.note_return(host, is_afresh || !self.last_gap.is_zero());
             match self[host].identity {
                 Some(_) => self.boot(host, DiskState::Intact),
                 None => self.begin_joining(host),

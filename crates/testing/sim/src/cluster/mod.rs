@@ -29,6 +29,7 @@ use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timesta
 use kore_node::{Caller, DiskState, Epoch, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::clocks::REJOINING;
 pub use disk_faults::{DiskCopy, DiskDamage};
 pub use host::{Host, SYNC_MICROS};
 pub use network::{Delivery, Endpoint, Network, NetworkConditions, Packet};
@@ -56,7 +57,7 @@ pub struct Cluster {
     pub(crate) without_whole_copy: Vec<PartitionId>,
     /// Where the first such gap to be found began. Deleting up to it makes others, for new replicas.
     pub(crate) first_gaps: BTreeMap<(StreamId, PartitionId), Offset>,
-    /// When a machine last booted or woke. All stops and pauses so far are together no longer.
+    /// When a machine last came back while more than a minority was away or had just been.
     pub(crate) last_gap: Time,
     true_times: clocks::TrueTimes,
     /// See [`Self::lie_until_a_boot`].
@@ -131,8 +132,13 @@ pub enum Observation {
     },
     /// The pauses that no majority saw now add up to this.
     Unseen(Duration),
-    /// So much of a pause may be taken for a part of the next stop.
-    HiddenPause(Duration),
+    /// A machine's clocks have stood still for this long.
+    Woke(Duration),
+    /// So much of the pause that began `since` then may be taken for a part of the next stop.
+    HiddenPause {
+        since: Time,
+        lag: Duration,
+    },
     Elected(HostId),
     Stopped(HostId),
 }

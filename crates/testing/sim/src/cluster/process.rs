@@ -41,7 +41,7 @@ pub struct Process {
     pub is_trust_unanswered: bool,
     pub clocks: ClockStatus,
     /// The last cluster time that it gave, and when.
-    pub(super) time: Option<(Timestamp, Time)>,
+    pub time: Option<(Timestamp, Time)>,
     /// The last date for copies that it gave, and when by its machine's monotonic clock.
     date: Option<(CopyDate, Time)>,
     pub(super) time_origin: Option<kore_model::TimeOrigin>,

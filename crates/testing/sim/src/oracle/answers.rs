@@ -75,7 +75,7 @@ fn check_age(
         (wrong_clock || clock_jumps).then(|| history.lags.in_doubt(Time::ZERO..=decided));
     let unseen = history.lags.unseen(decided) + in_doubt.unwrap_or_default();
     let may_be_closed =
-        |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.shape.skew() >= closes);
+        |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.lags.skew(at) >= closes);
     let is_closed =
         |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX + unseen);
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {

@@ -15,11 +15,31 @@ pub struct Lags {
     pub unseen: Vec<(Time, Duration)>,
     /// How far behind a node's date was, in each span in which it doubted a stop.
     pub doubts: Vec<(RangeInclusive<Time>, Duration)>,
-    /// The longest pause that a wall clock still lacked as its machine lost power a moment later.
-    pub hidden: Duration,
+    /// When each machine's pause ended, and its length.
+    pub pauses: Vec<(Time, Duration)>,
+    /// What a wall clock still lacked of a pause as its machine lost power a moment later, with the
+    /// span from that pause to that loss.
+    pub hidden: Vec<(RangeInclusive<Time>, Duration)>,
+}
+
+/// How much sooner than it should a lifetime may end, once machines have been `paused` for so long.
+/// That is twice what sound clocks differ by, and one wrong clock adds nothing to it. Up to 100 ms of
+/// a pause are not noticed.
+pub fn skew(paused: Duration) -> Duration {
+    Duration::from_millis(20) + paused.min(Duration::from_millis(100))
 }
 
 impl Lags {
+    pub fn skew(&self, by: Time) -> Duration {
+        skew(self.pauses.iter().filter(|&&(at, _)| at <= by).map(|&(_, span)| span).sum())
+    }
+
+    /// How much of a pause may count as a part of a stop, for a key that was put at this time.
+    pub fn hidden(&self, put: Time) -> Duration {
+        let spans = self.hidden.iter().filter(|(span, _)| span.contains(&put));
+        spans.map(|&(_, pause)| pause).max().unwrap_or_default()
+    }
+
     pub fn unseen(&self, by: Time) -> Duration {
         self.unseen.iter().rfind(|&&(at, _)| at <= by).map_or(Duration::ZERO, |&(_, sum)| sum)
     }

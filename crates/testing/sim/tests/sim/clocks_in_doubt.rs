@@ -313,3 +313,22 @@ fn a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl() -> Judgeme
     }
     Ok(())
 }
+
+/// The saved time is then behind the log's, which stands still until the node's has reached it.
+#[test]
+#[should_panic(expected = "known issue 651")]
+fn a_thread_that_stalls_until_a_power_cut_prolongs_no_later_key() {
+    let is_shown = |seed| -> Judgement<bool> {
+        let mut world = World::new(Shape::plain(1, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        world.cluster.stall_a_worker(HostId(0), MINUTE);
+        world.run_for(20 * SECOND)?;
+        world.call(claim(), SECOND)?;
+        restart_all(&mut world, Cluster::cut_power, SECOND)?;
+        put(&mut world, "brief", SECOND)?;
+        world.run_for(5 * SECOND)?;
+        let answer = world.call(Request::Get(Key::new(TABLE, "brief")), SECOND)?;
+        Ok(matches!(answer, Response::Row(Some(_))))
+    };
+    assert!(!(0..10).any(|seed| is_shown(seed).unwrap()), "known issue 651: it was shown");
+}

@@ -1,0 +1,78 @@
+//! Two majorities keep different times at once, because nodes have few neighbours, or one is cloned.
+
+use kore_model::{Key, NodeId, Request, Response};
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock};
+
+use crate::leases::{MINUTE, SECOND, claim};
+
+/// The smallest set of hosts in which each has most of its votes.
+fn neighbourhood(world: &World) -> Vec<HostId> {
+    let (map, hosts) = (world.cluster.map(), Vec::from_iter(world.cluster.hosts()));
+    let node = |host: HostId| -> NodeId { world.cluster[host].node().expect("it has joined") };
+    let set_of = |bits: u32| hosts.iter().copied().filter(|it| bits >> it.0 & 1 == 1).collect();
+    let is_closed = |set: &Vec<HostId>| {
+        set.iter().all(|&host| {
+            let neighbours = map.neighbours(node(host));
+            let inside = set.iter().filter(|&&it| neighbours.contains(&node(it))).count();
+            2 * (inside + 1) > neighbours.len() + 1
+        })
+    };
+    (1..1 << hosts.len()).map(set_of).filter(is_closed).min_by_key(Vec::len).expect("all are one")
+}
+
+#[test]
+fn a_minority_that_was_paused_with_most_of_its_neighbours_catches_up() -> Judgement {
+    let mut world = World::new(Shape::plain(9, 5), 0)?;
+    world.run_for(3 * SECOND)?;
+    let paused = neighbourhood(&world);
+    assert!(paused.len() < 5, "{paused:?} is no minority");
+    paused.iter().for_each(|&host| world.cluster.pause(host));
+    world.run_for(30 * SECOND)?;
+    paused.iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
+    world.run_for(5 * SECOND)?;
+    for host in world.cluster.hosts() {
+        let (date, at) = world.cluster[host].process().and_then(|it| it.time).expect("it has one");
+        assert!(wall_clock(at) - date < SECOND, "{host} says {date} at {}", wall_clock(at));
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 650")]
+fn a_node_that_is_paused_with_the_clone_of_another_ends_no_lifetime_early() {
+    let is_early = (0..5).any(|seed| ends_early_beside_a_clone(seed).unwrap());
+    assert!(!is_early, "known issue 650: the key went early");
+}
+
+/// One node and the clone are paused, and then confirm a claim. The original and the third ran on.
+fn ends_early_beside_a_clone(seed: u64) -> Judgement<bool> {
+    let mut world = World::new(Shape { has_identity_faults: true, ..Shape::plain(3, 1) }, seed)?;
+    world.run_for(3 * SECOND)?;
+    let [original, paused, loyal] = [0, 1, 2].map(HostId);
+    let clone = world.cluster.start_clone(original);
+    for peer in [paused, loyal] {
+        world.cluster.network.misdirect(peer, original, clone);
+        world.cluster.network.cut(peer, original);
+    }
+    world.run_for(3 * SECOND)?;
+    world.cluster.network.heal();
+    world.cluster.network.misdirect(paused, original, clone);
+    world.cluster.network.misdirect(loyal, original, original);
+    for (one, other) in [(paused, loyal), (paused, original), (clone, loyal), (clone, original)] {
+        world.cluster.network.cut(one, other);
+    }
+    world.cluster.kill(original);
+    world.cluster.start(original);
+    world.run_for(5 * SECOND)?;
+    [paused, clone].into_iter().for_each(|host| world.cluster.pause(host));
+    world.run_for(30 * SECOND)?;
+    [paused, clone].into_iter().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+    let made = world.now();
+    let answers = [world.ask(paused, claim(), SECOND)?, world.ask(clone, claim(), SECOND)?];
+    assert!(answers.iter().any(|it| matches!(it, Some(Response::Final(Ok(_))))), "{answers:?}");
+    world.run_for(3 * SECOND)?;
+    world.cluster.destroy_clone();
+    world.cluster.network.heal();
+    world.run_for(made + MINUTE - 10 * SECOND - world.now())?;
+    Ok(world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)? == Response::Row(None))
+}
