@@ -21,3 +21,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [forty-machines](forty-machines.md) | What happened to the whole job on forty VMs? | It commits 249,000 a second, and is limited by packets. A hot partition's follower could never catch up, which is fixed. | Measurements. |
 | [fixes-of-0.1.0](fixes-of-0.1.0.md) | What did release 0.1.0 fix, and at what cost? | Some 330 bugs, for about 13% more CPU and a round trip in each logged step. | A record. |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | What was measured before release 0.1.0? | One machine, forty machines, three other systems, healing and backups. | Measurements. |
+| [timing-of-the-rule-for-time](timing-of-the-rule-for-time.md) | What does the one rule for time gain, and what do exports cost? | An update takes five round trips where it took seven. Exports leave the main job within 20 ms at half of capacity. | Measurements. |
