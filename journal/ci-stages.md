@@ -17,7 +17,8 @@ links apart and runs in turn, so each waited for its slowest test.
 - **Share out the cores.** An unreleased tree did only this. It took 574 and 673 s with a warm build, and the fault suite ended last.
 - **Share them out, and split the long stages.** This is what stands. `--part K/N` gives a cluster every Nth fault scenario. That loses what
   one scenario leaves for the next, which `cargo xtask faults --duration 30m` still has. The cluster tests and the simulator's are stages of
-  their own, and a large machine runs one test cluster for every two cores, where it ran eight.
+  their own, and a large machine runs one test cluster for every three cores, where it ran eight. With one for every two, the test of dead letters under faults
+  ran out of its minute in two runs, at load averages of 200 to 300. It takes 25 s at a load of 50.
 
 Clippy and rustdoc have a build directory of their own, because Cargo locks one for a whole check, and every test stage needs that lock to start.
 

@@ -18,7 +18,7 @@ const DATA_NAMES: &str = "audit ballast checkpoints epochs events founding ident
 /// What a file system keeps at the top of a volume.
 const VOLUME_ENTRY: &str = "lost+found";
 
-/// Makes sure that the directory exists, and closes it as [`close_directory`] does.
+/// Makes sure that the directory exists, and closes it as `close_directory` does.
 pub fn create_private_directory(path: &Path, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(path)?;
     close_directory(path, is_ours)

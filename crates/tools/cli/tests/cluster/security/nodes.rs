@@ -260,7 +260,7 @@ async fn a_removed_nodes_key_loses_its_rights_even_on_a_connection_that_is_open(
 /// The node at the far end sees only the relay's key, so it is the relay that must end the connection.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_removed_nodes_key_loses_its_rights_on_a_relayed_connection() {
-    let kore = Kore::secured(4).await;
+    let mut kore = Kore::secured(4).await;
     let connector = NodeCertificates::load(&kore.nodes.node_certs_dir(3)).unwrap().connector();
     let relay = kore.nodes.address(0);
     let socket = TcpStream::connect(relay).await.unwrap();
@@ -285,6 +285,8 @@ async fn a_removed_nodes_key_loses_its_rights_on_a_relayed_connection() {
 
     kore.client.set_node_state(NodeId(4), kore_control::NodeState::Removing).await.unwrap();
     until("the connection ends", async || !commits().await && copying.is_finished()).await;
+    let end = tokio::task::block_in_place(|| kore.nodes.await_end(3));
+    assert!(end.is_some(), "the removed node runs on");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

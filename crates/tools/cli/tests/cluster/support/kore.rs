@@ -20,7 +20,7 @@ use super::{BINARY, STREAM, TABLE, TEST_TIMEOUT, key, until};
 /// Bounds the clusters that run at once, and with them memory and disk.
 static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(
-        available_parallelism().map_or(1, |cores| cores.get().min(8).max(cores.get() / 2)),
+        available_parallelism().map_or(1, |cores| cores.get().min(8).max(cores.get() / 3)),
     )
 });
 
