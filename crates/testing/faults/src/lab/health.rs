@@ -33,7 +33,9 @@ impl Lab {
                 sleep(STILLNESS).await;
                 let map = library.describe().await?;
                 let is_done = map.partitions.iter().all(|placement| placement.leaving.is_empty());
-                ensure!(is_done && map.version == before.version, "the map is still changing");
+                // Not the map's version, as the load creates streams all the time.
+                let is_still = map.groups().eq(before.groups()) && map.members == before.members;
+                ensure!(is_done && is_still, "the members or the placement are still changing");
                 Ok(map)
             });
             self.replicas = placement(&*map.await?, &self.cluster);
