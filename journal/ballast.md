@@ -34,6 +34,8 @@ would lie unused. Such an append now gives way to a rewrite, if the file is a te
 
 ## What was tried against it
 
+- The test of the log's room failed once in CI, and in 10 of 40 runs side by side. The room of 9 MiB was there each time. Its puts of 100 kB probably used that up before the node's report
+  had them refused, so the result depended on the machine's speed. **That race is in the product, and is part of bug 478.** The test now waits for the refusal with small puts, and then requires that twice the room is refused.
 - The first test of the rewrite passed with no lending, because the ballast was given up after ten seconds and the rewrite took the room then. Its other writer now takes whatever is given up.
 - A node on a full 200 MiB volume was killed six times under overwrites, three of them in the middle of a draft. Each time it served within half a second of its start, with every acknowledged value.
 

@@ -95,12 +95,16 @@ async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections()
     kore.client.put(key.clone(), "paid").await.unwrap();
     fill_volume();
     let impatient = kore.client.with_timeout(Duration::from_secs(1));
-    let put = || Batch::new().put(kore.key_on(0, "large"), vec![7; 100_000]);
-    until("new data is refused", async || {
-        let outcome = impatient.commit_outcome(put()).await;
+    let is_refused = async |bytes: usize| {
+        let put = Batch::new().put(kore.key_on(0, "large"), vec![7; bytes]);
+        let outcome = impatient.commit_outcome(put).await;
         matches!(outcome, Outcome::NotAttempted(NotAttempted::NearLimit { .. }))
-    })
-    .await;
+    };
+    // Refusals begin with the node's report. Large puts would race it for the room.
+    until("new data is refused", async || is_refused(5000).await).await;
+    for _ in 0..20 {
+        assert!(is_refused(1_000_000).await, "together these are twice the log's room");
+    }
 
     kore.nodes.restart(2).unwrap();
     kore.nodes.restart(0).unwrap();
