@@ -22,6 +22,19 @@ links apart and runs in turn, so each waited for its slowest test.
 
 Clippy and rustdoc have a build directory of their own, because Cargo locks one for a whole check, and every test stage needs that lock to start.
 
+## Figures
+
+Whole runs on 32 cores, with the tools installed. Other builds and tests shared the machine in each. The last three were in fresh clones.
+
+| commit | load average | whole run | result |
+|---|--:|--:|---|
+| `2afa3954` | 90 to 430 | about 22 min | Seven stages failed: by faults that were then fixed, and by timeouts. |
+| `4e530a48`, before a rebase | 60 to 220 | 609 s | A link in a comment, a test that raced a removed node's exit, and a timeout. |
+| `f68db9e3` | about 50 | 507 s | `drain` waited for a map that the load kept changing. |
+| `a8656ad0` | 30 to 60 | 500 s | A test of a full disk [raced the product](ballast.md#what-was-tried-against-it). |
+
+In the last, the build took 157 s, the libraries 300, the cluster tests 247, the longest part of the fault suite 223, and the simulator 72.
+
 ## The second fault test
 
 `kore-audit` was 3,327 lines that CI built and never ran, and it had passed code in which a hundred bugs were then found. The fault suite
