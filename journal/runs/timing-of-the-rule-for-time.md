@@ -79,3 +79,26 @@ kore bench orders --local 3 --json --rate 70000
 Each run with exports completed three, and none failed. The last had 3.34 million rows. They took longer than their period, so they ran back to back, and the largest node used about 1 GB more than the older commit's did without them.
 
 At 70,000 a second `4cf45e32` passed two runs of three, and `7e9ce451` none. An update costs the same CPU in both.
+
+## Capacity
+
+**Both `7e9ce451` and `9c199f48` passed 70,000 a second, and no higher rate was tried. So this is a lower bound, and shows no gain in capacity.**
+
+Each commit had three runs of `kore bench orders --local 3 --json --rate RATE`, at the default lengths and preload. The rate began at 70,000, rose by 10,000 after a pass, and fell by as much after a miss. No update failed.
+
+| rate | commit | stolen | p50 | p99 | consumers' p99 | CPU | passed |
+|--:|---|--:|--:|--:|--:|--:|---|
+| 70,000 | `7e9ce451` | 49 | 18.0 | 428.0 | 430.6 | 285 | no |
+| 70,000 | `9c199f48` | 99 | 17.5 | 44.2 | 51.8 | 282 | no |
+| 60,000 | `7e9ce451` | 2 | 10.3 | 15.7 | 24.3 | 316 | yes |
+| 60,000 | `9c199f48` | 2 | 8.3 | 14.4 | 23.2 | 309 | yes |
+| 70,000 | `7e9ce451` | 1 | 10.8 | 17.8 | 27.2 | 274 | yes |
+| 70,000 | `9c199f48` | 1 | 9.6 | 17.0 | 25.8 | 285 | yes |
+
+A bare prototype of the protocol, which is not in this repository, ran after each run of `9c199f48`, with 30 s measured. It passed none of the three rates, though the host took little. The cause was not looked for.
+
+| rate | stolen | p50 | p99 | consumers' p99 | CPU |
+|--:|--:|--:|--:|--:|--:|
+| 400,000 | 4 | 39.7 | 102.9 | 81.4 | 43 |
+| 300,000 | 0 | 14.3 | 466.4 | 430.9 | 45 |
+| 200,000 | 1 | 7.5 | 69.2 | 57.1 | 41 |
