@@ -1,7 +1,8 @@
 # The promises after the new rules for restarts and time
 
-**No run lost, doubled or tore a write, or ended a key early. One fault of Kore's that they found is open: after power cuts in quick succession, a key can show a later expiry than it did before.**
-Reading the rule for time found another, in which a key ends early: [known issue 162](../bugs/bug-162-paused-majority.md).
+**No run lost, doubled or tore a write, but where it did so on purpose, and none ended a key early. Two faults of Kore's that they found are open. After kills beside a lost disk, the cluster can wait for an operator.
+And after power cuts in quick succession, a key can show a later expiry than it did before.**
+Reading the rule for time found a third, in which a key ends early: [known issue 162](../bugs/bug-162-paused-majority.md).
 
 This repeats [the check of every promise](check-of-promises.md), [ported](promise-check-port.md) to the new interface. The checker who reviewed the port and made the runs from seed 4200 on wrote none of Kore.
 No rule was tolerated. The machine was overloaded, so the runs say nothing of how fast Kore recovers. They use no secured cluster, and none of Kore's libraries.
@@ -26,12 +27,34 @@ A seed fixes the cluster and the order of the episodes, but not the timing. A ru
 | `9c0fb68e` | 4203 | 5 | 300 s | 40 | 176 | 742,960 | 122,414 | passed |
 | `9c0fb68e` | 4204 | 3 | `trust-disk` on an old disk, then 120 s | 21 | 77 | 403,155 | 79,956 | passed |
 | `9c0fb68e` | 4205 | 4 | `recover`, then 120 s | 19 | 81 | 375,903 | 70,811 | **failed: an expiry moved** |
+| `f68db9e3` | 4210 | 3 | 300 s | 27 | 109 | 653,191 | 121,547 | **failed: a wait after kills** |
+| `f68db9e3` | 4211 | 4 | 300 s | 38 | 153 | 937,549 | 183,518 | failed by the check's own fault D |
+| `f68db9e3` | 4212 | 5 | 300 s | 43 | 235 | 919,685 | 159,234 | passed |
+| `f68db9e3` | 4213 | 3 | 300 s | 45 | 162 | 972,263 | 223,700 | passed |
+| `f68db9e3` | 4214 | 4 | `trust-disk` on an old disk, then 120 s | 1 | 6 | 567,515 | 113,801 | failed by the check's own fault E |
+| `f68db9e3` | 4215 | 5 | `recover`, then 120 s | 1 | 10 | 505,452 | 88,386 | failed by the check's own fault E |
+| `f68db9e3` | 4211 | 4 | 300 s | 40 | 166 | 1,136,144 | 230,536 | passed |
+| `f68db9e3` | 4214 | 4 | `trust-disk` on an old disk, then 120 s | 17 | 68 | 571,484 | 105,495 | passed |
+| `f68db9e3` | 4215 | 5 | `recover`, then 120 s | 21 | 96 | 599,539 | 107,537 | passed |
 
-`9c0fb68e` is `d3cb3729` before a rebase. Seeds 4200 to 4205 were run again only because the check itself was wrong, in three ways:
+`9c0fb68e` is `d3cb3729` before a rebase. `f68db9e3` is the final candidate. A seed was run again only where the check itself was wrong, in five ways:
 
 - **A.** It cancelled chosen IDs over HTTP with no time of the first send, and so was told that they were too old.
 - **B.** It started a restored cluster with the old `--replicas`, which a node now refuses.
 - **C.** It expected a stream whose creation, by the timing, was among the writes that the run lost on purpose.
+- **D.** It required service of partitions that had just begun to move, and whose old replicas had no majority.
+- **E.** It did not clear the torn batches of a loss on purpose, which are now a fault until an operator does.
+
+After the last mend, on `f68db9e3`, the check caught all 66 violations that it plants in a history. Two controls, which break Kore's assumptions, failed as they must:
+disks that lie about syncs, and an old disk that is trusted. But both now fail because the cluster stays unhealthy, before their histories are read back.
+
+## A wait after kills
+
+In seed 4210 one node of three was killed, and writes went on. A second was then killed, the third got an empty disk, and all were started. No machine had rebooted.
+Every partition was down, and `replace` could not finish, until the check gave up after 60 s and ran `trust-disk`. Nothing was lost.
+
+The first node had fallen behind, and its only peer had restarted, so it could not tell that no write had committed without both. [The manual](../../docs/restarts.md#when-a-restarted-node-waits) describes that wait.
+But the new rule was meant to make only a reboot wait, and promises 82 and 83 forbid this one. That run was not repeated.
 
 ## An expiry that moves
 
@@ -67,7 +90,7 @@ Reviewers of each change, who had not written it, tried these. The verdicts are 
 | | A secured node takes no order without a node's certificate. | Held. |
 | | A partition with a leader serves during a stuck move. | Failed in all four libraries, and is fixed. |
 | | Torn batches stay a fault until they are cleared. | Held. |
-| | Only a reboot beside a lost disk may wait. | **Fails:** plain kills can too, as beside a dead machine. No run above met that. |
+| | Only a reboot beside a lost disk may wait. | **Fails:** plain kills can too, as beside a dead machine. Seed 4210 met that. |
 | time | A shown expiry does not move when one node is frozen, killed or rebooted. | Held in 9 cases, under light load. |
 | | With trusted clocks, a reboot of all ends healthy with no command, and with right event times. | Held. Expiries can move, as above. |
 | | A restore keeps expiries and events. | Held in one run. |
