@@ -164,8 +164,10 @@ async fn empty_nodes_start_again_on_their_volumes_when_those_come() {
     let mut kore = Kore::start(3).await;
     kore.client.put(key("k"), "kept").await.unwrap();
     (0..3).for_each(|node| unmount(&mut kore.nodes, node));
+    // A node may have said the same before the cluster was founded.
+    let earlier = [0, 1].map(|node| log(&kore.nodes, node).len());
     (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
-    let waits = |node| log(&kore.nodes, node).contains("is silent");
+    let waits = |node: usize| log(&kore.nodes, node)[earlier[node]..].contains("is silent");
     until("they wait for the third seed", async || (0..2).all(waits)).await;
     (0..2).for_each(|node| _ = mount_over(&kore.nodes, node));
     kore.nodes.restart(2).unwrap();
