@@ -9,6 +9,7 @@ pub mod changes;
 mod compaction;
 mod cut;
 mod event_ages;
+mod events_change;
 pub mod forgetting;
 pub mod group;
 mod ids;
@@ -37,6 +38,7 @@ pub use catalog::{
 pub use compaction::CompactionProgress;
 pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd};
 pub use event_ages::EventAges;
+pub use events_change::EventsChange;
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,
     Version,

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CopyDate, CutId, Event, EventAges, Instant, NodeId, Offset,
-    PartitionId, Resource, Response, StreamId, Term, TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, CopyDate, EventsChange, Instant, NodeId, Offset, PartitionId,
+    Resource, Response, StreamId, Term, TimeOrigin, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,29 @@ pub struct SnapshotChunk {
     pub next: CheckpointCursor,
 }
 
+/// One operation on a partition's checkpoint file. A partition has one `Reserve` or `Write` under way
+/// at a time.
+#[derive(Debug)]
+pub enum CheckpointTask {
+    /// Set aside disk for a new file of about this size, until the file is complete or refused.
+    Reserve { bytes: u64 },
+    /// Append these blocks to the file. If `fresh`, start a new file, which replaces the old one when
+    /// its first checkpoint is complete.
+    ///
+    /// With `end_offsets`, the blocks complete a checkpoint: first sync the partition's events up
+    /// to those offsets, and then the file. After a crash the file ends with a complete checkpoint,
+    /// this one or an earlier one.
+    ///
+    /// A full disk only delays a write to the old file, but ends a new one with
+    /// [`Input::CheckpointRefused`].
+    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<BTreeMap<StreamId, Offset>> },
+    /// Read the file for the node `to`, which may be this one, from the cursor or else from the
+    /// start. Read at least one block if there is one.
+    Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
+    /// Delete the file. If a write is under way, finish and answer that first.
+    Remove,
+}
+
 /// How the node's free disk compares with its largest partition. A checkpoint file is rewritten
 /// beside the old one, so the disk must hold that partition twice for a while.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,12 +122,12 @@ pub enum Input {
     /// A log that is found damaged counts as having grown by its whole budget. Everything in it is
     /// then old, and is checkpointed or written again from memory.
     LogGrew { bytes: u64, end: WalPosition },
-    /// The partition's [`Effect::ReserveCheckpoint`] or [`Effect::WriteCheckpoint`] is done.
+    /// The partition's [`CheckpointTask::Reserve`] or [`CheckpointTask::Write`] is done.
     CheckpointWritten { partition: PartitionId },
     /// Answers either of those instead, if the disk has no room for the new file. What there was of
     /// it has been deleted, and the old file is as it was.
     CheckpointRefused { partition: PartitionId },
-    /// Answers an [`Effect::ReadCheckpoint`]. `None` if that file is gone or damaged.
+    /// Answers a [`CheckpointTask::Read`]. `None` if that file is gone or damaged.
     CheckpointRead {
         partition: PartitionId,
         to: NodeId,
@@ -250,12 +273,6 @@ pub enum Effect {
     Trim {
         before: WalPosition,
     },
-    /// Set aside disk for a new checkpoint file of about this size, until the file is complete or
-    /// refused. This counts as the partition's checkpoint write that is under way.
-    ReserveCheckpoint {
-        partition: PartitionId,
-        bytes: u64,
-    },
     /// The size of this shard's largest partition has changed to about this.
     LargestPartition {
         bytes: u64,
@@ -270,96 +287,13 @@ pub enum Effect {
     Restart {
         lost: PartitionId,
     },
-    /// Append these blocks to the partition's checkpoint file. If `fresh`, start a new file, which
-    /// replaces the old one when its first checkpoint is complete.
-    ///
-    /// With `end_offsets`, the blocks complete a checkpoint: first sync the partition's events up
-    /// to those offsets, and then the file. After a crash the file ends with a complete checkpoint,
-    /// this one or an earlier one.
-    ///
-    /// A partition has one such write under way at a time. A full disk only delays a write to the
-    /// old file, but ends a new one with [`Input::CheckpointRefused`].
-    WriteCheckpoint {
+    /// Queue a task for the partition's checkpoint file. A partition's tasks run in order.
+    Checkpoint {
         partition: PartitionId,
-        fresh: bool,
-        blocks: Vec<Bytes>,
-        end_offsets: Option<BTreeMap<StreamId, Offset>>,
+        task: CheckpointTask,
     },
-    /// Read the partition's checkpoint file for the node `to`, which may be this one, from the cursor
-    /// or else from the start. Read at least one block if there is one.
-    ReadCheckpoint {
-        partition: PartitionId,
-        to: NodeId,
-        from: Option<CheckpointCursor>,
-        max_bytes: usize,
-    },
-    /// The partition has moved to other nodes, or its replica has diverged. Delete its checkpoint
-    /// and its events. If a checkpoint write is under way, finish and answer that first.
-    Discard {
-        partition: PartitionId,
-    },
-    /// The partition continues from a checkpoint, and will publish from these offsets. The driver
-    /// fetches any earlier events that this node lacks from other replicas.
-    Resume {
-        partition: PartitionId,
-        next_offsets: BTreeMap<StreamId, Offset>,
-    },
-    /// Durably drop the partition's events from these offsets on, and all events of any stream that
-    /// is not listed. Other events will take their offsets, because an operator has let the
-    /// partition continue without entries that were committed. It also counts as an
-    /// [`Effect::Resume`].
-    Truncate {
-        partition: PartitionId,
-        next_offsets: BTreeMap<StreamId, Offset>,
-    },
-    /// Durably drop all the partition's events but those before these offsets. The replica has
-    /// diverged, and only those are in its leader's history too.
-    KeepShared {
-        partition: PartitionId,
-        ends: BTreeMap<StreamId, Offset>,
-    },
-    /// The partition's stored events now all belong to this epoch's history. A replica in another
-    /// epoch may hold other events at the same offsets, so no hole may be filled from it. An epoch
-    /// can begin twice, so it is named by its first term in the log. That is 0 for epoch 0, at a
-    /// start, and after an [`Effect::Discard`]. It is [`kore_model::NO_EPOCH`] while a replica starts over.
-    EventsEpoch {
-        partition: PartitionId,
-        epoch: u64,
-    },
-    /// Retention is to age the partition's events by these, in place of any earlier ones.
-    EventAges {
-        partition: PartitionId,
-        ages: EventAges,
-    },
-    /// Committed events, for consumers. Their offsets follow those last published, or the last
-    /// [`Effect::Resume`], or else start at 0. A restart may therefore publish events again, but
-    /// always the same events in the same grouping.
-    Publish {
-        stream: StreamId,
-        partition: PartitionId,
-        first: Offset,
-        time: Timestamp,
-        events: Vec<Event>,
-    },
-    /// The stream has been dropped, and this partition will publish no more of it.
-    Unpublish {
-        stream: StreamId,
-        partition: PartitionId,
-    },
-    /// Delete the stream's events before `offset`, all of which the partition has published or
-    /// resumed after. That need not be durable, because a restart says it again.
-    DeleteBefore {
-        stream: StreamId,
-        partition: PartitionId,
-        offset: Offset,
-    },
-    /// The partition has applied a backup's cut, at which its streams ended at `next_offsets`. Keep
-    /// the events before those until the backup has copied them.
-    Cut {
-        id: CutId,
-        partition: PartitionId,
-        next_offsets: BTreeMap<StreamId, Offset>,
-    },
+    /// Apply this to the node's stored events.
+    Events(EventsChange),
     /// Delivers a peer's [`Input::Compaction`], for the event store.
     Compaction {
         from: NodeId,
@@ -427,4 +361,13 @@ pub enum Effect {
     },
     /// Answers [`Input::Stop`].
     Stopped,
+}
+
+impl Effect {
+    /// Deletes the partition's events and its checkpoint, because it has moved to other nodes or its
+    /// replica has diverged.
+    pub(crate) fn discard(partition: PartitionId) -> [Self; 2] {
+        let events = Self::Events(EventsChange::Discard { partition });
+        [events, Self::Checkpoint { partition, task: CheckpointTask::Remove }]
+    }
 }

@@ -41,8 +41,8 @@ pub use config::{Boot, DiskState, FlushRecord, NodeConfig, TICK, WorkerId};
 pub use envelope::{Envelope, RttProbe};
 pub use epochs::{Epoch, EpochOrder, Epochs};
 pub use io::{
-    Caller, CheckpointCursor, Effect, Incarnation, Input, LinkEvent, Now, RewriteRoom,
-    SnapshotChunk, WalSpan,
+    Caller, CheckpointCursor, CheckpointTask, Effect, Incarnation, Input, LinkEvent, Now,
+    RewriteRoom, SnapshotChunk, WalSpan,
 };
 pub use job::{Job, JobKind};
 pub use kore_partition::epoch as epoch_of_term;

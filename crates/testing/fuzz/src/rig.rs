@@ -9,11 +9,12 @@ use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
 };
 use kore_model::{
-    Event, Instant, NodeId, Offset, PartitionId, Request, Response, Retention, StreamId, Timestamp,
+    Event, EventsChange, Instant, NodeId, Offset, PartitionId, Request, Response, Retention,
+    StreamId, Timestamp,
 };
 use kore_node::{
-    Caller, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now, TICK,
-    WalPosition, Worker, WorkerId,
+    Caller, CheckpointTask, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now,
+    TICK, WalPosition, Worker, WorkerId,
 };
 
 pub const PARTITIONS: u32 = 3;
@@ -247,11 +248,14 @@ impl Rig {
                     end: WalPosition(position + bytes),
                 });
             }
-            Effect::ReserveCheckpoint { partition, .. } => {
+            Effect::Checkpoint { partition, task: CheckpointTask::Reserve { .. } } => {
                 let reserved = Input::CheckpointWritten { partition };
                 self.pending_inputs.push_back((index, worker, reserved));
             }
-            Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
+            Effect::Checkpoint {
+                partition,
+                task: CheckpointTask::Write { fresh, blocks, end_offsets: seal },
+            } => {
                 let file = node.unsealed.entry(partition).or_default();
                 file.splice(if fresh { 0 } else { file.len() }.., blocks);
                 node.checkpoints.extend(seal.map(|_| (partition, file.clone())));
@@ -261,7 +265,7 @@ impl Rig {
                     Input::CheckpointWritten { partition },
                 ));
             }
-            Effect::Publish { stream, partition, first, time, events } => {
+            Effect::Events(EventsChange::Publish { stream, partition, first, time, events }) => {
                 let (mut bytes, end) = (Vec::new(), Offset(first.0 + events.len() as u64));
                 kore_records::encode(first, time, &events, &mut bytes);
                 let bytes = Bytes::from(bytes);

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kore_model::{LogIndex, NO_EPOCH, Offset, StreamId, Term};
+use kore_model::{EventsChange, LogIndex, NO_EPOCH, Offset, StreamId, Term};
 use kore_partition::{ApplyOutput, Partition, epoch, first_term};
 
 use super::entry;
@@ -128,9 +128,10 @@ impl Applier {
     ) {
         if self.adopted.replace(term) != Some(term) && epoch(term) > epoch(self.partition.term()) {
             match shared.cloned() {
-                Some(ends) => {
-                    effects.push(Effect::KeepShared { partition: self.partition.id(), ends })
-                }
+                Some(ends) => effects.push(Effect::Events(EventsChange::KeepShared {
+                    partition: self.partition.id(),
+                    ends,
+                })),
                 None => self.truncate_events(effects),
             }
             self.announce_epoch(term, effects);
@@ -180,15 +181,14 @@ impl Applier {
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
         let next_offsets = partition.next_offsets().clone();
-        effects.push(Effect::EventAges {
+        effects.push(Effect::Events(EventsChange::Ages {
             partition: partition.id(),
             ages: partition.event_ages().clone(),
-        });
-        effects.push(Effect::Resume { partition: partition.id(), next_offsets });
-        effects.extend(partition.start_offsets().map(|(stream, offset)| Effect::DeleteBefore {
-            stream,
-            partition: partition.id(),
-            offset,
+        }));
+        effects
+            .push(Effect::Events(EventsChange::Resume { partition: partition.id(), next_offsets }));
+        effects.extend(partition.start_offsets().map(|(stream, offset)| {
+            Effect::Events(EventsChange::DeleteBefore { stream, partition: partition.id(), offset })
         }));
         let fresh = Self { current_epoch: self.current_epoch, ..Self::new(partition) };
         let backlog = std::mem::replace(self, fresh).backlog;
@@ -203,7 +203,10 @@ impl Applier {
 
     /// Marks the store as of no epoch, because its events are not those of the empty state.
     pub fn leave_epoch(&self, effects: &mut Vec<Effect>) {
-        effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch: NO_EPOCH });
+        effects.push(Effect::Events(EventsChange::Epoch {
+            partition: self.partition.id(),
+            epoch: NO_EPOCH,
+        }));
     }
 
     /// Marks the store with the lowest term of the epoch. No peer fills a hole from it until
@@ -211,7 +214,7 @@ impl Applier {
     fn announce_epoch(&mut self, term: Term, effects: &mut Vec<Effect>) {
         self.is_epoch_unnamed = epoch(term) > 0;
         let (partition, epoch) = (self.partition.id(), first_term(epoch(term)).0);
-        effects.push(Effect::EventsEpoch { partition, epoch });
+        effects.push(Effect::Events(EventsChange::Epoch { partition, epoch }));
     }
 
     /// Marks the store with the first term of its epoch, if that has yet to be done and `first` knows
@@ -219,7 +222,10 @@ impl Applier {
     pub fn name_epoch(&mut self, first: impl FnOnce() -> Option<Term>, effects: &mut Vec<Effect>) {
         if let Some(Term(epoch)) = self.is_epoch_unnamed.then(first).flatten() {
             self.is_epoch_unnamed = false;
-            effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch });
+            effects.push(Effect::Events(EventsChange::Epoch {
+                partition: self.partition.id(),
+                epoch,
+            }));
         }
     }
 
@@ -239,7 +245,7 @@ impl Applier {
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
         let next_offsets = self.partition.next_offsets().clone();
         let (partition, ages) = (self.partition.id(), self.partition.event_ages().clone());
-        effects.push(Effect::Truncate { partition, next_offsets });
-        effects.push(Effect::EventAges { partition, ages });
+        effects.push(Effect::Events(EventsChange::Truncate { partition, next_offsets }));
+        effects.push(Effect::Events(EventsChange::Ages { partition, ages }));
     }
 }

@@ -21,7 +21,7 @@ use super::snapshot_transfer::ChunkReads;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::replica::RaftGroup;
-use crate::{Effect, RewriteRoom, WorkerId};
+use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
 /// A checkpoint is due when the log has grown by this fraction of its budget since the first entry
 /// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
@@ -250,8 +250,8 @@ impl CheckpointScheduler {
             return self.write(progress, true, partition, cx);
         }
         self.progress = Some(InProgress { is_fresh: true, is_reserving: true, ..progress });
-        cx.effects
-            .push(Effect::ReserveCheckpoint { partition: partition.id(), bytes: bytes as u64 });
+        let task = CheckpointTask::Reserve { bytes: bytes as u64 };
+        cx.effects.push(Effect::Checkpoint { partition: partition.id(), task });
     }
 
     /// Writes the next slice, or finishes the checkpoint, now that the previous slice has been
@@ -308,11 +308,11 @@ impl CheckpointScheduler {
         let end_index = slice.is_complete.then(|| partition.index());
         self.progress = Some(InProgress { unsaved, end_index, ..progress });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
-        cx.effects.push(Effect::WriteCheckpoint {
-            partition: partition.id(),
+        let task = CheckpointTask::Write {
             fresh,
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),
             end_offsets: end_index.map(|_| partition.next_offsets().clone()),
-        });
+        };
+        cx.effects.push(Effect::Checkpoint { partition: partition.id(), task });
     }
 }

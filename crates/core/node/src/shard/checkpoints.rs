@@ -1,7 +1,7 @@
 //! A replica's work on checkpoints: writing its own, serving it to peers as a snapshot, and
 //! fetching and installing theirs. See `journal/catch-up.md`.
 
-use kore_model::{LogIndex, NodeId, Resource};
+use kore_model::{EventsChange, LogIndex, NodeId, Resource};
 use kore_partition::rare;
 
 use super::applier::Applier;
@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::memory::MemoryBudget;
 use crate::replica::{LogId, SnapshotMeta, StateSummary};
-use crate::{CheckpointCursor, Effect, SnapshotChunk};
+use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 
 /// How many more checkpoints and snapshot transfers a shard may start. They are limited because
 /// each holds a slice or a backlog in memory.
@@ -114,7 +114,11 @@ impl PartitionReplica {
             // A later epoch may go on from our state, and give the offsets beyond it to other events.
             let offset = start.min(partition.next_offset(stream));
             if offset > partition.start_offset(stream).unwrap_or_default() {
-                cx.effects.push(Effect::DeleteBefore { stream, partition: partition.id(), offset });
+                cx.effects.push(Effect::Events(EventsChange::DeleteBefore {
+                    stream,
+                    partition: partition.id(),
+                    offset,
+                }));
             }
         }
         // Our log stays as it is. It is as if the last transfer had ended at a later checkpoint.
@@ -326,7 +330,8 @@ impl PartitionReplica {
             let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
             let from = from.map(|it| it.cursor);
             if self.checkpoints.reads.begin(to, from, cx.now.instant) {
-                cx.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
+                let task = CheckpointTask::Read { to, from, max_bytes };
+                cx.effects.push(Effect::Checkpoint { partition, task });
             }
             return;
         } else {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kore_model::{Instant, Offset, PartitionId};
+use kore_model::{EventsChange, Instant, Offset, PartitionId};
 use kore_partition::{
     ApplyOutput, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
 };
@@ -119,21 +119,29 @@ fn publish(
     match (output, effects[earlier..].last_mut()) {
         (
             ApplyOutput::Published { stream, offset, event, .. },
-            Some(Effect::Publish { stream: last, first, events, .. }),
+            Some(Effect::Events(EventsChange::Publish { stream: last, first, events, .. })),
         ) if stream == *last => {
             assert_eq!(offset, Offset(first.0 + events.len() as u64), "offsets have no gaps");
             events.push(event);
         }
         (ApplyOutput::Published { stream, offset: first, time, event }, _) => {
-            effects.push(Effect::Publish { stream, partition, first, time, events: vec![event] });
+            effects.push(Effect::Events(EventsChange::Publish {
+                stream,
+                partition,
+                first,
+                time,
+                events: vec![event],
+            }));
         }
         (ApplyOutput::Unpublished { stream }, _) => {
-            effects.push(Effect::Unpublish { stream, partition })
+            effects.push(Effect::Events(EventsChange::Unpublish { stream, partition }))
         }
         (ApplyOutput::DeletedBefore { stream, offset }, _) => {
-            effects.push(Effect::DeleteBefore { stream, partition, offset })
+            effects.push(Effect::Events(EventsChange::DeleteBefore { stream, partition, offset }))
         }
-        (ApplyOutput::EventsAged(ages), _) => effects.push(Effect::EventAges { partition, ages }),
+        (ApplyOutput::EventsAged(ages), _) => {
+            effects.push(Effect::Events(EventsChange::Ages { partition, ages }))
+        }
         (other, _) => return Some(other),
     }
     None

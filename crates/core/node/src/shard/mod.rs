@@ -606,7 +606,7 @@ impl Shard {
             replica.close(&mut self.routes, cx);
         }
         cx.state.wal.append(id.into(), &WalRecord::Discard);
-        cx.effects.push(Effect::Discard { partition: id });
+        cx.effects.extend(Effect::discard(id));
         cx.send_to_shards(&LocalMessage::Leaderless(id));
         cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: Term(0) });
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads};
-use kore_model::{Instant, LogIndex, NodeId, NotAttempted, PartitionId};
+use kore_model::{EventsChange, Instant, LogIndex, NodeId, NotAttempted, PartitionId};
 use kore_partition::{ApplyOutput, Partition, TimeBounds};
 
 use super::RecoveredPartition;
@@ -351,7 +351,11 @@ impl PartitionReplica {
                         }
                         self.checkpoints.hold_cut(id, partition, now);
                         let next_offsets = partition.next_offsets().clone();
-                        cut = Some(Effect::Cut { id, partition: partition.id(), next_offsets });
+                        cut = Some(Effect::Events(EventsChange::Cut {
+                            id,
+                            partition: partition.id(),
+                            next_offsets,
+                        }));
                     } else if let ApplyOutput::Snapshot(command) = output {
                         snapshot = Some(command);
                     } else if let Some(leader_state) = &mut self.leader_state {
@@ -437,7 +441,7 @@ impl PartitionReplica {
         }
         self.raft.discard_diverged(LogIndex(0), cx);
         if self.applier.former_gap().is_none() {
-            cx.effects.push(Effect::Discard { partition: self.id() });
+            cx.effects.extend(Effect::discard(self.id()));
         }
         true
     }

@@ -9,6 +9,7 @@
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
 
+use kore_model::EventsChange;
 use kore_model::Term;
 use kore_partition::{EpochStart, Partition, rare};
 
@@ -42,7 +43,7 @@ impl Applier {
         if !ends.is_empty() {
             rare!("a replica that had diverged kept its shared events");
         }
-        effects.push(Effect::KeepShared { partition: snapshot.id(), ends });
+        effects.push(Effect::Events(EventsChange::KeepShared { partition: snapshot.id(), ends }));
     }
 
     /// Lets the group read our events, though we have left it and will not enter its epoch.

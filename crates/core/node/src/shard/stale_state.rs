@@ -39,7 +39,7 @@ impl RecoveredPartition {
         if let Some(skipped) = self.skipped.take_if(is_stale) {
             self.drop_state(state, effects);
             self.checkpoint = None;
-            effects.push(Effect::Discard { partition: self.applier.partition.id() });
+            effects.extend(Effect::discard(self.applier.partition.id()));
             entries.splice(..0, skipped);
         }
         for entry in entries {

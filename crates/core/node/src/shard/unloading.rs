@@ -14,7 +14,7 @@ use kore_partition::{CheckpointLoader, rare};
 use super::partition_replica::PartitionReplica;
 use crate::context::Context;
 use crate::memory::MemoryBudget;
-use crate::{CheckpointCursor, Effect, SnapshotChunk};
+use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 
 /// A pass through our own checkpoint file. One read is under way, from `cursor`.
 pub(super) struct OwnFileRead {
@@ -123,7 +123,8 @@ impl PartitionReplica {
     fn read_own_file(&mut self, read: OwnFileRead, cx: &mut Context) {
         let (partition, max_bytes) = (self.id(), cx.state.config.slice_bytes);
         let (to, from) = (cx.id(), read.cursor);
-        cx.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
+        let task = CheckpointTask::Read { to, from, max_bytes };
+        cx.effects.push(Effect::Checkpoint { partition, task });
         self.own_file_read = Some(read.into());
     }
 }

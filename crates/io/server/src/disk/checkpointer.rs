@@ -12,8 +12,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kore_model::{NodeId, Offset, PartitionId, StreamId};
-use kore_node::{CheckpointCursor, Input, SnapshotChunk, Worker};
+use kore_model::{Offset, PartitionId, StreamId};
+use kore_node::{CheckpointCursor, CheckpointTask, Input, SnapshotChunk, Worker};
 use kore_storage::{CheckpointPosition, Error};
 use tracing::warn;
 
@@ -32,14 +32,6 @@ const WRITE_OVERHEAD: u64 = 16 << 10;
 /// The scrub reads this much in each step: 2.5 MB/s, which covers 40 GB in under five hours.
 const SCRUB_BYTES: usize = 256 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_millis(100);
-
-/// One operation on a partition's checkpoint file, as a worker's effect asked for it.
-pub enum CheckpointTask {
-    Reserve { bytes: u64 },
-    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<BTreeMap<StreamId, Offset>> },
-    Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
-    Remove,
-}
 
 /// The queues of the threads that run [`CheckpointTask`]s.
 pub struct Checkpointer {

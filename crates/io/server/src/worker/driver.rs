@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Instant, NodeId, PartitionId, Response};
+use kore_model::{EventsChange, Instant, NodeId, PartitionId, Response};
 use kore_node::{
     Caller, Effect, Envelope, EpochOrder, Input, JobKind, Now, WalPosition, WalSpan, Worker,
     WorkerId, WorkerStatus,
@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tracing::{debug, warn};
 
 use super::outgoing::OutputBuffers;
-use crate::disk::checkpointer::{CheckpointTask, Checkpointer};
+use crate::disk::checkpointer::Checkpointer;
 use crate::disk::flush_queue::FlushQueue;
 use crate::disk::maintenance::{TrimPoints, is_disk_full_or_halt};
 use crate::disk::wal_scrub;
@@ -224,9 +224,6 @@ impl WorkerDriver {
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.trim_points.set(self.id, before.0),
-            Effect::ReserveCheckpoint { partition, bytes } => {
-                self.disks.checkpointer.queue(partition, CheckpointTask::Reserve { bytes });
-            }
             Effect::LargestPartition { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
             }
@@ -241,62 +238,16 @@ impl WorkerDriver {
                 }
                 halt(error)
             }
-            Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
-                self.disks
-                    .checkpointer
-                    .queue(partition, CheckpointTask::Write { fresh, blocks, end_offsets });
+            Effect::Checkpoint { partition, task } => {
+                self.disks.checkpointer.queue(partition, task)
             }
-            Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
-                self.disks
-                    .checkpointer
-                    .queue(partition, CheckpointTask::Read { to, from, max_bytes });
-            }
-            Effect::Discard { partition } => {
-                node.events.set_epoch(partition, 0);
-                node.events.remove_partition(partition);
-                self.disks.checkpointer.queue(partition, CheckpointTask::Remove);
-            }
-            Effect::Resume { partition, next_offsets } => {
-                for (stream, next) in next_offsets {
-                    node.events.extend_to(stream, partition, next);
-                    out.publish(stream, partition);
-                }
-            }
+            Effect::Events(change) => self.change_events(&change, out),
             Effect::Time { now, age, id_time, date, origin } => {
                 node.view.set_date(date);
                 node.view.set_time(now, age, id_time);
                 node.view.set_time_for_backups(origin);
             }
             Effect::Clocks(status) => node.view.set_clocks(status),
-            Effect::EventAges { partition, ages } => node.events.set_ages(partition, ages),
-            Effect::EventsEpoch { partition, epoch } => node.events.set_epoch(partition, epoch),
-            Effect::KeepShared { partition, ends } => {
-                node.events.keep_shared(partition, &ends).unwrap_or_else(|error| halt(error));
-            }
-            Effect::Truncate { partition, next_offsets } => {
-                node.events.truncate(partition, &next_offsets).unwrap_or_else(|error| halt(error));
-            }
-            Effect::Publish { stream, partition, first, time, events } => {
-                metrics::local(|it| it.events_appended.add(events.len() as u64));
-                // On a full disk the events stay in memory, and the `event-flush` thread has writes
-                // refused.
-                is_disk_full_or_halt(node.events.append(stream, partition, first, time, &events));
-                out.publish(stream, partition);
-            }
-            Effect::DeleteBefore { stream, partition, offset } => {
-                node.events.delete_before(stream, partition, offset);
-                out.publish(stream, partition);
-            }
-            Effect::Cut { id, partition, next_offsets } => {
-                let (now, _) = node.view.time();
-                for (stream, end) in next_offsets {
-                    node.events.hold_compaction(stream, partition, end, now);
-                    node.events.hold_events(stream, partition, id, end, now);
-                }
-            }
-            Effect::Unpublish { stream, partition } => {
-                node.events.remove(stream, partition);
-            }
             Effect::Map(map) if map.is_retired(node.id) => {
                 halt(Error::IdentityMismatch(IdentityMismatch::Retired))
             }
@@ -327,6 +278,25 @@ impl WorkerDriver {
             Effect::Stopped => node.stopped.notify_one(),
             Effect::Repaired => self.disks.flush_queue.forget_damage(),
         }
+    }
+
+    /// Changes the stored events, and tells the consumers that may be waiting for that.
+    fn change_events(&self, change: &EventsChange, out: &mut OutputBuffers) {
+        let applied = self.node.events.apply(change, || self.node.view.time().0);
+        match *change {
+            EventsChange::Publish { stream, partition, ref events, .. } => {
+                metrics::local(|it| it.events_appended.add(events.len() as u64));
+                // On a full disk the `event-flush` thread has writes refused.
+                is_disk_full_or_halt(applied);
+                return out.publish(stream, partition);
+            }
+            EventsChange::DeleteBefore { stream, partition, .. } => out.publish(stream, partition),
+            EventsChange::Resume { partition, ref next_offsets } => {
+                next_offsets.keys().for_each(|&stream| out.publish(stream, partition))
+            }
+            _ => {}
+        }
+        applied.unwrap_or_else(|error| halt(error));
     }
 
     /// Reads old Raft entries from the log on another thread, and posts them to the worker.

@@ -13,6 +13,7 @@
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
+mod change;
 mod compaction;
 mod consistency;
 mod directory;

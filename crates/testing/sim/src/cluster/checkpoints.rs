@@ -6,19 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::{NodeId, Offset, PartitionId, StreamId};
-use kore_node::{CheckpointCursor, Input, SnapshotChunk, Worker};
+use kore_model::PartitionId;
+use kore_node::{CheckpointCursor, CheckpointTask as Task, Input, SnapshotChunk, Worker};
 use kore_storage::{CheckpointPosition, Checkpoints, Error, EventStore};
 
 use super::disk::RETRY_PAUSE;
 use super::{Cluster, Due, HostId, Process};
-
-pub(super) enum Task {
-    Reserve,
-    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<BTreeMap<StreamId, Offset>> },
-    Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
-    Remove,
-}
 
 pub(super) struct Checkpointer {
     pub files: Checkpoints,
@@ -34,7 +27,7 @@ impl Checkpointer {
     fn work(&self, events: &EventStore, map: &ClusterMap) -> Result<Option<SnapshotChunk>, Error> {
         let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
-            Task::Reserve => self.files.remove_draft(partition).map(|()| None),
+            Task::Reserve { .. } => self.files.remove_draft(partition).map(|()| None),
             Task::Write { fresh, ref blocks, ref end_offsets } => {
                 let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
                 streams.try_for_each(|&stream| events.sync(stream, partition))?;
@@ -59,7 +52,7 @@ impl Checkpointer {
     /// Deletes the new file that the first task is for, and returns whether there is one.
     fn give_up_draft(&self) -> Result<bool, Error> {
         let is_draft = match self.tasks.front() {
-            Some((_, Task::Reserve | Task::Write { fresh: true, .. })) => true,
+            Some((_, Task::Reserve { .. } | Task::Write { fresh: true, .. })) => true,
             Some((id, Task::Write { .. })) => self.files.draft_bytes().contains_key(id),
             _ => false,
         };
@@ -110,7 +103,7 @@ impl Cluster {
             Err(Error::Full)
         } else {
             let done = match process.checkpointer.tasks.front() {
-                Some((_, Task::Reserve)) if is_full => Err(Error::Full),
+                Some((_, Task::Reserve { .. })) if is_full => Err(Error::Full),
                 _ => process.checkpointer.work(&process.events, &process.map),
             };
             done.or_else(|error| {
@@ -134,7 +127,9 @@ impl Cluster {
             (process.worker_of(partition.into()), !process.checkpointer.tasks.is_empty());
         let answer = match task {
             _ if is_refused => Some(Input::CheckpointRefused { partition }),
-            Task::Reserve | Task::Write { .. } => Some(Input::CheckpointWritten { partition }),
+            Task::Reserve { .. } | Task::Write { .. } => {
+                Some(Input::CheckpointWritten { partition })
+            }
             Task::Read { to, from, .. } => {
                 Some(Input::CheckpointRead { partition, to, from, chunk })
             }

@@ -5,13 +5,13 @@
 //! and that the worker's effects tell it enough. It does not test the server's remote reads or
 //! backfill.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kore_model::{Offset, PartitionId, StreamId};
-use kore_node::Effect;
+use kore_model::{EventsChange, Offset, PartitionId, StreamId, Timestamp};
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
 
-use super::{Cluster, HostId, Process};
+use super::{Cluster, HostId, Observation, Process};
 
 /// The sizes are small, so that a short run flushes events and closes segments.
 pub(super) const CONFIG: EventStoreConfig =
@@ -31,40 +31,39 @@ pub(super) fn scrub(store: &EventStore) {
     store.scrub(usize::MAX).for_each(|step| _ = step.expect(SOUND));
 }
 
-/// Does to the store what the server does.
-pub(super) fn follow(store: &EventStore, effect: &Effect) {
-    match *effect {
-        Effect::Publish { stream, partition, first, time, ref events } => {
-            store.append(stream, partition, first, time, events).expect(SOUND);
-        }
-        Effect::Resume { partition, ref next_offsets } => {
-            next_offsets
-                .iter()
-                .for_each(|(&stream, &next)| store.extend_to(stream, partition, next));
-        }
-        Effect::Truncate { partition, ref next_offsets } => {
-            store.truncate(partition, next_offsets).expect(SOUND);
-        }
-        Effect::KeepShared { partition, ref ends } => {
-            store.keep_shared(partition, ends).expect(SOUND)
-        }
-        Effect::EventAges { partition, ref ages } => store.set_ages(partition, ages.clone()),
-        Effect::EventsEpoch { partition, epoch } => store.set_epoch(partition, epoch),
-        Effect::Discard { partition } => {
-            store.set_epoch(partition, 0);
-            store.remove_partition(partition);
-        }
-        Effect::DeleteBefore { stream, partition, offset } => {
-            store.delete_before(stream, partition, offset);
-        }
-        Effect::Unpublish { stream, partition } => {
-            store.remove(stream, partition);
-        }
-        _ => {}
-    }
-}
-
 impl Cluster {
+    /// Changes the host's stored events, and tells the oracle.
+    pub(super) fn change_events(&mut self, host: HostId, change: EventsChange) {
+        let process = self.running(host);
+        let now = process.time.map_or(Timestamp(0), |(now, _)| now);
+        process.events.apply(&change, || now).expect(SOUND);
+        let observation = match change {
+            EventsChange::Publish { stream, partition, first, time: timestamp, events } => {
+                let stream_partition = (stream, partition);
+                Observation::Published { host, stream_partition, first, timestamp, events }
+            }
+            EventsChange::Resume { partition, next_offsets }
+            | EventsChange::Truncate { partition, next_offsets } => {
+                Observation::Resumed { host, partition, next_offsets }
+            }
+            EventsChange::Discard { partition } => {
+                Observation::Resumed { host, partition, next_offsets: BTreeMap::new() }
+            }
+            EventsChange::Ages { partition, ages } => {
+                process.event_ages.insert(partition, ages);
+                return;
+            }
+            EventsChange::Unpublish { stream, partition } => {
+                let is_named = self.map.catalog.streams.values().any(|s| s.id == stream);
+                let is_right = !is_named || self.has_lost_writes;
+                assert!(is_right, "{host} unpublished live stream {stream} on {partition}");
+                return;
+            }
+            _ => return,
+        };
+        self.observations.push_back(observation);
+    }
+
     /// Fills the host's holes, as far as running hosts can.
     pub(crate) fn fill_holes(&mut self, host: HostId) {
         let Some(Process { events: ours, map, .. }) = self[host].process() else { return };

@@ -19,7 +19,7 @@ use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
 use tracing::{debug, info};
 
-use super::checkpoints::{Checkpointer, Task};
+use super::checkpoints::Checkpointer;
 use super::disk::Log;
 use super::host::HostState;
 use super::network::SystemConnection;
@@ -457,7 +457,6 @@ impl Cluster {
     fn run_effects(&mut self, host: HostId, worker: WorkerId, effects: Vec<Effect>) {
         for effect in effects {
             let HostState::Running(process) = &mut self.hosts[host.0].state else { return };
-            events::follow(&process.events, &effect);
             match effect {
                 Effect::Reply { caller, mut response } => {
                     if !process.unawaited.remove(&caller) {
@@ -489,9 +488,6 @@ impl Cluster {
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before.0,
-                Effect::ReserveCheckpoint { partition, .. } => {
-                    self.queue(host, partition, Task::Reserve);
-                }
                 Effect::LargestPartition { .. } => {}
                 Effect::ReserveMemory { bytes } => {
                     process.threads[worker.0].reserved_memory = bytes
@@ -500,29 +496,8 @@ impl Cluster {
                     self.kill(host);
                     return self.start(host);
                 }
-                Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets } => {
-                    self.queue(host, partition, Task::Write { fresh, blocks, end_offsets });
-                }
-                Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
-                    self.queue(host, partition, Task::Read { to, from, max_bytes });
-                }
-                Effect::Discard { partition } => {
-                    self.queue(host, partition, Task::Remove);
-                    let next_offsets = BTreeMap::new();
-                    self.observations.push_back(Observation::Resumed {
-                        host,
-                        partition,
-                        next_offsets,
-                    });
-                }
-                Effect::Resume { partition, next_offsets }
-                | Effect::Truncate { partition, next_offsets } => {
-                    self.observations.push_back(Observation::Resumed {
-                        host,
-                        partition,
-                        next_offsets,
-                    });
-                }
+                Effect::Checkpoint { partition, task } => self.queue(host, partition, task),
+                Effect::Events(change) => self.change_events(host, change),
                 Effect::Hot(partition) => self.observations.push_back(Observation::Hot(partition)),
                 Effect::Clocks(status) => process.clocks = status,
                 Effect::Compaction { from: to, progress } => {
@@ -556,31 +531,6 @@ impl Cluster {
                     }
                     self.check_time(host, time, age);
                 }
-                Effect::Publish { stream, partition, first, time: timestamp, events } => {
-                    let stream_partition = (stream, partition);
-                    self.observations.push_back(Observation::Published {
-                        host,
-                        stream_partition,
-                        first,
-                        timestamp,
-                        events,
-                    });
-                }
-                Effect::EventAges { partition, ages } => {
-                    _ = process.event_ages.insert(partition, ages)
-                }
-                Effect::DeleteBefore { .. } => {}
-                Effect::Cut { id, partition, next_offsets } => {
-                    let now = process.time.map_or(Timestamp(0), |(now, _)| now);
-                    for (stream, end) in next_offsets {
-                        process.events.hold_events(stream, partition, id, end, now);
-                    }
-                }
-                Effect::Unpublish { stream, partition } => {
-                    let is_named = self.map.catalog.streams.values().any(|s| s.id == stream);
-                    let is_right = !is_named || self.has_lost_writes;
-                    assert!(is_right, "{host} unpublished live stream {stream} on {partition}");
-                }
                 Effect::Map(map) => {
                     process.map = map.clone();
                     self.compare_maps(map);
@@ -592,10 +542,7 @@ impl Cluster {
                         self.observations.push_back(Observation::Elected(host));
                     }
                 }
-                Effect::EventsEpoch { .. }
-                | Effect::KeepShared { .. }
-                | Effect::SlowNodes(_)
-                | Effect::LeaderElsewhere { .. } => {}
+                Effect::SlowNodes(_) | Effect::LeaderElsewhere { .. } => {}
                 Effect::Proven => {
                     self[host].location = self[host].location.map(DiskLocation::once_proven)
                 }

@@ -1,0 +1,47 @@
+//! Applies what a replica's state machine tells the store. The server and the simulator share this.
+
+use kore_model::{EventsChange, Timestamp};
+
+use super::EventStore;
+use crate::Result;
+
+impl EventStore {
+    /// `now` gives cluster time. Only a `Publish` may fail with [`crate::Error::Full`] and leave the
+    /// store usable: its events then stay in memory.
+    pub fn apply(&self, change: &EventsChange, now: impl FnOnce() -> Timestamp) -> Result<()> {
+        match *change {
+            EventsChange::Publish { stream, partition, first, time, ref events } => {
+                self.append(stream, partition, first, time, events)?;
+            }
+            EventsChange::Resume { partition, ref next_offsets } => {
+                for (&stream, &next) in next_offsets {
+                    self.extend_to(stream, partition, next);
+                }
+            }
+            EventsChange::Truncate { partition, ref next_offsets } => {
+                self.truncate(partition, next_offsets)?
+            }
+            EventsChange::KeepShared { partition, ref ends } => {
+                self.keep_shared(partition, ends)?
+            }
+            EventsChange::Epoch { partition, epoch } => self.set_epoch(partition, epoch),
+            EventsChange::Ages { partition, ref ages } => self.set_ages(partition, ages.clone()),
+            EventsChange::Unpublish { stream, partition } => self.remove(stream, partition),
+            EventsChange::DeleteBefore { stream, partition, offset } => {
+                self.delete_before(stream, partition, offset)
+            }
+            EventsChange::Cut { id, partition, ref next_offsets } => {
+                let now = now();
+                for (&stream, &end) in next_offsets {
+                    self.hold_compaction(stream, partition, end, now);
+                    self.hold_events(stream, partition, id, end, now);
+                }
+            }
+            EventsChange::Discard { partition } => {
+                self.set_epoch(partition, 0);
+                self.remove_partition(partition);
+            }
+        }
+        Ok(())
+    }
+}
