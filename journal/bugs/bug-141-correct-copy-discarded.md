@@ -10,6 +10,6 @@ discarded its copy, although the leader's log had all of it.
 **Fix.** The last epoch has at most 48 of the 64 while there are earlier terms to keep. A replica that was already further
 behind than that still discarded its copy. The fix of [bug 144](bug-144-far-behind-at-an-epoch.md) has replaced this one.
 
-**Test.** `a_replica_that_missed_many_elections_around_a_gap_can_be_verified`, in `node/src/replica/term_history.rs`.
+**Test.** `a_replica_that_missed_many_elections_around_a_gap_can_be_verified`, in `node/src/record/term_history.rs`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 //! The context that is passed to every function of a worker, and the state that it lends them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +14,11 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::memory::{MemoryBudget, MemoryRoom};
-use crate::replica::CatchUpBudget;
-use crate::shard::ScanBudget;
-use crate::system::{DiskEvidence, Pressure, returned_groups};
+use crate::state::{CatchUpBudget, DiskTrust, Limits, PeerHealth, ScanBudget, returned_groups};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
-    Caller, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LocalEnvelope, NodeConfig, Now,
-    RewriteRoom, TICK, TransferStats, WorkerId,
+    Caller, Effect, Envelope, Input, LocalEnvelope, LocalReplicaStatus, NodeConfig, Now,
+    RewriteRoom, TICK, TransferStats, WorkerId, WorkerStatus,
 };
 
 /// A node counts as catching up for between half of this and all of it after it was last sent old
@@ -39,26 +36,8 @@ pub(crate) struct WorkerState {
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<NodeTime>,
-    /// Whether the disk is new, or an operator has declared that it is to be trusted.
-    pub is_disk_trusted: bool,
-    pub disk: Arc<DiskEvidence>,
-    /// The groups that the node founded, and may have left and been given again.
-    pub returned: BTreeSet<GroupId>,
-    /// The processes of this node that peers had accepted before this one.
-    pub accepted_before: BTreeSet<Epoch>,
-    /// The last two incarnations of each peer that this process has heard, the latest first. Both
-    /// are the same if it has heard only one.
-    pub met: BTreeMap<NodeId, [Incarnation; 2]>,
-    /// Damage to the WAL may have taken the node's last map, and no peer has shown otherwise yet.
-    pub may_have_lost_map: bool,
-    /// See [`LocalMessage::MapChecked`]. A new disk has forgotten no move, and a single node has none.
-    pub is_map_checked: bool,
-    pub is_disk_full: bool,
-    pub is_at_disk_limit: bool,
-    pub rewrite_room: RewriteRoom,
-    pub memory: MemoryBudget,
-    /// The nodes that are near a limit, this one included.
-    pub near_limit: BTreeMap<NodeId, Pressure>,
+    pub disk: DiskTrust,
+    pub limits: Limits,
     pub transfer_stats: TransferStats,
     /// Whether this shard is fetching any snapshot.
     pub is_fetching_snapshot: bool,
@@ -68,12 +47,7 @@ pub(crate) struct WorkerState {
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
-    /// The peers that do not answer the failure detector's pings.
-    pub silent_peers: BTreeSet<NodeId>,
-    /// The nodes that are demoted for being slow, among this node and its neighbours.
-    pub slow_nodes: Vec<NodeId>,
-    /// No neighbour's heartbeats reach this node, so clients may not reach it either.
-    pub is_unreachable: bool,
+    pub health: PeerHealth,
     /// How many jobs and peer messages this worker has been given.
     pub inputs: u64,
     pub wal: WorkerWal,
@@ -105,27 +79,15 @@ impl WorkerState {
             worker,
             map,
             clock: None,
-            is_disk_trusted: config.disk == DiskState::New,
-            disk: Arc::default(),
-            returned: BTreeSet::new(),
-            accepted_before: BTreeSet::new(),
-            met: BTreeMap::new(),
-            may_have_lost_map: false,
-            is_map_checked: config.disk == DiskState::New || config.is_single_node,
-            is_disk_full: false,
-            is_at_disk_limit: false,
-            rewrite_room: RewriteRoom::Ample,
-            memory: MemoryBudget::new(MemoryRoom::UNLIMITED, config.shards),
-            near_limit: BTreeMap::new(),
+            disk: DiskTrust::new(config),
+            limits: Limits::new(config),
             transfer_stats: TransferStats::default(),
             is_fetching_snapshot: false,
             fetching_shards: BTreeSet::new(),
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
-            silent_peers: BTreeSet::new(),
-            slow_nodes: Vec::new(),
-            is_unreachable: false,
+            health: PeerHealth::default(),
             inputs: 0,
             wal: WorkerWal::default(),
             rng,
@@ -140,78 +102,23 @@ impl WorkerState {
         self.inputs + self.wal.written() / LOG_BYTES_PER_INPUT
     }
 
-    /// Whether the disk is known to lack something that an earlier incarnation acted on: the machine
-    /// has shown that, or a peer has accepted a later process than the disk knows of.
-    pub fn is_disk_old(&self) -> bool {
-        self.disk.is_old || self.has_been_succeeded()
-    }
-
-    /// The same, unless an earlier incarnation has since ended the group's probation.
-    pub fn is_old_in(&self, group: GroupId) -> bool {
-        (self.disk.is_old && !self.disk.caught_up.contains(&group)) || self.has_been_succeeded()
-    }
-
-    fn has_been_succeeded(&self) -> bool {
-        let is_unknown = |epoch: &Epoch| {
-            Some(*epoch) > self.config.previous && Some(epoch.incarnation) != self.disk.writer
-        };
-        self.accepted_before.iter().any(is_unknown)
-    }
-
-    /// Whether a peer may have met a process of this node that came after our predecessor, though
-    /// the disk knows of that process. It would hide any clone that came in between.
-    pub fn may_have_missed_an_incarnation(&self) -> bool {
-        let predecessor = self.disk.predecessor;
-        let is_last = self.config.previous.map(|it| it.incarnation) == predecessor;
-        let is_another = |epoch: &Epoch| Some(epoch.incarnation) != predecessor;
-        !is_last && self.accepted_before.iter().any(is_another)
-    }
-
     /// Updates this view from another worker's message.
     pub fn learn(&mut self, message: &LocalMessage) {
+        self.disk.learn(message);
+        self.limits.learn(message);
+        self.health.learn(message);
         match message {
             LocalMessage::Map(map) => {
-                self.returned.extend(returned_groups(self.config.id, &self.map, map));
+                self.disk.returned.extend(returned_groups(self.config.id, &self.map, map));
                 self.map = Arc::clone(map)
             }
             LocalMessage::Clock(clock) => self.clock = Some(**clock),
-            LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
-            LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
-            LocalMessage::Met(peer, latest) => {
-                let met = self.met.entry(*peer).or_insert([*latest; 2]);
-                *met = [*latest, met[0]];
-            }
-            LocalMessage::TrustDisk => self.is_disk_trusted = true,
-            LocalMessage::NearLimit(node, pressure) if pressure.short_of.is_some() => {
-                _ = self.near_limit.insert(*node, pressure.clone())
-            }
-            LocalMessage::NearLimit(node, _) => _ = self.near_limit.remove(node),
             LocalMessage::CatchingUp(until) => {
                 self.catching_up_until = self.catching_up_until.max(*until)
             }
             LocalMessage::Fetching(shard, true) => _ = self.fetching_shards.insert(*shard),
             LocalMessage::Fetching(shard, false) => _ = self.fetching_shards.remove(shard),
-            LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
-            LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
-            LocalMessage::DiskEvidence(evidence) => {
-                self.returned.clone_from(&evidence.returned);
-                self.disk = Arc::clone(evidence)
-            }
-            LocalMessage::MapInDoubt => self.may_have_lost_map = true,
-            LocalMessage::MapConfirmed => self.may_have_lost_map = false,
-            LocalMessage::MapChecked => self.is_map_checked = true,
-            LocalMessage::Halt
-            | LocalMessage::Halted
-            | LocalMessage::NoRoomFor(..)
-            | LocalMessage::MigrationDone(_)
-            | LocalMessage::LoadProbe { .. }
-            | LocalMessage::LoadReport { .. }
-            | LocalMessage::PeerDown(_)
-            | LocalMessage::Elected(..)
-            | LocalMessage::Leaderless(_)
-            | LocalMessage::ProbationEnded(_)
-            | LocalMessage::TrustApplied
-            | LocalMessage::Proven { .. } => {}
+            _ => {}
         }
     }
 }
@@ -220,6 +127,20 @@ impl Context<'_> {
     /// This node's ID.
     pub fn id(&self) -> NodeId {
         self.state.config.id
+    }
+
+    pub fn status(&self, replicas: Vec<LocalReplicaStatus>) -> WorkerStatus {
+        WorkerStatus {
+            replicas,
+            transfer_stats: self.state.transfer_stats,
+            disk_is_hung: self.is_disk_hung(),
+            disk_is_full: self.state.limits.is_disk_full,
+            is_stopping: self.state.is_stopping,
+            silent_peers: Vec::new(),
+            synced_map_version: None,
+            slowness: None,
+            unsettled: Vec::new(),
+        }
     }
 
     /// Bounds on cluster time, or `None` until our clock has been compared with a peer's.
@@ -265,29 +186,29 @@ impl Context<'_> {
     /// The reason to refuse the batch, if it would add data to a node that is near its limit on
     /// memory or disk. See `journal/limits.md`.
     pub fn refusal_for_limits(&self, plan: &BatchPlan) -> Option<NotAttempted> {
-        if self.state.near_limit.is_empty() && !self.state.is_disk_full {
+        if self.state.limits.near_limit.is_empty() && !self.state.limits.is_disk_full {
             return None;
         }
         // A batch that adds nothing, such as a delete, is always let through.
         plan.adds_to().next()?;
         let near = plan.adds_to().find_map(|partition| self.limiting_node(partition.into()));
         let near = near.map(|(node, resource)| NotAttempted::NearLimit { node, resource });
-        near.or(self.state.is_disk_full.then_some(NotAttempted::DiskFull))
+        near.or(self.state.limits.is_disk_full.then_some(NotAttempted::DiskFull))
     }
 
     pub fn is_short_of(&self, node: NodeId, resource: Resource) -> bool {
-        self.state.near_limit.get(&node).is_some_and(|it| it.short_of == Some(resource))
+        self.state.limits.near_limit.get(&node).is_some_and(|it| it.short_of == Some(resource))
     }
 
     /// Whether the node should give back what disk it can.
     pub fn is_disk_scarce(&self) -> bool {
-        self.state.rewrite_room == RewriteRoom::Scarce || self.is_near_disk_limit()
+        self.state.limits.rewrite_room == RewriteRoom::Scarce || self.is_near_disk_limit()
     }
 
     /// Whether the node is near its disk limit, or at it.
     pub fn is_near_disk_limit(&self) -> bool {
-        self.state.is_at_disk_limit
-            || self.state.rewrite_room == RewriteRoom::Lacking
+        self.state.limits.is_at_disk_limit
+            || self.state.limits.rewrite_room == RewriteRoom::Lacking
             || self.is_short_of(self.id(), Resource::Disk)
     }
 
@@ -299,8 +220,8 @@ impl Context<'_> {
     /// How many bytes of log to keep. A node keeps less if it needs the room to catch up, or to
     /// rewrite a checkpoint file.
     pub fn log_budget(&self) -> f64 {
-        let needs_room =
-            self.state.is_at_disk_limit || self.state.rewrite_room == RewriteRoom::Lacking;
+        let needs_room = self.state.limits.is_at_disk_limit
+            || self.state.limits.rewrite_room == RewriteRoom::Lacking;
         self.state.config.log_bytes as f64 / if needs_room { 8.0 } else { 1.0 }
     }
 
@@ -354,21 +275,21 @@ impl Context<'_> {
             return Some((node, Resource::Disk));
         }
         let is_full = |node: &NodeId| {
-            let full = self.state.near_limit.get(node).map(|it| &it.full_partitions);
+            let full = self.state.limits.near_limit.get(node).map(|it| &it.full_partitions);
             full.zip(group.partition()).is_some_and(|(full, partition)| full.contains(&partition))
         };
         if let Some(node) = self.holders(group).find(|it| is_short(it) && is_full(it)) {
             return Some((node, Resource::Disk));
         }
         let is_at_limit =
-            |node| self.state.near_limit.get(node).is_some_and(|it| it.is_at_disk_limit);
+            |node| self.state.limits.near_limit.get(node).is_some_and(|it| it.is_at_disk_limit);
         let at_limit = replicas.iter().find(|&node| is_at_limit(node))?;
         let without_room = replicas.iter().filter(|&it| is_short(it) || self.is_down(*it));
         (without_room.count() > can_spare).then_some((*at_limit, Resource::Disk))
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
-        self.state.silent_peers.contains(&node) || self.state.map.is_silent(node)
+        self.state.health.silent_peers.contains(&node) || self.state.map.is_silent(node)
     }
 
     pub fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {

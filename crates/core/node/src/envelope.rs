@@ -8,9 +8,8 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{Collection, CompactionProgress, Instant, NodeId, PartitionId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::shard::TransferMessage;
-use crate::system::{MapChanges, MapQuestion, NodeHeartbeat, Pressure};
-use crate::{CheckpointCursor, Corrupt, Epoch, Stamp, replica};
+use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
+use crate::{CheckpointCursor, Corrupt, Epoch, Stamp};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
 /// to that group's worker.
@@ -25,7 +24,7 @@ pub struct Envelope {
 pub(crate) enum PeerMessage {
     /// A message between the replicas of a Raft group.
     #[from]
-    Replica(replica::Message),
+    Replica(message::Message),
     /// A two-phase commit message between the leaders of two partitions.
     Txn(TxnMessage),
     /// A snapshot transfer's message, between two replicas of a partition.
@@ -141,7 +140,7 @@ impl Envelope {
 
     /// Whether it belongs to a round of ReadIndex. A leader that gets only these logs entries, but commits none.
     pub fn is_read_index(&self) -> bool {
-        use crate::replica::Message::{ReadIndex, ReadIndexAck};
+        use crate::message::Message::{ReadIndex, ReadIndexAck};
         matches!(self.body, PeerMessage::Replica(ReadIndex(_) | ReadIndexAck(..)))
     }
 
@@ -183,8 +182,8 @@ impl Envelope {
     /// A driver calls it before it sends the envelope.
     pub fn set_holder_epochs(&mut self, accepted: impl Fn(NodeId) -> Option<Epoch>) {
         let holders = match &mut self.body {
-            PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &mut it.holders,
-            PeerMessage::Replica(replica::Message::Raft(it)) => &mut it.holders,
+            PeerMessage::Replica(message::Message::RecoveryResponse(it)) => &mut it.holders,
+            PeerMessage::Replica(message::Message::Raft(it)) => &mut it.holders,
             _ => return,
         };
         holders.iter_mut().for_each(|(node, epoch)| *epoch = accepted(*node));
@@ -194,8 +193,8 @@ impl Envelope {
     /// those of its peers, or later ones. It may drop it meanwhile.
     pub fn holder_epochs(&self) -> impl Iterator<Item = (NodeId, Epoch)> {
         let holders = match &self.body {
-            PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &it.holders[..],
-            PeerMessage::Replica(replica::Message::Raft(it)) => &it.holders[..],
+            PeerMessage::Replica(message::Message::RecoveryResponse(it)) => &it.holders[..],
+            PeerMessage::Replica(message::Message::Raft(it)) => &it.holders[..],
             _ => &[],
         };
         holders.iter().filter_map(|&(node, epoch)| Some((node, epoch?)))

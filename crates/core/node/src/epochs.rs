@@ -23,7 +23,21 @@ use std::collections::BTreeMap;
 use kore_model::{NodeId, Response, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Incarnation;
+/// Identifies one life of a node's process, from its start to its end. It is drawn at random.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    derive_more::Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+)]
+pub struct Incarnation(pub u64);
 
 /// Orders the processes of one node. No two have the same epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

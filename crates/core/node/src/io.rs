@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use derive_more::Display;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
     ClockStatus, CompactionProgress, CopyDate, EventsChange, Instant, NodeId, Offset, PartitionId,
     Resource, Response, StreamId, Term, TimeOrigin, Timestamp,
 };
-use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Job, LocalEnvelope, Migration, WalPosition, WorkerId, WorkerStatus};
+use crate::{
+    CheckpointCursor, Envelope, Job, LocalEnvelope, Migration, WalPosition, WalSpan, WorkerId,
+    WorkerStatus,
+};
 
 /// The current time, as the driver gives it to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,27 +29,6 @@ pub struct Now {
 /// The driver's handle for a request that awaits its reply. The reply may come from any worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller(pub u64);
-
-/// Identifies one life of a node's process, from its start to its end. It is drawn at random.
-#[derive(
-    Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Incarnation(pub u64);
-
-/// A range of bytes in the write-ahead log, inside one chunk. A chunk's bytes have consecutive
-/// positions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WalSpan {
-    pub position: WalPosition,
-    pub len: u32,
-}
-
-/// A position between two blocks of a checkpoint file. Only the driver interprets it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointCursor {
-    pub file: u64,
-    pub offset: u64,
-}
 
 /// A part of a checkpoint file, to be sent to a peer as a snapshot. It holds whole, verified
 /// blocks, and none from beyond the file's last complete checkpoint.

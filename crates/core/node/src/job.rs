@@ -9,7 +9,7 @@ use kore_model::{
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
-use crate::shard::SnapshotJob;
+use crate::snapshot_job::SnapshotJob;
 
 /// A request that has been validated, with its names resolved and its Raft group chosen.
 #[derive(Debug)]

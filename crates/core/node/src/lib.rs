@@ -12,9 +12,18 @@
 //!
 //! A worker runs in *iterations*: any number of calls to [`Worker::step`], and then one to
 //! [`Worker::finish`]. Start reading at `io.rs`, which states what a driver must guarantee.
+//!
+//! Imports point down this list, but for the replica that a [`Migration`] carries:
+//!
+//! 1. `worker`, and its two roles `shard` and `system`.
+//! 2. `replica`, which is one Raft group.
+//! 3. `context`, and the `state` and `wal` that it lends.
+//! 4. `io`, and the `job`s and `envelope`s that pass through it.
+//! 5. `message` and `record`, which are plain data.
 
 mod config;
 mod context;
+mod corrupt;
 mod envelope;
 mod epochs;
 #[cfg(test)]
@@ -24,12 +33,17 @@ mod job;
 mod local_message;
 mod location;
 mod memory;
+mod message;
+mod position;
 mod rare;
+mod record;
 mod replica;
 mod restore;
 mod rollback;
 mod shard;
 mod snapshot_cut;
+mod snapshot_job;
+mod state;
 mod status;
 mod stored;
 mod system;
@@ -38,17 +52,17 @@ mod wal;
 mod worker;
 
 pub use config::{Boot, DiskState, FlushRecord, NodeConfig, TICK, WorkerId};
+pub use corrupt::Corrupt;
 pub use envelope::{Envelope, RttProbe};
-pub use epochs::{Epoch, EpochOrder, Epochs};
-pub use io::{
-    Caller, CheckpointCursor, CheckpointTask, Effect, Incarnation, Input, LinkEvent, Now,
-    RewriteRoom, SnapshotChunk, WalSpan,
-};
+pub use epochs::{Epoch, EpochOrder, Epochs, Incarnation};
+pub use io::{Caller, CheckpointTask, Effect, Input, LinkEvent, Now, RewriteRoom, SnapshotChunk};
 pub use job::{Job, JobKind};
 pub use kore_partition::epoch as epoch_of_term;
 pub use local_message::LocalEnvelope;
 pub use location::{DiskLocation, MachineId};
 pub use memory::MemoryRoom;
+pub use message::CheckpointCursor;
+pub use position::{WalPosition, WalSpan};
 pub use rare::RARE_PATHS;
 pub use restore::restored_log;
 pub use rollback::{PeerStamps, Rollback, RollbackDetector, Stamp, StampEcho, StampMemory};
@@ -56,7 +70,6 @@ pub use shard::Migration;
 pub use snapshot_cut::{CutProgress, SnapshotCut};
 pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
 pub use urgency::Urgency;
-pub use wal::{Corrupt, WalPosition};
 pub use worker::Worker;
 
 /// The private types that this crate encodes into the log, or into a field of bytes.
@@ -66,6 +79,6 @@ pub use worker::Worker;
 #[expect(dead_code, reason = "only the layout is wanted")]
 pub struct EncodedTypes {
     record: (kore_control::GroupId, wal::WalRecord),
-    snapshot: replica::SnapshotMeta,
+    snapshot: record::SnapshotMeta,
     control_state: (kore_model::LogIndex, kore_control::frozen::ClusterMap),
 }

@@ -1,12 +1,13 @@
 //! The messages between the workers of one node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId};
 use kore_time::NodeTime;
 
-use crate::system::{DiskEvidence, Pressure};
+use crate::message::Pressure;
 use crate::{Incarnation, WorkerId};
 
 /// A message from one worker to another on the same node. Its contents are hidden from the driver.
@@ -89,4 +90,23 @@ pub(crate) enum LocalMessage {
         shard: WorkerId,
         map_version: u64,
     },
+}
+
+/// What the node knows of its disk at the start, before it has met any peer.
+#[derive(Debug, Default)]
+pub(crate) struct DiskEvidence {
+    /// The last incarnation that wrote to the WAL.
+    pub writer: Option<Incarnation>,
+    /// The last one that may have met a peer.
+    pub predecessor: Option<Incarnation>,
+    /// The groups in which the WAL holds all that the predecessor acted on.
+    pub complete: BTreeSet<GroupId>,
+    /// The groups in which the predecessor was on probation.
+    pub unproven: BTreeSet<GroupId>,
+    /// Those of them that it may have left and been given again.
+    pub returned: BTreeSet<GroupId>,
+    /// Whether the disk is known to lack something that an earlier incarnation acted on.
+    pub is_old: bool,
+    /// The groups in which an old disk has since ended a probation, and so no longer counts as old.
+    pub caught_up: BTreeSet<GroupId>,
 }

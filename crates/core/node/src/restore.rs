@@ -11,7 +11,7 @@ use kore_partition::RESTORED_INDEX;
 use kore_time::SavedClock;
 
 use crate::Effect;
-use crate::replica::{LogId, TruncationPoint};
+use crate::record::{LogId, TruncationPoint};
 use crate::stored::encode_control_state;
 use crate::wal::{WalRecord, WorkerWal};
 

@@ -5,8 +5,6 @@ use std::time::Duration;
 use kore_control::GroupId;
 use kore_model::{LogIndex, NodeId, RecoveryStatus, Slowness, Term, UnsettledPart};
 
-use crate::context::Context;
-
 /// A worker's answer to [`crate::Input::Status`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatus {
@@ -25,22 +23,6 @@ pub struct WorkerStatus {
     pub synced_map_version: Option<u64>,
     /// The answer to [`crate::Input::ListUnsettled`].
     pub unsettled: Vec<UnsettledPart>,
-}
-
-impl WorkerStatus {
-    pub(crate) fn new(replicas: Vec<LocalReplicaStatus>, cx: &Context) -> Self {
-        Self {
-            replicas,
-            transfer_stats: cx.state.transfer_stats,
-            disk_is_hung: cx.is_disk_hung(),
-            disk_is_full: cx.state.is_disk_full,
-            is_stopping: cx.state.is_stopping,
-            silent_peers: Vec::new(),
-            synced_map_version: None,
-            slowness: None,
-            unsettled: Vec::new(),
-        }
-    }
 }
 
 /// Counts of the snapshot transfers that a shard has received since the process started.

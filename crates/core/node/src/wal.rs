@@ -7,7 +7,7 @@
 //! See `journal/write-ahead-log.md`.
 
 use std::collections::VecDeque;
-use std::ops::{Add, Range};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,11 +16,9 @@ use kore_model::Instant;
 use kore_time::SavedClock;
 use kore_time::legacy::{Pause, SavedStanding, SavedTime};
 use serde::{Deserialize, Serialize};
-use thiserror::Error;
 
-use crate::replica::{EpochGap, LogEntry, TruncationPoint};
-use crate::system::{MarkScope, StopRecord, WalMark};
-use crate::{Effect, WalSpan};
+use crate::record::{EpochGap, LogEntry, MarkScope, StopRecord, TruncationPoint, WalMark};
+use crate::{Corrupt, Effect, WalPosition, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stop taking
 /// part. This is well above what a busy disk takes, because a false alarm costs elections.
@@ -32,18 +30,6 @@ pub(crate) const REWRITE_AGE: f64 = 0.5;
 const PADDING_BYTES_MAX: u64 = 4096;
 /// Each record begins with its length and its CRC-32C.
 const HEADER_BYTES: usize = 4 + 4;
-
-/// A byte's place in the node's WAL. Positions only rise, but there are gaps between chunks.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(transparent)]
-pub struct WalPosition(pub u64);
-
-/// The error for bytes from a disk or a peer that cannot be decoded.
-#[derive(Clone, Debug, PartialEq, Eq, Error)]
-#[error("bytes from a disk or a peer make no sense: {0}")]
-pub struct Corrupt(String);
 
 /// One record in the WAL. Each is written together with the ID of its group.
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,32 +104,6 @@ pub(crate) struct WorkerWal {
     /// The chunk that is being filled, and the groups that have written to it.
     open: Vec<u8>,
     open_groups: Vec<GroupId>,
-}
-
-impl Add<u64> for WalPosition {
-    type Output = Self;
-
-    fn add(self, bytes: u64) -> Self {
-        Self(self.0 + bytes)
-    }
-}
-
-impl Corrupt {
-    pub(crate) fn new(what: &str) -> Self {
-        Self(what.into())
-    }
-}
-
-impl From<postcard::Error> for Corrupt {
-    fn from(error: postcard::Error) -> Self {
-        Self(error.to_string())
-    }
-}
-
-impl From<kore_tagged::Undecodable> for Corrupt {
-    fn from(error: kore_tagged::Undecodable) -> Self {
-        Self(error.to_string())
-    }
 }
 
 impl WorkerWal {

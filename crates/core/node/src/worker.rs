@@ -131,13 +131,13 @@ impl Worker {
             // The groups have moved on without a retired node, so whatever its disk holds is stale.
             Input::Peer { from, .. } if self.state.map.is_retired(*from) => return,
             Input::Peer { .. } | Input::Job { .. } => self.state.inputs += 1,
-            Input::DiskFull(full) => self.state.is_disk_full = *full,
-            Input::AtDiskLimit(is_at) => self.state.is_at_disk_limit = *is_at,
+            Input::DiskFull(full) => self.state.limits.is_disk_full = *full,
+            Input::AtDiskLimit(is_at) => self.state.limits.is_at_disk_limit = *is_at,
             Input::MemoryRoom(room) => {
-                self.state.memory = MemoryBudget::new(*room, self.state.config.shards)
+                self.state.limits.memory = MemoryBudget::new(*room, self.state.config.shards)
             }
-            Input::RewriteRoom(room) => self.state.rewrite_room = *room,
-            Input::AcceptedBefore(epoch) => _ = self.state.accepted_before.insert(*epoch),
+            Input::RewriteRoom(room) => self.state.limits.rewrite_room = *room,
+            Input::AcceptedBefore(epoch) => _ = self.state.disk.accepted_before.insert(*epoch),
             Input::Stopping => self.state.is_stopping = true,
             Input::LogGrew { bytes, end } => self.state.wal.note_growth(*bytes, *end),
             Input::Local(envelope) => self.state.learn(&envelope.0),

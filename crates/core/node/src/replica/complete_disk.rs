@@ -11,15 +11,15 @@
 
 use super::RaftGroup;
 use super::probation::Probation;
-use super::recovery_round::RecoveryResponse;
 use crate::DiskState;
 use crate::context::Context;
+use crate::message::RecoveryResponse;
 
 impl RaftGroup {
     /// Whether the disk is complete, and enough peers have responded for us to go on without the
     /// rest. An operator may have declared that of all disks.
     pub(super) fn is_excused(&self, probation: &Probation, cx: &Context) -> bool {
-        if probation.is_newcomer || cx.state.is_disk_old() {
+        if probation.is_newcomer || cx.state.disk.is_old() {
             return false;
         }
         let (responses, membership) =
@@ -35,8 +35,8 @@ impl RaftGroup {
         let peers: Vec<_> = voters().map(|(node, _)| *node).collect();
         let knowing = voters().filter(|(_, it)| probation.would_know(it, cx));
         let knowing: Vec<_> = knowing.map(|(node, _)| *node).chain([cx.id()]).collect();
-        cx.state.disk.complete.contains(&self.group)
-            && !cx.state.may_have_missed_an_incarnation()
+        cx.state.disk.evidence.complete.contains(&self.group)
+            && !cx.state.disk.may_have_missed_an_incarnation()
             // An incarnation passes over a minority at most, so it met one peer of any quorum.
             && (membership.has_quorum(&knowing) || membership.has_quorum(&peers))
     }
@@ -48,6 +48,7 @@ impl Probation {
     /// beyond our log: had it been passed over, it would not have caught up since.
     fn would_know(&self, peer: &RecoveryResponse, cx: &Context) -> bool {
         peer.applied <= self.found
-            || (peer.met == cx.state.disk.predecessor && peer.membership_since <= self.found)
+            || (peer.met == cx.state.disk.evidence.predecessor
+                && peer.membership_since <= self.found)
     }
 }

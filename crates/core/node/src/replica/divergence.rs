@@ -25,45 +25,16 @@ use kore_model::{LogIndex, NodeId, Term};
 use kore_partition::{EpochStart, Partition, RESTORED_INDEX, first_term, rare};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
-use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::recovery_round::RecoveryResponse;
-use super::term_history::TermHistory;
-use super::{LogId, LogStorage, Message, RaftGroup, SnapshotMeta};
+use super::{LogStorage, RaftGroup};
 use crate::context::Context;
+use crate::message::{Message, RecoveryResponse};
+use crate::record::{EpochGap, LogId, SnapshotMeta, TermHistory, epoch};
 use crate::wal::WalRecord;
 
 /// An epoch begins at a random term below this offset, which leaves half its terms for elections.
 const FIRST_TERMS: u64 = 1 << 19;
-
-/// The entries that a log can never hold, because it goes from `after` straight to a later epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct EpochGap {
-    /// The last entry before the gap.
-    pub after: LogId,
-    /// The term of the first entry after the gap.
-    pub(super) next_term: u64,
-}
-
-/// The epoch of a term in the library's own form.
-pub(super) fn epoch(term: u64) -> u64 {
-    kore_partition::epoch(Term(term))
-}
-
-impl EpochGap {
-    pub fn next_term(&self) -> Term {
-        Term(self.next_term)
-    }
-
-    pub(super) fn contains(&self, entry: LogId) -> bool {
-        // `after` may never have committed, so an entry of an earlier term can have taken its
-        // place.
-        let is_beyond =
-            self.after < entry || (entry.index >= self.after.index && entry != self.after);
-        is_beyond && entry.term < self.next_term
-    }
-}
 
 impl RaftGroup {
     /// Records the last entry in the group's state. A checkpoint can put it ahead of the log.

@@ -17,8 +17,10 @@ use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
-use super::{Eligibility, LogId, RaftGroup, raft_internals};
+use super::{RaftGroup, raft_internals};
 use crate::context::Context;
+use crate::message::Eligibility;
+use crate::record::LogId;
 
 /// Raft's unit of time.
 pub(crate) const RAFT_TICK: Duration = Duration::from_millis(50);
@@ -91,8 +93,8 @@ impl RaftGroup {
     /// Must be called every [`crate::TICK`]. Returns whether a fast election is under way, in which
     /// case the group may have messages to send.
     pub fn tick_fast_election(&mut self, cx: &Context) -> bool {
-        if !cx.state.silent_peers.is_empty()
-            && self.leader().is_some_and(|leader| cx.state.silent_peers.contains(&leader))
+        if !cx.state.health.silent_peers.is_empty()
+            && self.leader().is_some_and(|leader| cx.state.health.silent_peers.contains(&leader))
             && self.raft.election_elapsed >= SILENT_NODE_TICKS
         {
             self.give_up_on_leader();
@@ -153,7 +155,7 @@ impl RaftGroup {
         if let Some(successors @ [_, ..]) = nodes.get_mut(1..) {
             successors.rotate_left(rotation % successors.len());
         }
-        nodes.sort_by_key(|node| cx.state.slow_nodes.contains(node));
+        nodes.sort_by_key(|node| cx.state.health.slow_nodes.contains(node));
         nodes
     }
 

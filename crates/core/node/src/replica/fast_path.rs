@@ -16,10 +16,11 @@ use kore_model::NodeId;
 use kore_partition::rare;
 use raft::StateRole;
 use raft::eraftpb::{self, Entry, MessageType};
-use serde::{Deserialize, Serialize};
 
-use super::{Eligibility, LogEntry, LogId, Message, RaftGroup, raft_internals};
+use super::{RaftGroup, raft_internals};
 use crate::context::Context;
+use crate::message::{Eligibility, FastAppend, FastAppendAck, Message};
+use crate::record::{LogEntry, LogId};
 
 /// How often a follower takes up its leader's commit index, and how often any replica writes that
 /// to the WAL. No request waits for a follower to apply, and applying many entries together is far
@@ -28,21 +29,6 @@ const COMMIT_PERIOD: Duration = Duration::from_millis(25);
 /// A follower takes up the commit index sooner after this many bytes, so that applying them does
 /// not hold up its worker.
 const DEFERRED_COMMIT_BYTES_MAX: usize = 16 << 10;
-
-/// An append of one entry. That entry and the one before it both have the leader's term.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct FastAppend {
-    log_id: LogId,
-    pub(super) commit: u64,
-    pub(super) payload: Bytes,
-}
-
-/// Says that the follower has synced its log up to this entry, which has its leader's term.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct FastAppendAck {
-    log_id: LogId,
-    eligibility: Eligibility,
-}
 
 impl FastAppend {
     fn into_entry(self) -> LogEntry {

@@ -7,8 +7,9 @@
 
 use tracing::error;
 
-use super::divergence::epoch;
-use super::{LogId, Message, RaftGroup};
+use super::RaftGroup;
+use crate::message::Message;
+use crate::record::{LogId, epoch};
 
 impl RaftGroup {
     pub(super) fn check_leaders_memory(&mut self, message: &Message) {

@@ -10,9 +10,10 @@
 
 use kore_model::NodeId;
 
+use super::RaftGroup;
 use super::probation::Probation;
-use super::{LogId, RaftGroup};
 use crate::context::Context;
+use crate::record::LogId;
 
 impl RaftGroup {
     /// The holders that have never responded, if they may have finished a move of which neither we nor

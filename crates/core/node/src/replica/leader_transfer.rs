@@ -15,39 +15,17 @@ use kore_model::{NodeId, Resource};
 use kore_partition::rare;
 use raft::eraftpb::MessageType;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
 use super::RaftGroup;
 use super::election::CHECK_TICKS;
 use crate::context::Context;
+use crate::message::Eligibility;
 
 /// The preferred leader takes over after it has been ready at this many checks in a row. The number
 /// is random, so that a returning node does not get all its groups at once.
 const CHECKS_BEFORE_TRANSFER: Range<usize> = 5..15;
 /// How long a leader waits for its log to drain, and then again for the transferee to be elected.
 const TRANSFER_TIMEOUT_TICKS: usize = 2;
-
-/// How well a replica could lead, worst first. A replica sends it with its Raft messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Eligibility {
-    /// It has installed a snapshot, and has yet to save the checkpoint for it.
-    Restoring,
-    /// It is on probation, its disk is hung, or its node is stopping.
-    Ineligible,
-    /// Its node is at its disk limit.
-    AtLimit,
-    /// Nobody seems able to connect to its node. It may still lead if no other replica can, since
-    /// the fault may be with all of its neighbours.
-    Unreachable,
-    /// Its disk is full or near its limit, so it may soon serve only reads.
-    NearDiskLimit,
-    /// Its node is much slower than its peers.
-    Slow,
-    /// Its node is catching up, or its shard is loading other partitions. It keeps the groups that
-    /// it leads, but is given no more.
-    Loading,
-    Eligible,
-}
 
 /// What a leader knows of possible transferees, and the transfer that is under way.
 #[derive(Debug, Default)]
@@ -121,13 +99,13 @@ impl RaftGroup {
             Eligibility::Restoring
         } else if !self.is_proven() || cx.is_disk_hung() || cx.state.is_stopping {
             Eligibility::Ineligible
-        } else if cx.state.is_at_disk_limit {
+        } else if cx.state.limits.is_at_disk_limit {
             Eligibility::AtLimit
-        } else if cx.state.is_unreachable {
+        } else if cx.state.health.is_unreachable {
             Eligibility::Unreachable
-        } else if cx.state.is_disk_full || cx.is_short_of(cx.id(), Resource::Disk) {
+        } else if cx.state.limits.is_disk_full || cx.is_short_of(cx.id(), Resource::Disk) {
             Eligibility::NearDiskLimit
-        } else if cx.state.slow_nodes.contains(&cx.id()) {
+        } else if cx.state.health.slow_nodes.contains(&cx.id()) {
             Eligibility::Slow
         } else if cx.state.is_fetching_snapshot || cx.now.instant < cx.state.catching_up_until {
             Eligibility::Loading

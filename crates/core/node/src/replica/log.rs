@@ -6,36 +6,15 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kore_model::{LogIndex, Term};
+use kore_model::LogIndex;
 use kore_partition::{RESTORED_INDEX, rare};
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
-use serde::{Deserialize, Serialize};
 
-use super::divergence::EpochGap;
-use super::snapshot::SnapshotMeta;
-use super::term_history::TermHistory;
-use super::truncation::TruncationPoint;
-use super::{LogEntry, Membership};
+use crate::record::{
+    EpochGap, LogEntry, LogId, Membership, SnapshotMeta, TermHistory, TruncationPoint,
+};
 use crate::wal::{WalLocation, WalRecord};
-
-/// The term and index of an entry. Of two logs, the one whose last entry has the greater ID is the
-/// more up to date, as Raft defines that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogId {
-    pub(super) term: u64,
-    pub(super) index: u64,
-}
-
-impl LogId {
-    pub fn new(term: Term, index: LogIndex) -> Self {
-        Self { term: term.0, index: index.0 }
-    }
-
-    pub fn index(self) -> LogIndex {
-        LogIndex(self.index)
-    }
-}
 
 /// The library's [`Storage`] for one replica. It also rebuilds itself from the WAL after a restart.
 #[derive(Debug, Default)]

@@ -3,7 +3,7 @@
 //!
 //! [`RaftGroup`] wraps the `raft` library, and each file here adds one mechanism to it:
 //!
-//! - Replication: `fast_path`, `persistence`, `followers`, `pacing`, `in_sync` and `membership`.
+//! - Replication: `fast_path`, `persistence`, `followers`, `pacing` and `in_sync`.
 //! - Leadership: `election`, `leader_transfer`, and `read_index` for linearizable reads.
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - A follower at its disk or memory limit: `room`.
@@ -27,8 +27,6 @@ mod invariants;
 mod later_voters;
 mod leader_transfer;
 mod log;
-mod membership;
-mod message;
 mod pacing;
 mod persistence;
 mod probation;
@@ -39,7 +37,6 @@ mod recovery_round;
 mod room;
 mod salvage;
 mod snapshot;
-mod term_history;
 mod truncation;
 mod trust;
 
@@ -55,33 +52,25 @@ use kore_time::Checkers;
 use raft::eraftpb::{self, EntryType, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
-pub(crate) use self::divergence::EpochGap;
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
 use self::in_sync::InSync;
-use self::leader_transfer::{Eligibility, LeaderTransfer};
-pub(crate) use self::log::{LogId, LogStorage};
-use self::message::RaftMessage;
-pub(crate) use self::message::{LogEntry, Message};
-pub(crate) use self::pacing::CatchUpBudget;
+use self::leader_transfer::LeaderTransfer;
+pub(crate) use self::log::LogStorage;
 use self::pacing::LogSamples;
 use self::probation::Probation;
 use self::rebuild::Rebuild;
-use self::room::Room;
-pub(crate) use self::room::StateSummary;
 pub(crate) use self::salvage::Salvage;
 use self::snapshot::RestoringPeer;
-pub(crate) use self::snapshot::SnapshotMeta;
-pub(crate) use self::truncation::TruncationPoint;
 pub(crate) use self::trust::AWAY_TICKS;
 
-use self::membership::Membership;
 use self::persistence::PendingSync;
 use self::read_index::ReadIndexState;
-pub(crate) use self::term_history::TermHistory;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
+use crate::message::{Eligibility, Message, RaftMessage, Room, is_response};
+use crate::record::{EpochGap, LogEntry, LogId, Membership, TermHistory, epoch};
 use crate::wal::ChunkId;
 use crate::{Effect, LocalReplicaStatus, WalPosition};
 
@@ -472,7 +461,7 @@ impl RaftGroup {
         // that we have yet to hear of. See `journal/runs/review-of-groups.md`. So may one that has committed
         // in a later epoch, at any index, since our membership may be of a history that was lost.
         let is_ahead = message.commit > self.applied()
-            || divergence::epoch(message.commit_term) > divergence::epoch(self.last_log_id().term);
+            || epoch(message.commit_term) > epoch(self.last_log_id().term);
         if is_vote_request && !self.membership().has_voter(from) && !is_ahead {
             return;
         }
@@ -510,7 +499,7 @@ impl RaftGroup {
         }
         // Requests are taken from any node, because a new replica learns the membership from its
         // leader. Responses are taken only from members.
-        if !message::is_response(message.msg_type) || self.raft.prs().get(message.from).is_some() {
+        if !is_response(message.msg_type) || self.raft.prs().get(message.from).is_some() {
             self.raft.step(message).expect("only a proposal can fail");
         }
         self.raft.mut_store().supplied = None;

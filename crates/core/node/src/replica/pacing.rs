@@ -10,23 +10,12 @@
 
 use std::time::Duration;
 
-use kore_model::Instant;
-
 use super::RaftGroup;
-use crate::NodeConfig;
 use crate::context::{Context, Interval};
 
 /// An entry is old once it has been applied for one to two of these periods. That is long enough
 /// for a follower with a slow disk to be sent its entries without pacing.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
-/// The size of the token bucket, which is a few milliseconds of work.
-const BURST_BYTES: i64 = 2 << 20;
-/// Each proposed byte adds this many to the budget, so that a follower gains on any rate of writes.
-const EARNED_PER_BYTE: i64 = 2;
-/// The budget also refills at the configured catch-up rate divided by this, because a returning
-/// node has about four leaders' nodes sending to it.
-const SENDERS: u64 = 4;
-const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
 /// Old entries are sent in messages of about this size, or larger for a hot partition.
 pub(super) const MESSAGE_BYTES: usize = 128 << 10;
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
@@ -35,13 +24,6 @@ const READS_MIN: usize = 2;
 const READS_MAX: usize = 8;
 /// All groups' backlogs are in one WAL, so this bounds their windows together to a part of its size.
 const BACKLOG_PER_WINDOW: usize = 32;
-
-/// A token bucket for the old entries that one worker sends.
-#[derive(Debug, Default)]
-pub(crate) struct CatchUpBudget {
-    bytes: i64,
-    refilled: Instant,
-}
 
 /// One replica's applied and last indexes at the last two samples, oldest first.
 #[derive(Debug, Default)]
@@ -74,24 +56,6 @@ impl LogSamples {
         let bytes = (2 * self.proposed[0]).max(backlog_bytes / BACKLOG_PER_WINDOW);
         let message_bytes = (bytes / READS_MAX).clamp(MESSAGE_BYTES, MESSAGE_BYTES_MAX);
         ReadWindow { message_bytes, messages: (bytes / message_bytes).clamp(READS_MIN, READS_MAX) }
-    }
-}
-
-impl CatchUpBudget {
-    pub fn note_proposed(&mut self, bytes: usize) {
-        self.bytes = BURST_BYTES.min(self.bytes + EARNED_PER_BYTE * bytes as i64);
-    }
-
-    pub fn spend(&mut self, bytes: usize) {
-        self.bytes = (self.bytes - bytes as i64).max(-BURST_BYTES);
-    }
-
-    pub fn has_room(&mut self, config: &NodeConfig, now: Instant) -> bool {
-        let per_node = (config.transfer_bytes_per_second / SENDERS).max(BYTES_PER_SECOND_MIN);
-        let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
-        let earned = seconds * per_node as f64 / config.shards as f64;
-        self.bytes = BURST_BYTES.min(self.bytes.saturating_add(earned as i64));
-        self.bytes > 0
     }
 }
 

@@ -13,8 +13,9 @@ use kore_model::{LogIndex, NodeId};
 use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
-use super::{LogEntry, LogId, Membership, RaftGroup, SnapshotMeta, raft_internals};
+use super::{RaftGroup, raft_internals};
 use crate::context::Context;
+use crate::record::{LogEntry, LogId, Membership, SnapshotMeta};
 use crate::wal::{ChunkId, WalRecord};
 
 /// What must be done once one chunk of the WAL is synced.

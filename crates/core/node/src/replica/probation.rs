@@ -35,24 +35,18 @@ use kore_control::{GroupId, Placement};
 use kore_model::{NodeId, Term};
 use kore_partition::rare;
 use raft::INVALID_ID;
-use serde::{Deserialize, Serialize};
 
-use super::recovery_round::{RecoveryResponse, RecoveryRound, RoundId};
-use super::{LogId, LogStorage, Membership, Message, RaftGroup, raft_internals};
+use super::recovery_round::RecoveryRound;
+use super::{LogStorage, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::context::{Context, Interval};
+use crate::message::{Message, RecoveryRequest, RecoveryResponse, RoundId};
+use crate::record::{LogId, Membership};
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// How often the floor is measured again, because it may be an entry that never commits and is
 /// overwritten.
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
-
-/// Asks a peer for a [`RecoveryResponse`]. It also tells a leader where the sender's log now ends.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct RecoveryRequest {
-    round: RoundId,
-    last_log_id: LogId,
-}
 
 /// The state of a replica that is on probation.
 #[derive(Debug)]
@@ -96,7 +90,7 @@ impl Probation {
         // A former holder that is given the group again, and restarts, may have only the first part
         // of the log. It is then a voter in a membership from before the leaving voters joined.
         let membership = log.membership.as_ref().expect("a replica starts with a membership");
-        let was_newcomer = cx.state.disk.unproven.contains(&group)
+        let was_newcomer = cx.state.disk.evidence.unproven.contains(&group)
             && placement.moves > 1
             && has_unknown_majority(membership, placement);
         Self {
@@ -154,7 +148,7 @@ impl RaftGroup {
         let mut unanswered = peers_to_ask(self.group, self.arrival, cx);
         unanswered.retain(|node| !probation.recovery.responses.contains_key(node));
         let reasons = [
-            if cx.state.is_disk_trusted {
+            if cx.state.disk.is_trusted {
                 self.unheard_later_voters(probation, cx)
             } else {
                 vec![]
@@ -212,7 +206,7 @@ impl RaftGroup {
         let shared =
             self.raft.raft_log.match_term(request.last_log_id.index, request.last_log_id.term);
         self.rewind_if_forgotten(from, if shared { request.last_log_id.index } else { 0 });
-        let met = cx.state.met.get(&from).into_iter().flatten();
+        let met = cx.state.disk.met.get(&from).into_iter().flatten();
         let response = RecoveryResponse {
             holders: cx.holders(self.group).map(|node| (node, None)).collect(),
             round: request.round,
@@ -329,7 +323,7 @@ impl RaftGroup {
     /// Whether we have nobody to ask, by a map that may be from before the group grew. Otherwise it is
     /// the peers that show a map to be old.
     fn may_have_unknown_peers(&self, cx: &Context) -> bool {
-        !cx.state.is_map_checked && cx.peers(self.group).is_empty()
+        !cx.state.disk.is_map_checked && cx.peers(self.group).is_empty()
     }
 
     /// The control group's other members, if we wait for it to check our map.
@@ -436,7 +430,7 @@ impl RaftGroup {
 
     /// Whether the node's disk is known to lack something that it once held of this group.
     pub(super) fn has_lost_data(&self, cx: &Context) -> bool {
-        cx.state.config.disk == DiskState::Damaged || cx.state.is_old_in(self.group)
+        cx.state.config.disk == DiskState::Damaged || cx.state.disk.is_old_in(self.group)
     }
 
     /// Whether our log is known to lack what it once held, if others take us for a voter. An empty
@@ -461,7 +455,8 @@ impl RaftGroup {
     /// never discarded a log only lags, however often the group has moved.
     fn is_blank_founder(&self, cx: &Context) -> bool {
         self.last_log_id() == LogId::default()
-            && (cx.state.returned.contains(&self.group) || self.raft.store().has_lost_entries())
+            && (cx.state.disk.returned.contains(&self.group)
+                || self.raft.store().has_lost_entries())
             && self.is_voter(cx)
             && cx.state.map.placement(self.group).is_some_and(|it| it.moves > 1)
             && !cx.peers(self.group).is_empty()

@@ -13,7 +13,8 @@ use raft::eraftpb::{Entry, Message};
 use raft::{INVALID_ID, ProgressState};
 use smallvec::SmallVec;
 
-use super::{LogEntry, LogId, LogStorage, node_id};
+use super::{LogStorage, node_id};
+use crate::record::{LogEntry, LogId};
 
 type Raft = raft::Raft<LogStorage>;
 

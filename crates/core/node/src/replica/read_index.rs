@@ -12,25 +12,18 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, LogIndex, NodeId, Row, Term, TermReport, UnconfirmedRead};
+use kore_model::{Instant, LogIndex, NodeId, Row, TermReport, UnconfirmedRead};
 use kore_partition::rare;
 use kore_time::{Checkers, FollowerTime};
-use serde::{Deserialize, Serialize};
 
-use super::{Message, RaftGroup};
+use super::RaftGroup;
 use crate::context::Context;
+use crate::message::{Message, ReadIndexId};
 
 /// Without a quorum after this long, the leader asks every voter. The next round begins with those
 /// that answered first.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(10);
 const RETRY_PERIOD: Duration = Duration::from_millis(50);
-
-/// Identifies one round of ReadIndex. The acknowledgement echoes it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ReadIndexId {
-    term: Term,
-    round: u64,
-}
 
 /// A leader's latest round of ReadIndex.
 #[derive(Debug, Default)]
@@ -57,11 +50,13 @@ impl RaftGroup {
         if !were_enough || self.read_index.must_ask_all {
             asked = self.membership().all_voters().collect();
         }
-        if asked.iter().any(|node| *node != cx.id() && cx.state.slow_nodes.contains(node)) {
+        if asked.iter().any(|node| *node != cx.id() && cx.state.health.slow_nodes.contains(node)) {
             // A slow node may have answered first by luck. It is asked again if the others do not
             // answer.
-            let quick =
-                self.membership().all_voters().filter(|it| !cx.state.slow_nodes.contains(it));
+            let quick = self
+                .membership()
+                .all_voters()
+                .filter(|it| !cx.state.health.slow_nodes.contains(it));
             let quick: Vec<_> = quick.collect();
             if self.membership().has_quorum(&quick) {
                 asked = quick;

@@ -22,36 +22,15 @@ use kore_control::{GroupId, RebuildOrder};
 use kore_model::{LogIndex, NodeId, RecoveryStatus, Term};
 use kore_partition::rare;
 use raft::eraftpb::HardState;
-use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::divergence::epoch;
-use super::{
-    LogEntry, LogId, LogStorage, Membership, Message, RaftGroup, Salvage, SnapshotMeta,
-    TruncationPoint, raft_internals,
-};
+use super::{LogStorage, RaftGroup, Salvage, raft_internals};
 use crate::context::{Context, Interval};
+use crate::message::{Message, SalvageRequest, SalvageResponse};
+use crate::record::{LogEntry, LogId, Membership, SnapshotMeta, TruncationPoint, epoch};
 use crate::wal::WalRecord;
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(200);
-
-/// Asks a peer for its consent, and for the salvaged entries that continue the sender's log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SalvageRequest {
-    /// Each rebuild has a term of its own, so consent to an earlier one does not count.
-    term: u64,
-    map_version: u64,
-    committed: LogId,
-    last: LogId,
-}
-
-/// Answers a [`SalvageRequest`], with entries and the one that they follow, or with nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SalvageResponse {
-    request: SalvageRequest,
-    consents: bool,
-    continuation: Option<(LogId, Vec<LogEntry>)>,
-}
 
 /// A rebuild that is under way.
 #[derive(Debug)]

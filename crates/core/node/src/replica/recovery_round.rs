@@ -11,53 +11,9 @@
 use std::collections::BTreeMap;
 
 use kore_model::NodeId;
-use serde::{Deserialize, Serialize};
 
-use super::{LogId, Membership};
-use crate::{Epoch, Incarnation};
-
-/// Identifies a round. A response that echoes it was made after that round began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RoundId {
-    pub incarnation: Incarnation,
-    number: u64,
-}
-
-/// A replica's answer to a peer that is on probation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RecoveryResponse {
-    pub(super) round: RoundId,
-    pub(super) incarnation: Incarnation,
-    pub(super) term: u64,
-    /// Whether the sender is past the first stage of probation, and so has voted in no term that it
-    /// has forgotten.
-    pub(super) knows_its_term: bool,
-    pub(super) last_log_id: LogId,
-    /// The version of the sender's map. A newer map may name replicas that we do not know to ask.
-    pub(super) map_version: u64,
-    /// Whether the sender's log is known to lack what it once held, should the sender be a voter.
-    pub(super) incomplete: bool,
-    /// Whether the sender's disk is known to be damaged or old, and its replica has yet to catch up.
-    pub(super) has_lost_data: bool,
-    /// Whether the sender could be elected with its log, at least once its disk is trusted.
-    pub(super) could_lead: bool,
-    /// The last entry that the sender has applied, and its membership at that entry.
-    pub(super) applied: LogId,
-    pub(super) membership: Box<Membership>,
-    /// That membership has not changed since this entry.
-    pub(super) membership_since: LogId,
-    /// The last of the asker's earlier incarnations that the sender's process has heard.
-    pub(super) met: Option<Incarnation>,
-    /// Whether the sender leads, no change of membership is under way, and no removed voter could
-    /// still be elected.
-    pub(super) is_stable_leader: bool,
-    /// The number of the group's last move that the sender knows to be finished, whatever its map
-    /// says.
-    pub(super) arrival: Option<u32>,
-    /// The holders by the sender's map. The sender's driver adds the epoch that it has accepted of
-    /// each, and the asker's saves those before it passes the response on.
-    pub holders: Box<[(NodeId, Option<Epoch>)]>,
-}
+use crate::Incarnation;
+use crate::message::{RecoveryResponse, RoundId};
 
 /// The current round: which peers were asked, and what they have answered.
 #[derive(Debug)]
@@ -135,6 +91,7 @@ impl RecoveryRound {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::record::{LogId, Membership};
 
     const VOTERS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 

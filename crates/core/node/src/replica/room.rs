@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use kore_model::{LogIndex, NodeId, Offset, StreamId};
 use raft::eraftpb::{self, MessageType};
-use serde::{Deserialize, Serialize};
 
 use super::election::CHECK_TICKS;
-use super::{LogId, Message, RaftGroup, node_id};
+use super::{RaftGroup, node_id};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::memory::MemoryBudget;
+use crate::message::{Message, OFFER, Room, StateSummary};
 
 /// How long a partition stays in its node's pressure reports once its leader has ceased to need it.
 const NEEDED_TTL: Duration = Duration::from_millis(500);
@@ -28,29 +28,6 @@ const NEEDED_TTL: Duration = Duration::from_millis(500);
 const FEW_ENTRIES: u64 = 32;
 const FEW_ENTRIES_BYTES: usize = 8 << 10;
 
-/// Marks a snapshot that its receiver can do without, because the leader may still have the entries.
-pub(super) const OFFER: &[u8] = b"offer";
-
-/// How a replica stands with its node's limits. It is sent apart from the eligibility, because a
-/// replica that has restarted is on probation for as long as it is behind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Room {
-    BelowLimits,
-    /// The node is at a limit, but the replica catches up all the same.
-    PastLimit,
-    /// It takes no old entries.
-    Held,
-}
-
-/// What a leader's state has freed, for a follower that may have no room for the entries.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StateSummary {
-    term: u64,
-    pub applied: LogId,
-    pub bytes: usize,
-    pub start_offsets: Vec<(StreamId, Offset)>,
-}
-
 impl RaftGroup {
     /// Whether to take `bytes` of entries from a leader whose commit index is `commit`.
     ///
@@ -58,7 +35,7 @@ impl RaftGroup {
     /// refuses new data. They are then deletes and elections.
     pub fn admit_entries(&mut self, commit: LogIndex, bytes: usize, cx: &Context) -> bool {
         let has_kept_up = !self.is_behind(commit);
-        let fits = has_kept_up || cx.state.memory.may_spend(self.memory_room(0, cx));
+        let fits = has_kept_up || cx.state.limits.memory.may_spend(self.memory_room(0, cx));
         let lacks_little =
             commit.0 <= self.last_log_id().index + FEW_ENTRIES && bytes <= FEW_ENTRIES_BYTES;
         self.has_refused_entries = !fits && (self.has_refused_entries || !lacks_little);
@@ -75,8 +52,10 @@ impl RaftGroup {
     /// Whether the node is at its disk limit, and this replica may not pass it. It may if its leader
     /// needs it, the group refuses new data, and the file system has room.
     pub fn is_held_by_disk_limit(&self, cx: &Context) -> bool {
-        cx.state.is_at_disk_limit
-            && !(self.is_needed && !cx.state.is_disk_full && cx.limiting_node(self.group).is_some())
+        cx.state.limits.is_at_disk_limit
+            && !(self.is_needed
+                && !cx.state.limits.is_disk_full
+                && cx.limiting_node(self.group).is_some())
     }
 
     /// Has the partition's new data refused if our leader needs us at the disk limit, or on a full disk.
@@ -84,7 +63,7 @@ impl RaftGroup {
     /// third replica may be restoring, or be cut off from the leader alone. Call it every Raft tick.
     pub fn report_if_needed(&self, cx: &mut Context) {
         let is_led = self.leader().is_some() && !self.is_leader();
-        if (cx.state.is_at_disk_limit || cx.state.is_disk_full)
+        if (cx.state.limits.is_at_disk_limit || cx.state.limits.is_disk_full)
             && self.is_needed
             && let Some(partition) = self.group.partition().filter(|_| is_led)
         {
@@ -95,7 +74,7 @@ impl RaftGroup {
 
     /// The bytes of memory that catching up may take, if it then frees `replaced`.
     pub fn memory_room(&self, replaced: usize, cx: &Context) -> usize {
-        self.room_in(&cx.state.memory, replaced)
+        self.room_in(&cx.state.limits.memory, replaced)
     }
 
     /// The same for any budget.
@@ -109,7 +88,7 @@ impl RaftGroup {
             self.is_held_by_disk_limit(cx)
                 || (self.has_refused_entries && self.memory_room(0, cx) == 0)
         };
-        if !cx.state.is_at_disk_limit && cx.state.memory.room(0) > 0 {
+        if !cx.state.limits.is_at_disk_limit && cx.state.limits.memory.room(0) > 0 {
             Room::BelowLimits
         } else if self.group.partition().is_some() && is_held() {
             Room::Held

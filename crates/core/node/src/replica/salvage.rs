@@ -4,7 +4,7 @@
 //! is a piece of some leader's log. By Raft's Log Matching property, it continues any log that has
 //! one of its entries, on this node or another. Only a [rebuild](super::rebuild) uses that.
 
-use super::{LogEntry, LogId};
+use crate::record::{LogEntry, LogId};
 use crate::wal::WalRecord;
 
 /// About how many bytes of entries are handed out at a time.

@@ -18,12 +18,11 @@ use bytes::Bytes;
 use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 use raft::ProgressState;
-use raft::eraftpb::{MessageType, Snapshot};
-use serde::{Deserialize, Serialize};
+use raft::eraftpb::MessageType;
 
-use super::term_history::TermHistory;
-use super::{LogId, Membership, RaftGroup, TruncationPoint, raft_internals};
+use super::{RaftGroup, raft_internals};
 use crate::context::Context;
+use crate::record::{LogId, SnapshotMeta, TruncationPoint};
 use crate::wal::ChunkId;
 
 /// A restoring peer delays snapshots for other voters only while it answers within this time.
@@ -37,34 +36,6 @@ const RESTORING_WAIT_MAX: Duration = Duration::from_secs(20);
 pub(super) struct RestoringPeer {
     pub since: Instant,
     pub last_heard: Instant,
-}
-
-/// A snapshot without its data. Together with a checkpoint, it stands for the entries up to
-/// `applied`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SnapshotMeta {
-    pub applied: LogId,
-    pub(super) term_history: TermHistory,
-    pub(super) membership: Membership,
-    /// The control group's whole state, which is small. A partition leaves this empty.
-    pub(super) state: Bytes,
-}
-
-impl From<SnapshotMeta> for Snapshot {
-    fn from(meta: SnapshotMeta) -> Self {
-        let mut snapshot = Self::default();
-        let metadata = snapshot.mut_metadata();
-        (metadata.index, metadata.term) = (meta.applied.index, meta.applied.term);
-        metadata.set_conf_state((&meta.membership).into());
-        snapshot.data = postcard::to_stdvec(&meta).expect("memory has no limit").into();
-        snapshot
-    }
-}
-
-impl From<&Snapshot> for SnapshotMeta {
-    fn from(snapshot: &Snapshot) -> Self {
-        postcard::from_bytes(&snapshot.data).expect("it was made from a SnapshotMeta")
-    }
 }
 
 impl RaftGroup {

@@ -10,41 +10,18 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use kore_model::{LogIndex, NodeId};
+use kore_model::LogIndex;
 use kore_partition::rare;
 use raft::eraftpb::HardState;
-use serde::{Deserialize, Serialize};
 
-use super::term_history::TermHistory;
-use super::{LogEntry, LogId, Membership, RaftGroup, SnapshotMeta};
+use super::RaftGroup;
 use crate::WalPosition;
 use crate::context::Context;
+use crate::record::{LogEntry, LogId, TruncationPoint};
 use crate::wal::{ChunkId, REWRITE_AGE, WalLocation, WalRecord};
 
 /// Entries that a checkpoint covers are kept for lagging followers until they reach this age.
 const RETAIN_AGE_MAX: f64 = 0.75;
-
-/// A WAL record from which a group's log can be replayed with nothing before it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct TruncationPoint {
-    /// The log need no longer keep the entries up to this one.
-    pub(super) base: LogId,
-    /// Whether our entries after `base` are void too, because a snapshot replaces them or they are
-    /// about to be written again.
-    pub(super) discards_suffix: bool,
-    pub(super) meta: SnapshotMeta,
-}
-
-impl TruncationPoint {
-    /// Starts the log of a group that was restored from a backup.
-    pub fn of_new_log(base: LogId, voters: &[NodeId], state: Bytes) -> Self {
-        let (mut term_history, membership) = (TermHistory::default(), Membership::of(voters));
-        term_history.note(base);
-        let meta = SnapshotMeta { applied: base, term_history, membership, state };
-        Self { base, discards_suffix: true, meta }
-    }
-}
 
 impl RaftGroup {
     /// The index that the group's checkpoint on this disk reaches.

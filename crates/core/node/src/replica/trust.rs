@@ -7,10 +7,11 @@
 
 use kore_model::NodeId;
 
+use super::RaftGroup;
 use super::probation::Probation;
-use super::{LogId, RaftGroup};
 use crate::DiskState;
 use crate::context::Context;
+use crate::record::LogId;
 
 /// A peer that has not responded for this many Raft ticks, which is two seconds, is taken to be away.
 pub(crate) const AWAY_TICKS: usize = 40;
@@ -22,7 +23,7 @@ impl RaftGroup {
         // A newcomer has no log from which to learn the membership, so it knows that only if the
         // group has never moved.
         let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
-        let is_trusted = cx.state.is_disk_trusted
+        let is_trusted = cx.state.disk.is_trusted
             && !(probation.is_newcomer && has_moved)
             && self.last_log_id() >= self.raft.store().least_floor
             && self.unheard_later_voters(probation, cx).is_empty();
@@ -57,8 +58,8 @@ impl RaftGroup {
     fn awaits_running_peer(&self, probation: &mut Probation, cx: &Context) -> bool {
         let since = *probation.trusted_at.get_or_insert(self.election.ticks);
         let is_awaited = |node: &NodeId| {
-            cx.state.met.contains_key(node)
-                && !cx.state.silent_peers.contains(node)
+            cx.state.disk.met.contains_key(node)
+                && !cx.state.health.silent_peers.contains(node)
                 && !probation.recovery.latest.contains_key(node)
         };
         cx.state.config.disk != DiskState::New

@@ -15,7 +15,8 @@ use kore_model::{EventsChange, LogIndex, NO_EPOCH, Offset, StreamId, Term};
 use kore_partition::{ApplyOutput, Partition, epoch, first_term};
 
 use super::entry;
-use crate::replica::{EpochGap, LogEntry, LogId, RaftGroup};
+use crate::record::{EpochGap, LogEntry, LogId};
+use crate::replica::RaftGroup;
 use crate::{Corrupt, Effect};
 
 /// A partition's state, with the committed entries that cannot be applied to it yet.

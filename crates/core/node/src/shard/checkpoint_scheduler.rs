@@ -162,7 +162,7 @@ impl CheckpointScheduler {
             && !partition.is_unloaded()
             && self.is_wasteful(partition)
             && self.retry_at.is_none();
-        self.is_too_large_for_peer && !cx.state.is_disk_full
+        self.is_too_large_for_peer && !cx.state.limits.is_disk_full
     }
 
     fn has_whole_file(&self) -> bool {
@@ -195,8 +195,8 @@ impl CheckpointScheduler {
     fn is_pinned(&self, cx: &Context) -> bool {
         let is_fetched = cx.now.instant < self.fetched_until && !cx.is_near_disk_limit();
         let is_kept = cx.now.instant < self.kept_until
-            && !cx.state.is_at_disk_limit
-            && cx.state.rewrite_room != RewriteRoom::Lacking;
+            && !cx.state.limits.is_at_disk_limit
+            && cx.state.limits.rewrite_room != RewriteRoom::Lacking;
         is_fetched || is_kept || cx.now.instant < self.pinned_until || self.cut.is_some()
     }
 

@@ -6,13 +6,12 @@ use kore_partition::rare;
 
 use super::applier::Applier;
 use super::partition_replica::PartitionReplica;
-use super::snapshot_transfer::{
-    CHUNK_SLICES_MAX, SnapshotTransfer, TransferCursor, TransferMessage, TransferThrottle,
-};
+use super::snapshot_transfer::{CHUNK_SLICES_MAX, SnapshotTransfer, TransferThrottle};
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::memory::MemoryBudget;
-use crate::replica::{LogId, SnapshotMeta, StateSummary};
+use crate::message::{StateSummary, TransferCursor, TransferMessage};
+use crate::record::{LogId, SnapshotMeta};
 use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 
 /// How many more checkpoints and snapshot transfers a shard may start. They are limited because
@@ -82,7 +81,7 @@ impl PartitionReplica {
         // An offer may arrive just as we pass the limit for a leader that needs us. Its entries are
         // then far quicker.
         let must_free_disk =
-            self.raft.is_held_by_disk_limit(cx) || is_offer && cx.state.is_at_disk_limit;
+            self.raft.is_held_by_disk_limit(cx) || is_offer && cx.state.limits.is_at_disk_limit;
         self.has_memory_for_state(bytes, cx)
             && (!must_free_disk || self.exceeds_by_a_tenth(bytes, cx))
     }
@@ -96,7 +95,7 @@ impl PartitionReplica {
     pub fn memory_once_unloaded(&self, cx: &Context) -> MemoryBudget {
         let partition = &self.applier.partition;
         let freed = if partition.is_unloaded() { 0 } else { partition.memory_bytes() };
-        cx.state.memory.with_more_in_machine(freed)
+        cx.state.limits.memory.with_more_in_machine(freed)
     }
 
     fn exceeds_by_a_tenth(&self, bytes: usize, cx: &Context) -> bool {
@@ -106,7 +105,7 @@ impl PartitionReplica {
 
     /// Frees what our leader has freed, as far as that needs no entry, if we are at the disk limit.
     pub fn receive_summary(&mut self, from: NodeId, summary: &StateSummary, cx: &mut Context) {
-        if !cx.state.is_at_disk_limit || !self.raft.is_from_leader(from, summary) {
+        if !cx.state.limits.is_at_disk_limit || !self.raft.is_from_leader(from, summary) {
             return;
         }
         let partition = &self.applier.partition;
@@ -204,7 +203,7 @@ impl PartitionReplica {
 
     pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
         let entry = self.transfer.as_ref().and_then(|_| self.entry_to_fetch());
-        let room = entry.map_or(0, |_| self.room_for_transfer(&cx.state.memory));
+        let room = entry.map_or(0, |_| self.room_for_transfer(&cx.state.limits.memory));
         if let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) {
             transfer.request_next_chunk(entry, self.raft.leader(), room, throttle, cx);
         }
@@ -315,7 +314,7 @@ impl PartitionReplica {
         if is_applied && !is_saved {
             self.checkpoints.make_due();
         }
-        let cannot_save = !is_saved && (cx.state.is_disk_full || cx.is_disk_hung());
+        let cannot_save = !is_saved && (cx.state.limits.is_disk_full || cx.is_disk_hung());
         // Without a leader we get no more entries, as when the group has removed us.
         let is_behind = !is_applied && (from.is_none() || self.raft.leader().is_none());
         let answer = if let Some(position) = stale {

@@ -17,7 +17,7 @@ use kore_partition::{EntryBuilder, Partition, PartitionCommand, epoch, first_ter
 
 use super::partition_replica::PartitionReplica;
 use crate::context::Context;
-use crate::replica::LogId;
+use crate::record::LogId;
 
 /// The longest that a backup may hold up a partition's writes.
 const PAUSE_MAX: Duration = Duration::from_secs(2);

@@ -8,7 +8,7 @@ use kore_partition::{
     ApplyOutput, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
 };
 
-use crate::replica::LogEntry;
+use crate::record::LogEntry;
 use crate::{Corrupt, Effect};
 
 /// An entry is closed once it is this large, to keep messages modest.

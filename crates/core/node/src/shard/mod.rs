@@ -62,15 +62,14 @@ pub use self::migration::Migration;
 use self::partition_replica::{LeaderInput, PartitionReplica};
 use self::replica_table::{PartitionSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
-pub(crate) use self::scans::ScanBudget;
-pub(crate) use self::snapshot_steps::SnapshotJob;
-pub(crate) use self::snapshot_transfer::TransferMessage;
 use self::snapshot_transfer::TransferThrottle;
 use crate::context::{Context, Interval, WorkerState};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
-use crate::replica::{self, LogEntry, LogStorage, RAFT_TICK, Salvage};
+use crate::message;
+use crate::record::LogEntry;
+use crate::replica::{LogStorage, RAFT_TICK, Salvage};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Corrupt, Effect, Envelope, Input, Job, WalPosition, WorkerId, WorkerStatus};
 
@@ -223,7 +222,7 @@ impl Shard {
                         self.replicas.get(id).and_then(|replica| replica.raft.report_term(cx));
                     // A slow node does not answer, so that clients ask other followers or fall back
                     // on the leader's ReadIndex.
-                    let report = report.filter(|_| !cx.state.slow_nodes.contains(&cx.id()));
+                    let report = report.filter(|_| !cx.state.health.slow_nodes.contains(&cx.id()));
                     return match report {
                         Some(report) => cx.reply(caller, Response::Term(report.into())),
                         None => {
@@ -292,7 +291,7 @@ impl Shard {
                 let present = self.replicas.iter().map(|replica| replica.status(cx));
                 let replicas =
                     present.chain(self.migrating.values().map(|it| it.status.clone())).collect();
-                let status = WorkerStatus::new(replicas, cx);
+                let status = cx.status(replicas);
                 cx.effects.push(Effect::Status { caller, status });
             }
             Input::Rebuild(order) => {
@@ -402,7 +401,7 @@ impl Shard {
             return cx.send_to_shards(&LocalMessage::Elected(partition, from));
         }
         // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
-        if let PeerMessage::Replica(replica::Message::ReadIndex(request)) = body {
+        if let PeerMessage::Replica(message::Message::ReadIndex(request)) = body {
             let replica = group.partition().and_then(|id| self.replicas.get(id));
             if let Some(replica) = replica {
                 replica.raft.answer_read_index(from, request, cx);
@@ -411,10 +410,10 @@ impl Shard {
         }
         let Some(replica) = group.partition().and_then(|id| self.replicas.mark_ready(id)) else {
             let is_kept = group.partition().is_some_and(|id| self.recovered.contains_key(&id));
-            if let PeerMessage::Replica(replica::Message::RecoveryRequest(_)) = body
+            if let PeerMessage::Replica(message::Message::RecoveryRequest(_)) = body
                 && !(is_kept || cx.holds(group))
             {
-                cx.send(from, group, replica::Message::NoReplica(cx.state.map.version).into());
+                cx.send(from, group, message::Message::NoReplica(cx.state.map.version).into());
             }
             return;
         };
@@ -589,7 +588,7 @@ impl Shard {
             }
             (false, PartitionSlot::Vacant) if recovered.is_none() => {}
             // The map may be from before the partition came here, and ours may be its last copy.
-            (false, PartitionSlot::Vacant) if cx.state.may_have_lost_map => {
+            (false, PartitionSlot::Vacant) if cx.state.disk.may_have_lost_map => {
                 rare!("a damaged node kept a partition that its map lacked");
                 self.recovered.extend(recovered.map(|it| (id, it)));
             }

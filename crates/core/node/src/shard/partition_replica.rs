@@ -22,7 +22,9 @@ use super::unloading::OwnFileRead;
 use crate::context::{Context, Interval};
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
-use crate::replica::{self, LogId, RAFT_TICK, RaftGroup};
+use crate::message;
+use crate::record::LogId;
+use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::{Caller, Effect, LocalReplicaStatus};
 
 /// Inputs that arrive during an election or a leadership transfer are held: at most this many, and
@@ -114,7 +116,7 @@ impl PartitionReplica {
     pub fn receive(
         &mut self,
         from: NodeId,
-        message: replica::Message,
+        message: message::Message,
         permits: &mut CheckpointPermits,
         cx: &mut Context,
     ) {
@@ -122,10 +124,10 @@ impl PartitionReplica {
         if self.raft.check_divergence(&message) {
             return;
         }
-        if let replica::Message::History(history) = &message {
+        if let message::Message::History(history) = &message {
             return self.applier.lend_events(history, cx.effects);
         }
-        if let replica::Message::Summary(summary) = &message {
+        if let message::Message::Summary(summary) = &message {
             return self.receive_summary(from, summary, cx);
         }
         if let Some((snapshot, bytes)) = message.snapshot().zip(message.snapshot_bytes()) {
@@ -147,7 +149,7 @@ impl PartitionReplica {
         };
         if !must_wait {
             if message.append_commit().is_some_and(|commit| self.raft.is_behind(commit)) {
-                cx.state.memory.spend(message.entry_bytes());
+                cx.state.limits.memory.spend(message.entry_bytes());
             }
             self.raft.receive(from, message, cx);
         }

@@ -37,7 +37,7 @@ struct Account {
 impl ReceiptAllowance {
     /// Whether there is room for the outcome of a batch that is not refused for adding data.
     pub fn admit(&mut self, plan: &BatchPlan, partition: &Partition, cx: &Context) -> bool {
-        if cx.state.near_limit.is_empty() {
+        if cx.state.limits.near_limit.is_empty() {
             self.0 = None;
             return true;
         }

@@ -26,8 +26,6 @@ use crate::context::Context;
 use crate::job::ReadQuery;
 use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 
-/// A shard does [`Partition::SCAN_STEPS_MAX`] steps in this time, and at most one page more.
-const BUDGET_PERIOD: Duration = Duration::from_millis(5);
 /// What even an empty page counts for.
 const PAGE_STEPS: usize = 16;
 /// A table's ordered index is freed once it has not been scanned for this long.
@@ -55,13 +53,6 @@ pub(super) struct PendingScan {
     waits_since: Option<Instant>,
     /// Whether the present [`Drain`] is for it.
     is_draining: bool,
-}
-
-/// The steps that a shard's scans have taken lately.
-#[derive(Debug, Default)]
-pub(crate) struct ScanBudget {
-    since: Instant,
-    spent: usize,
 }
 
 /// What one replica keeps for scans.
@@ -108,19 +99,6 @@ impl PendingScan {
         if self.basis != partition.time_basis() || !self.time.is_settled() || !time.is_settled() {
             (self.time, self.basis) = (time, partition.time_basis());
         }
-    }
-}
-
-impl ScanBudget {
-    pub(super) fn spend(&mut self, steps: usize) {
-        self.spent += steps;
-    }
-
-    pub(super) fn has_room(&mut self, now: Instant) -> bool {
-        if now - self.since >= BUDGET_PERIOD {
-            *self = Self { since: now, spent: 0 };
-        }
-        self.spent < Partition::SCAN_STEPS_MAX
     }
 }
 
@@ -238,7 +216,7 @@ impl Scanner {
             }
             let is_gone = partition.release_scan_index(table);
             // Freeing a key is much cheaper than indexing it.
-            cx.state.scan_budget.spent += Partition::SCAN_STEPS_MAX / 8;
+            cx.state.scan_budget.spend(Partition::SCAN_STEPS_MAX / 8);
             !is_gone
         });
     }

@@ -15,7 +15,7 @@ use kore_partition::{EpochStart, Partition, rare};
 
 use super::applier::Applier;
 use crate::Effect;
-use crate::replica::{EpochGap, LogId, TermHistory};
+use crate::record::{EpochGap, LogId, TermHistory};
 
 impl Applier {
     /// Replaces a state that has diverged at `gap` with an empty one. Returns whether the stored

@@ -10,33 +10,18 @@
 
 use std::time::Duration;
 
-use kore_control::ClusterMap;
-use kore_model::{
-    Instant, LogEnd, NotAttempted, Response, SnapshotAnswer, SnapshotId, SnapshotReport,
-    SnapshotRequest, SnapshotStep, limits,
-};
-use kore_partition::{ApplyPosition, EntryBuilder, PartitionCommand, SnapshotCommand};
+use kore_model::{Instant, NotAttempted, Response, SnapshotAnswer, SnapshotId, SnapshotReport};
+use kore_partition::{EntryBuilder, PartitionCommand, SnapshotCommand};
 
 use super::leader_state::BUSY;
 use super::partition_replica::PartitionReplica;
 use crate::Caller;
 use crate::context::Context;
-use crate::snapshot_cut::{PAUSE_MAX, rest_after};
+use crate::snapshot_cut::rest_after;
+use crate::snapshot_job::SnapshotJob;
 
 /// The most steps that may wait for their entries.
 const WAITING_MAX: usize = 256;
-
-/// A [`SnapshotStep`] with its tables' names resolved.
-#[derive(Debug)]
-pub(crate) enum SnapshotJob {
-    Pause(SnapshotId, Duration),
-    Resume(SnapshotId),
-    /// Logs a Take, if the log still ends there.
-    Take(SnapshotId, LogEnd, SnapshotCommand),
-    Log(SnapshotCommand),
-    /// It names a table that does not exist.
-    Nothing,
-}
 
 /// A leader's pause, and the steps that wait for their entries to be applied.
 #[derive(Debug, Default)]
@@ -60,39 +45,6 @@ struct WaitingStep {
     deadline: Instant,
     command: SnapshotCommand,
     is_proposed: bool,
-}
-
-impl SnapshotJob {
-    /// A table that has been dropped is left out, so that it fails only its own readers.
-    pub fn new(map: &ClusterMap, SnapshotRequest { id, step, .. }: &SnapshotRequest) -> Self {
-        let table = |name| map.catalog.table(name).ok();
-        match step {
-            SnapshotStep::Pause(span) => Self::Pause(*id, PAUSE_MAX.min(*span)),
-            SnapshotStep::Resume => Self::Resume(*id),
-            SnapshotStep::Take { after, tables } => {
-                let tables =
-                    tables.iter().take(limits::SNAPSHOT_TABLES).filter_map(|(name, lease)| {
-                        Some((table(name)?, limits::SNAPSHOT_LEASE_MAX.min(*lease)))
-                    });
-                Self::Take(*id, *after, SnapshotCommand::Take(*id, tables.collect()))
-            }
-            SnapshotStep::Settle { committed } => {
-                let positions = committed.iter().copied().map(ApplyPosition).collect();
-                Self::Log(SnapshotCommand::Settle(*id, positions))
-            }
-            SnapshotStep::Renew(name) => {
-                table(name).map_or(Self::Nothing, |it| Self::Log(SnapshotCommand::Renew(*id, it)))
-            }
-        }
-    }
-
-    /// Roughly the memory that it takes, besides its own size.
-    pub fn bytes(&self) -> usize {
-        match self {
-            Self::Log(SnapshotCommand::Settle(_, positions)) => size_of_val(&**positions),
-            _ => 0,
-        }
-    }
 }
 
 impl SnapshotSteps {

@@ -18,16 +18,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kore_model::{Instant, LogIndex, NodeId, PartitionId};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
+use crate::CheckpointCursor;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
-use crate::replica::LogId;
-use crate::{CheckpointCursor, Incarnation};
+use crate::message::{TransferCursor, TransferMessage};
+use crate::record::LogId;
 
 /// A request that has had no answer for this long is sent again.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
@@ -52,44 +51,6 @@ const STUCK_AFTER_TRIES: usize = 2;
 const MEMORY_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
 /// How far a pass may fall behind half of the last one's rate, and still have its file kept.
 const KEEP_SLACK: Duration = Duration::from_secs(5);
-
-/// A receiver's request for a chunk, or one of the sender's answers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum TransferMessage {
-    /// Asks for the chunk at `from`, or else the first chunk, of a checkpoint that includes the
-    /// committed entry `min_entry`.
-    Fetch {
-        min_entry: LogId,
-        from: Option<TransferCursor>,
-        /// The size of the chunk, in slices of a checkpoint.
-        slices: usize,
-        /// The bytes of memory that the receiver has for the state.
-        room: usize,
-        /// Whether to keep the file even near the disk limit, and have new data refused instead.
-        must_keep: bool,
-    },
-    Chunk {
-        from: Option<TransferCursor>,
-        blocks: Vec<Bytes>,
-        next: TransferCursor,
-    },
-    /// The sender is still writing the checkpoint.
-    NotReady,
-    /// The sender has replaced its file, so the receiver must start again.
-    FileReplaced(TransferCursor),
-    /// The sender's own state does not include that entry, or its disk cannot save it.
-    Behind,
-    /// The sender's state needs more memory than the receiver has.
-    TooLarge,
-}
-
-/// A position in the sender's checkpoint file. It names the incarnation, because a restarted sender
-/// may have another disk, on which the same cursor means something else.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TransferCursor {
-    pub incarnation: Incarnation,
-    pub cursor: CheckpointCursor,
-}
 
 /// The receiver's side of one transfer, with the state that it has loaded so far.
 pub(super) struct SnapshotTransfer {
@@ -230,7 +191,8 @@ impl SnapshotTransfer {
         {
             self.earned = self.earned.max(self.chunk_slices * cx.state.config.slice_bytes);
         }
-        if (now < throttle.clear_at && self.earned == 0) || !cx.state.memory.may_spend(room) {
+        if (now < throttle.clear_at && self.earned == 0) || !cx.state.limits.memory.may_spend(room)
+        {
             // We are the ones holding back, so the sender's silence does not count against it.
             (self.last_progress, self.last_heard) = (now, now);
             return;
@@ -294,7 +256,7 @@ impl SnapshotTransfer {
                 (self.last_progress, self.last_heard) = (now, now);
                 (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
                 for block in blocks {
-                    cx.state.memory.spend(block.len());
+                    cx.state.limits.memory.spend(block.len());
                     self.fetched += block.len();
                     self.gained += block.len() as isize;
                     throttle.charge(block.len().saturating_sub(self.earned), cx);

@@ -12,7 +12,8 @@ use kore_partition::{Partition, rare};
 
 use super::RecoveredPartition;
 use crate::context::WorkerState;
-use crate::replica::{LogEntry, LogStorage};
+use crate::record::LogEntry;
+use crate::replica::LogStorage;
 use crate::{Corrupt, Effect};
 
 impl RecoveredPartition {

@@ -117,7 +117,7 @@ impl PartitionReplica {
     fn needs_unloading(&self, cx: &Context) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory())
             && self.room_to_replace(&self.memory_once_unloaded(cx), false)
-                > self.room_for_transfer(&cx.state.memory)
+                > self.room_for_transfer(&cx.state.limits.memory)
     }
 
     fn read_own_file(&mut self, read: OwnFileRead, cx: &mut Context) {

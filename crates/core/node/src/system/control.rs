@@ -17,7 +17,8 @@ use rand::Rng;
 use super::map_log::MapLog;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
-use crate::replica::{LogEntry, LogStorage, RaftGroup, Salvage};
+use crate::record::LogEntry;
+use crate::replica::{LogStorage, RaftGroup, Salvage};
 use crate::stored::{decode_control_state, decode_proposal, encode_control_state, encode_proposal};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
@@ -433,7 +434,7 @@ mod tests {
     use super::*;
     use crate::WorkerId;
     use crate::fixture::{NOW, worker_state};
-    use crate::replica::{LogId, TruncationPoint};
+    use crate::record::{LogId, TruncationPoint};
 
     const OLD_TERM: Term = Term(2);
     /// The index of the lost log's truncation point.

@@ -53,7 +53,7 @@ impl FailureDetector {
     pub fn hear(&mut self, from: NodeId, cx: &mut Context) {
         let peer = self.peers.entry(from).or_default();
         let quiet_ticks = std::mem::take(&mut peer.quiet_ticks);
-        if cx.state.silent_peers.contains(&from) {
+        if cx.state.health.silent_peers.contains(&from) {
             if quiet_ticks < FALSE_ALARM_TICKS {
                 peer.ignored_until = cx.now.instant + FALSE_ALARM_BACKOFF;
             }

@@ -22,27 +22,17 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Instant, LogIndex, NodeId, Term};
-use serde::{Deserialize, Serialize};
 
 use super::announce;
+use crate::Effect;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
+use crate::message::MapQuestion;
 use crate::replica::RaftGroup;
-use crate::{Effect, Incarnation};
 
 /// A node that has had no answer for this long asks the followers to relay its questions.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
-
-/// Identifies one question. The answer echoes it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct MapQuestion {
-    incarnation: Incarnation,
-    /// It was asked no earlier than this, by the asker's clock.
-    asked: Instant,
-    /// Whether a follower should ask the leader in its turn, and pass the answer on.
-    wants_relay: bool,
-}
 
 /// Both sides of the exchange: that of the node that asks, and that of the control group's leader.
 #[derive(Debug, Default)]
@@ -117,7 +107,7 @@ impl MapCheck {
         let ours = cx.state.map.version;
         if let Some((as_of, _)) = self.answer.take_if(|&mut (_, version)| version <= ours) {
             cx.effects.push(Effect::MapCurrent { as_of });
-            if !cx.state.is_map_checked {
+            if !cx.state.disk.is_map_checked {
                 announce(LocalMessage::MapChecked, cx);
             }
         }

@@ -17,35 +17,15 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_partition::rare;
-use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
+use crate::message::{MapChanges, MapDigest};
 
 /// This is about the size of the map of 1,000 nodes, and holds all their joins.
 const BYTES_MAX: usize = 128 << 10;
 /// The shortest time between two relays, so that a burst of changes travels in a few messages.
 const RELAY_PERIOD: Duration = Duration::from_millis(100);
-
-/// A checksum of a whole map, which tells two maps of one version apart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MapDigest(u64);
-
-impl MapDigest {
-    pub fn of(map: &ClusterMap) -> Self {
-        let encoded = postcard::to_stdvec(map).expect("memory has no limit");
-        Self(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &encoded))
-    }
-}
-
-/// Consecutive changes to the map, of which the first applies to the version `after`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct MapChanges {
-    after: u64,
-    proposals: Vec<MetadataProposal>,
-    /// The digest of the map that the last change produces.
-    result: MapDigest,
-}
 
 /// The latest consecutive changes that this node has applied. It is not kept on disk.
 #[derive(Debug, Default)]

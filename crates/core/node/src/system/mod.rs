@@ -14,7 +14,6 @@ mod control;
 mod failure_detector;
 mod map_check;
 mod map_log;
-mod mark;
 mod neighbours;
 mod pressure;
 mod previous_incarnation;
@@ -34,16 +33,10 @@ use self::clock::NodeClock;
 use self::control::ControlReplica;
 use self::failure_detector::FailureDetector;
 use self::map_check::MapCheck;
-pub(crate) use self::map_check::MapQuestion;
-pub(crate) use self::map_log::MapChanges;
 use self::map_log::MapLog;
-pub(crate) use self::mark::{MarkScope, StopRecord, WalMark};
 use self::neighbours::Neighbours;
-pub(crate) use self::neighbours::NodeHeartbeat;
-pub(crate) use self::pressure::Pressure;
 use self::pressure::PressureReports;
-pub(crate) use self::previous_incarnation::{DiskEvidence, returned_groups};
-use self::previous_incarnation::{PreviousIncarnation, gained_groups};
+use self::previous_incarnation::PreviousIncarnation;
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
 use self::trust::TrustCommand;
@@ -51,7 +44,10 @@ use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
+use crate::message::NodeHeartbeat;
+use crate::record::{MarkScope, WalMark};
 use crate::replica::{RAFT_TICK, RaftGroup};
+use crate::state::{gained_groups, returned_groups};
 use crate::stored::{decode_map, encode_map};
 use crate::wal::{REWRITE_AGE, WalLocation, WalRecord};
 use crate::{Corrupt, DiskState, Effect, Input, LocalEnvelope, NodeConfig, WorkerStatus};
@@ -277,7 +273,7 @@ impl SystemWorker {
                     silent_peers,
                     slowness,
                     synced_map_version,
-                    ..WorkerStatus::new(replicas, cx)
+                    ..cx.status(replicas)
                 };
                 cx.effects.push(Effect::Status { caller, status });
             }
@@ -351,7 +347,7 @@ impl SystemWorker {
             });
             self.on_probation.extend(gained_groups(cx.id(), Some(&cx.state.map), map));
             // The mark comes before the map is installed.
-            cx.state.returned.extend(returned_groups(self.node, &cx.state.map, map));
+            cx.state.disk.returned.extend(returned_groups(self.node, &cx.state.map, map));
         }
         if let Some(proven) = self.control.replica.as_mut().and_then(|it| it.take_proven(cx)) {
             self.note_probation_ended(&[proven]);
@@ -469,7 +465,7 @@ impl SystemWorker {
         self.neighbours.compare_maps(&heartbeat, self.map_log.digest(), cx);
         self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(cx), cx.now.instant);
         let incarnation = heartbeat.incarnation();
-        if cx.state.met.get(&from).is_none_or(|&[latest, _]| latest != incarnation) {
+        if cx.state.disk.met.get(&from).is_none_or(|&[latest, _]| latest != incarnation) {
             announce(LocalMessage::Met(from, incarnation), cx);
         }
     }
@@ -501,7 +497,7 @@ impl SystemWorker {
             self.release_log(cx);
             self.pressure.tick(cx);
             let is_unreachable = self.neighbours.is_unreachable(cx.now.instant);
-            if is_unreachable != cx.state.is_unreachable {
+            if is_unreachable != cx.state.health.is_unreachable {
                 announce(LocalMessage::Unreachable(is_unreachable), cx);
             }
         }
@@ -515,7 +511,7 @@ impl SystemWorker {
         self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
         let ourselves = self.slow_node.slowness().map(|_| cx.id());
         let slow: Vec<_> = self.slow_node.demoted_peers().chain(ourselves).collect();
-        if slow != cx.state.slow_nodes {
+        if slow != cx.state.health.slow_nodes {
             cx.effects.push(Effect::SlowNodes(slow.clone()));
             announce(LocalMessage::SlowNodes(slow), cx);
         }
@@ -548,14 +544,15 @@ impl SystemWorker {
     /// What the next incarnation must know of the replicas that are on probation. Until this one
     /// has met a peer, its disk is as complete as it found it.
     fn mark_scope(&self, cx: &Context) -> MarkScope {
-        let disk = &cx.state.disk;
+        let disk = &cx.state.disk.evidence;
         let inherited = disk.predecessor.filter(|_| self.is_alone);
         let is_inherited = |group: &GroupId| inherited.is_some() && disk.complete.contains(group);
         let incomplete = self.on_probation.keys().copied().filter(|it| !is_inherited(it)).collect();
-        let returned = cx.state.returned.iter().copied();
+        let returned = cx.state.disk.returned.iter().copied();
         let returned = returned.filter(|it| self.on_probation.contains_key(it)).collect();
-        let caught_up = self.on_probation.keys().copied().filter(|it| !cx.state.is_old_in(*it));
-        let is_old = cx.state.is_disk_old() && !self.was_proven;
+        let caught_up =
+            self.on_probation.keys().copied().filter(|it| !cx.state.disk.is_old_in(*it));
+        let is_old = cx.state.disk.is_old() && !self.was_proven;
         let caught_up = caught_up.filter(|_| is_old).collect();
         MarkScope { caught_up, returned, incomplete, is_old, inherited }
     }
@@ -590,7 +587,7 @@ impl SystemWorker {
     /// then discard what it does not place here. A replica of the control group ends its probation
     /// only with a map as new as its peers'.
     fn confirm_map(&self, cx: &mut Context) {
-        if cx.state.may_have_lost_map
+        if cx.state.disk.may_have_lost_map
             && (self.neighbours.confirms_map(cx.state.map.version)
                 || self.control.replica.as_ref().is_some_and(RaftGroup::is_proven))
         {
@@ -599,7 +596,9 @@ impl SystemWorker {
     }
 
     fn check_map_for_lone_replicas(&mut self, cx: &mut Context) {
-        if !cx.state.is_map_checked && self.on_probation.keys().any(|&it| cx.peers(it).is_empty()) {
+        if !cx.state.disk.is_map_checked
+            && self.on_probation.keys().any(|&it| cx.peers(it).is_empty())
+        {
             self.map_check.ask(cx.now.instant, cx);
         }
     }

@@ -16,15 +16,14 @@ use std::time::Duration;
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId};
 use kore_time::{ClockReport, Heard, PeerClock};
-use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::map_log::{MapDigest, MapLog};
-use super::mark::WalMark;
-use super::slow_node::SpeedReport;
+use super::map_log::MapLog;
 use crate::Incarnation;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
+use crate::message::{MapDigest, NodeHeartbeat, SpeedReport};
+use crate::record::WalMark;
 
 /// A peer that has been silent for this long no longer counts in the vote on the time.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,28 +37,6 @@ const MAP_PERIOD: Duration = Duration::from_millis(200);
 /// While a neighbour is silent, the map goes to this many other members in each period.
 const SPREAD_NODES: usize = 8;
 const SPREAD_PERIOD: Duration = Duration::from_secs(1);
-
-/// What a system worker sends each of its neighbours every 100 ms.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct NodeHeartbeat {
-    mark: WalMark,
-    /// The sender's monotonic clock, for the receiver to echo.
-    sent: Instant,
-    clocks: ClockReport,
-    /// The incarnation and `sent` of the last heartbeat that came the other way. They bound how old
-    /// this one can be.
-    echo: Option<(Incarnation, Instant)>,
-    /// How many microseconds ago the sender received that heartbeat.
-    echo_age: u32,
-    map_version: u64,
-    pub(super) speed: SpeedReport,
-    /// Whether the sender's map makes the two neighbours. If not, this is only an answer, and gets
-    /// none. Otherwise two nodes that were once neighbours would answer each other for ever.
-    is_placed: bool,
-    map_digest: MapDigest,
-    /// The version of a rival map, unless the sender's map is past it.
-    rival_version: Option<u64>,
-}
 
 /// Sends this node's heartbeats, and keeps what those of its peers have said.
 #[derive(Debug, Default)]

@@ -7,18 +7,18 @@
 //!
 //! See `journal/limits.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId, Resource};
-use serde::{Deserialize, Serialize};
 
 use super::announce;
 use crate::Effect;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
+use crate::message::Pressure;
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A large cluster's reports are repeated less often, so that no node sends or gets more than 250 a
@@ -26,16 +26,6 @@ const PERIOD: Duration = Duration::from_millis(250);
 const PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 /// A report lasts this long, and for three periods at least.
 const REPORT_TTL: Duration = Duration::from_secs(2);
-
-/// How a node stands with its limits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pressure {
-    pub short_of: Option<Resource>,
-    pub is_at_disk_limit: bool,
-    /// The partitions that must not grow while this node is short of disk, whatever room their other
-    /// replicas have. It keeps their checkpoint files for a peer, or they have no quorum without it.
-    pub full_partitions: BTreeSet<PartitionId>,
-}
 
 /// Sends this node's pressure reports, and expires those of other nodes.
 #[derive(Debug, Default)]
@@ -53,7 +43,7 @@ impl PressureReports {
     pub fn broadcast(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
         let short_of = self.reported(cx);
-        let is_at_disk_limit = short_of.is_some() && cx.state.is_at_disk_limit;
+        let is_at_disk_limit = short_of.is_some() && cx.state.limits.is_at_disk_limit;
         let full_partitions =
             self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
         let pressure = Pressure { short_of, is_at_disk_limit, full_partitions };
@@ -72,7 +62,7 @@ impl PressureReports {
 
     /// A file system that something else has filled holds up no writes, until a partition needs us.
     fn reported(&self, cx: &Context) -> Option<Resource> {
-        let is_needed_and_full = cx.state.is_disk_full && !self.full_until.is_empty();
+        let is_needed_and_full = cx.state.limits.is_disk_full && !self.full_until.is_empty();
         self.ours.or(is_needed_and_full.then_some(Resource::Disk))
     }
 
@@ -88,7 +78,7 @@ impl PressureReports {
             None => self.heard.remove(&node),
         };
         cx.effects.push(Effect::ShortOfMemory(node, pressure.short_of == Some(Resource::Memory)));
-        if cx.state.near_limit.get(&node).cloned().unwrap_or_default() != pressure {
+        if cx.state.limits.near_limit.get(&node).cloned().unwrap_or_default() != pressure {
             announce(LocalMessage::NearLimit(node, pressure), cx);
         }
     }

@@ -17,8 +17,10 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
 use kore_partition::rare;
 
-use super::mark::{MarkScope, WalMark};
-use crate::{DiskState, Incarnation, NodeConfig, WalPosition};
+use crate::local_message::DiskEvidence;
+use crate::record::{MarkScope, WalMark};
+use crate::state::{gained_groups, returned_groups};
+use crate::{DiskState, NodeConfig, WalPosition};
 
 /// What replay has found of the last incarnation that wrote to the WAL.
 #[derive(Debug, Default)]
@@ -28,25 +30,6 @@ pub(super) struct PreviousIncarnation {
     /// The groups that maps have given the node since that mark, which does not speak for them.
     gained: Vec<GroupId>,
     returned: Vec<GroupId>,
-}
-
-/// What the node knows of its disk at the start, before it has met any peer.
-#[derive(Debug, Default)]
-pub(crate) struct DiskEvidence {
-    /// The last incarnation that wrote to the WAL.
-    pub writer: Option<Incarnation>,
-    /// The last one that may have met a peer.
-    pub predecessor: Option<Incarnation>,
-    /// The groups in which the WAL holds all that the predecessor acted on.
-    pub complete: BTreeSet<GroupId>,
-    /// The groups in which the predecessor was on probation.
-    pub unproven: BTreeSet<GroupId>,
-    /// Those of them that it may have left and been given again.
-    pub returned: BTreeSet<GroupId>,
-    /// Whether the disk is known to lack something that an earlier incarnation acted on.
-    pub is_old: bool,
-    /// The groups in which an old disk has since ended a probation, and so no longer counts as old.
-    pub caught_up: BTreeSet<GroupId>,
 }
 
 impl PreviousIncarnation {
@@ -109,28 +92,4 @@ impl PreviousIncarnation {
         let predecessor = inherited.or(writer);
         DiskEvidence { writer, predecessor, complete, unproven, returned, is_old, caught_up }
     }
-}
-
-/// The groups that the `new` map gives the node and the `old` one did not, with their counts of
-/// moves.
-pub(super) fn gained_groups<'a>(
-    node: NodeId,
-    old: Option<&'a ClusterMap>,
-    new: &'a ClusterMap,
-) -> impl Iterator<Item = (GroupId, u32)> + 'a {
-    let was_held =
-        move |group| old.and_then(|it| it.placement(group)).is_some_and(|it| it.is_held_by(node));
-    let held = new.groups().filter(move |(_, placement)| placement.is_held_by(node));
-    held.filter(move |&(group, _)| !was_held(group)).map(|(group, it)| (group, it.moves))
-}
-
-/// The gained groups that the node founded, and that the `old` map had placed elsewhere. A node
-/// discards a log only on the word of such a map.
-pub(crate) fn returned_groups<'a>(
-    node: NodeId,
-    old: &'a ClusterMap,
-    new: &'a ClusterMap,
-) -> impl Iterator<Item = GroupId> + 'a {
-    let gained = gained_groups(node, Some(old), new).map(|(group, _)| group);
-    gained.filter(move |&group| old.placement(group).is_some_and(|it| it.founders.contains(&node)))
 }

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use kore_model::{Bottleneck, Instant, NodeId, Slowness};
 use kore_partition::rare;
-use serde::{Deserialize, Serialize};
+
+use crate::message::SpeedReport;
 
 pub(super) const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// How many samples are kept, which is two seconds' worth. A figure is the value that a third of
@@ -44,17 +45,6 @@ const RECOVERY_MIN: Duration = Duration::from_secs(10);
 const RECOVERY_MAX: Duration = Duration::from_secs(320);
 /// A demotion within this long of the end of the last is a relapse.
 const RELAPSE_WINDOW: Duration = Duration::from_secs(60);
-
-/// What a node says of its own speed in each heartbeat.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct SpeedReport {
-    /// One figure for each [`Bottleneck`], in the units of [`Slowness`].
-    figures: [u32; 4],
-    /// The node's work per second. See [`crate::context::WorkerState::work`].
-    work: u32,
-    severity: u32,
-    pub is_demoted: bool,
-}
 
 /// One period's measurements of this node, apart from the round trips of its links.
 #[derive(Clone, Copy, Debug, Default)]

@@ -62,7 +62,7 @@ impl SpeedGauges {
         // recovers as soon as it has room.
         let sync = self.sync.max(cx.state.wal.oldest_unsynced_wait(now));
         SpeedSample {
-            sync: if cx.state.is_disk_full { Duration::ZERO } else { sync },
+            sync: if cx.state.limits.is_disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,
             work_per_second: self

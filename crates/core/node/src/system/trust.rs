@@ -5,7 +5,7 @@
 //! - The command succeeds only once a synced mark has every probation that the trust could end. A power
 //!   cut would otherwise undo it.
 
-use super::mark::WalMark;
+use crate::record::WalMark;
 use crate::replica::AWAY_TICKS;
 
 /// The progress of `trust-disk`. What it does to a replica is in `replica/trust.rs`.

@@ -15,8 +15,7 @@ use kore_model::Term;
 use kore_partition::first_term;
 use serde::{Deserialize, Serialize};
 
-use super::LogId;
-use super::divergence::{EpochGap, epoch};
+use super::entry::{EpochGap, LogId, epoch};
 
 /// How many terms of an epoch are kept. A follower that has missed more than this cannot learn from
 /// them how much of its log is committed.

@@ -4,23 +4,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{LogIndex, NodeId, Term};
+use kore_model::{LogIndex, NodeId, Offset, StreamId, Term};
 use kore_partition::EpochStart;
 use kore_time::FollowerTime;
-use raft::eraftpb::{self, Entry, EntryType, MessageType};
+use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::fast_path::{FastAppend, FastAppendAck};
-use super::leader_transfer::Eligibility;
-use super::log::LogId;
-use super::probation::RecoveryRequest;
-use super::read_index::ReadIndexId;
-use super::rebuild::{SalvageRequest, SalvageResponse};
-use super::recovery_round::RecoveryResponse;
-use super::room::{Room, StateSummary};
-use super::snapshot::SnapshotMeta;
-use super::term_history::TermHistory;
+use super::recovery::{RecoveryRequest, RecoveryResponse, SalvageRequest, SalvageResponse};
+use crate::record::{LogEntry, LogId, SnapshotMeta, TermHistory};
 use crate::{Epoch, Urgency};
+
+/// Marks a snapshot that its receiver can do without, because the leader may still have the entries.
+pub(crate) const OFFER: &[u8] = b"offer";
 
 /// A message from one replica of a group to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,21 +39,75 @@ pub(crate) enum Message {
     Summary(Box<StateSummary>),
 }
 
-/// One entry of a group's Raft log.
+/// An append of one entry. That entry and the one before it both have the leader's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LogEntry {
-    pub(super) term: u64,
-    pub(super) index: u64,
-    /// Whether the payload is a [`super::Membership`]. Otherwise it holds the group's commands.
-    pub is_membership: bool,
+pub(crate) struct FastAppend {
+    pub log_id: LogId,
+    pub commit: u64,
     pub payload: Bytes,
+}
+
+/// Says that the follower has synced its log up to this entry, which has its leader's term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FastAppendAck {
+    pub log_id: LogId,
+    pub eligibility: Eligibility,
+}
+
+/// Identifies one round of ReadIndex. The acknowledgement echoes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReadIndexId {
+    pub term: Term,
+    pub round: u64,
+}
+
+/// How well a replica could lead, worst first. A replica sends it with its Raft messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Eligibility {
+    /// It has installed a snapshot, and has yet to save the checkpoint for it.
+    Restoring,
+    /// It is on probation, its disk is hung, or its node is stopping.
+    Ineligible,
+    /// Its node is at its disk limit.
+    AtLimit,
+    /// Nobody seems able to connect to its node. It may still lead if no other replica can, since
+    /// the fault may be with all of its neighbours.
+    Unreachable,
+    /// Its disk is full or near its limit, so it may soon serve only reads.
+    NearDiskLimit,
+    /// Its node is much slower than its peers.
+    Slow,
+    /// Its node is catching up, or its shard is loading other partitions. It keeps the groups that
+    /// it leads, but is given no more.
+    Loading,
+    Eligible,
+}
+
+/// How a replica stands with its node's limits. It is sent apart from the eligibility, because a
+/// replica that has restarted is on probation for as long as it is behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Room {
+    BelowLimits,
+    /// The node is at a limit, but the replica catches up all the same.
+    PastLimit,
+    /// It takes no old entries.
+    Held,
+}
+
+/// What a leader's state has freed, for a follower that may have no room for the entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StateSummary {
+    pub term: u64,
+    pub applied: LogId,
+    pub bytes: usize,
+    pub start_offsets: Vec<(StreamId, Offset)>,
 }
 
 /// One of the library's messages, with what Kore adds to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     kind: MessageKind,
-    pub(super) term: u64,
+    pub term: u64,
     log_term: u64,
     index: u64,
     commit: u64,
@@ -69,16 +118,16 @@ pub(crate) struct RaftMessage {
     entries: Vec<LogEntry>,
     snapshot: Option<Box<SnapshotMeta>>,
     /// The size of the sender's state, if the message is a snapshot.
-    pub(super) snapshot_bytes: u64,
+    pub snapshot_bytes: u64,
     /// Whether the leader has no quorum without the receiver, if the message is a heartbeat.
-    pub(super) is_needed: bool,
-    pub(super) room: Room,
+    pub is_needed: bool,
+    pub room: Room,
     /// The group's count of moves, by the sender's map.
-    pub(super) moves: u32,
+    pub moves: u32,
     /// How well the sender could lead.
-    pub(super) eligibility: Eligibility,
-    /// The sender's term history, if it leads and its log has an [epoch gap](super::EpochGap).
-    pub(super) term_history: TermHistory,
+    pub eligibility: Eligibility,
+    /// The sender's term history, if it leads and its log has an [epoch gap](crate::record::EpochGap).
+    pub term_history: TermHistory,
     /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is a vote, or has
     /// a snapshot or a change of membership.
     pub holders: Box<[(NodeId, Option<Epoch>)]>,
@@ -113,7 +162,7 @@ const KINDS: [(MessageKind, MessageType); 10] = [
     (MessageKind::InstallSnapshot, MessageType::MsgSnapshot),
 ];
 
-pub(super) fn is_response(kind: MessageType) -> bool {
+pub(crate) fn is_response(kind: MessageType) -> bool {
     matches!(
         kind,
         MessageType::MsgAppendResponse
@@ -167,7 +216,7 @@ impl Message {
 
     /// Whether this is a snapshot that we need install only if it frees room.
     pub fn is_offer(&self) -> bool {
-        matches!(self, Self::Raft(message) if message.context == super::room::OFFER)
+        matches!(self, Self::Raft(message) if message.context == OFFER)
     }
 
     /// The size of the state, if this message asks us to install a snapshot.
@@ -177,58 +226,15 @@ impl Message {
     }
 }
 
-impl LogEntry {
-    pub(super) fn log_id(&self) -> LogId {
-        LogId { term: self.term, index: self.index }
-    }
-
-    pub fn term(&self) -> Term {
-        Term(self.term)
-    }
-
-    pub fn index(&self) -> LogIndex {
-        LogIndex(self.index)
-    }
-
-    /// The entry's commands, unless it is a change of membership or is empty.
-    pub fn command_bytes(&self) -> Option<&[u8]> {
-        (!self.is_membership && !self.payload.is_empty()).then_some(&self.payload)
-    }
-
-    #[cfg(test)]
-    pub fn of_command(term: Term, index: LogIndex, payload: Bytes) -> Self {
-        Self { term: term.0, index: index.0, is_membership: false, payload }
-    }
-}
-
-impl From<Entry> for LogEntry {
-    fn from(entry: Entry) -> Self {
-        let is_membership = entry.entry_type == EntryType::EntryConfChangeV2;
-        let payload = if is_membership { entry.context } else { entry.data };
-        Self { term: entry.term, index: entry.index, is_membership, payload }
-    }
-}
-
-impl From<LogEntry> for Entry {
-    fn from(LogEntry { term, index, is_membership, payload }: LogEntry) -> Self {
-        let entry = Self { term, index, ..Self::default() };
-        if is_membership {
-            Self { entry_type: EntryType::EntryConfChangeV2, context: payload, ..entry }
-        } else {
-            Self { data: payload, ..entry }
-        }
-    }
-}
-
 impl RaftMessage {
     /// The entries that the message shows its sender's log to have, if it is an append.
-    pub(super) fn appended_log_ids(&self) -> impl Iterator<Item = LogId> {
+    pub fn appended_log_ids(&self) -> impl Iterator<Item = LogId> {
         let entries = self.entries.iter().map(|it| LogId::new(it.term(), it.index()));
         let all = [LogId { term: self.log_term, index: self.index }].into_iter().chain(entries);
         all.filter(|_| matches!(self.kind, MessageKind::Append))
     }
 
-    pub(super) fn new(
+    pub fn new(
         message: eraftpb::Message,
         eligibility: Eligibility,
         term_history: TermHistory,

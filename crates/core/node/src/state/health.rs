@@ -1,0 +1,29 @@
+//! What a worker knows of which nodes are silent or slow.
+
+use std::collections::BTreeSet;
+
+use kore_model::NodeId;
+
+use crate::local_message::LocalMessage;
+
+#[derive(Debug, Default)]
+pub(crate) struct PeerHealth {
+    /// The peers that do not answer the failure detector's pings.
+    pub silent_peers: BTreeSet<NodeId>,
+    /// The nodes that are demoted for being slow, among this node and its neighbours.
+    pub slow_nodes: Vec<NodeId>,
+    /// No neighbour's heartbeats reach this node, so clients may not reach it either.
+    pub is_unreachable: bool,
+}
+
+impl PeerHealth {
+    pub fn learn(&mut self, message: &LocalMessage) {
+        match message {
+            LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
+            LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
+            LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
+            LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
+            _ => {}
+        }
+    }
+}

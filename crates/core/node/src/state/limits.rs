@@ -1,0 +1,42 @@
+//! What a worker knows of how near its node and the others are to their limits on disk and memory.
+
+use std::collections::BTreeMap;
+
+use kore_model::NodeId;
+
+use crate::local_message::LocalMessage;
+use crate::memory::{MemoryBudget, MemoryRoom};
+use crate::message::Pressure;
+use crate::{NodeConfig, RewriteRoom};
+
+#[derive(Debug)]
+pub(crate) struct Limits {
+    pub is_disk_full: bool,
+    pub is_at_disk_limit: bool,
+    pub rewrite_room: RewriteRoom,
+    pub memory: MemoryBudget,
+    /// The nodes that are near a limit, this one included.
+    pub near_limit: BTreeMap<NodeId, Pressure>,
+}
+
+impl Limits {
+    pub fn new(config: &NodeConfig) -> Self {
+        Self {
+            is_disk_full: false,
+            is_at_disk_limit: false,
+            rewrite_room: RewriteRoom::Ample,
+            memory: MemoryBudget::new(MemoryRoom::UNLIMITED, config.shards),
+            near_limit: BTreeMap::new(),
+        }
+    }
+
+    pub fn learn(&mut self, message: &LocalMessage) {
+        match message {
+            LocalMessage::NearLimit(node, pressure) if pressure.short_of.is_some() => {
+                _ = self.near_limit.insert(*node, pressure.clone())
+            }
+            LocalMessage::NearLimit(node, _) => _ = self.near_limit.remove(node),
+            _ => {}
+        }
+    }
+}

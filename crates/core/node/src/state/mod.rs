@@ -1,0 +1,11 @@
+//! The parts of a worker's view of its node. Each follows the local messages that concern it.
+
+mod budgets;
+mod disk;
+mod health;
+mod limits;
+
+pub(crate) use self::budgets::{CatchUpBudget, ScanBudget};
+pub(crate) use self::disk::{DiskTrust, gained_groups, returned_groups};
+pub(crate) use self::health::PeerHealth;
+pub(crate) use self::limits::Limits;
