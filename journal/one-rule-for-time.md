@@ -60,9 +60,9 @@ The simulator had not objected because its oracle had been widened for just this
 | option | what it costs | |
 |---|---|---|
 | Move the key, and let the checks allow it. | Every power cut changes expiries that callers have seen. | Refused: it weakens a promise in a common case. |
-| Do not move it, if the clocks are synchronised and no replica knows of a pause. | A quorum that is paused with its clocks, and loses power within 0.3 s of waking, ends a key early. In the last release it was enough that the leader did. | Stands, as known issue 162. |
+| Do not move it, if the clocks are synchronised and no replica knows of a pause. | A quorum that is paused with its clocks, and loses power within 0.3 s of waking, ends a key early. In the last release it was enough that the leader did. | It stood for a while, as bug 162. |
 | The same, for moves of under a second only. | A longer outage of a majority still moves expiries. | Argued, not built. |
-| Keep the expiry that is shown, and delay only the deletion. Requests wait in between. | Every read and change event must know the row's delay. | Not built. It should close 162. |
+| Keep the expiry that is shown, and delay only the deletion. Requests wait in between. | Every read and change event must know the row's delay. | [Chosen](delayed-deletions.md). |
 
 Request IDs, producers' rows and events still move in every case, as nobody is shown their ends.
 

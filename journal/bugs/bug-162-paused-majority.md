@@ -66,3 +66,5 @@ So it would need a second clock in four libraries, slow some clients for good, a
 
 [One rule for time](../one-rule-for-time.md) makes the lateness a stated assumption. One early end is still open: that of a key, if the whole
 quorum also loses power before it has found its pause, and most of the cluster's clocks are synchronised. [That entry](../one-rule-for-time.md#an-expiry-that-moved) has the reason and a lead.
+
+That last early end is closed: the key's [deletion is delayed](../delayed-deletions.md).

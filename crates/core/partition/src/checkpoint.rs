@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{LogIndex, Offset, PartitionId, Reservations, StreamId, TableId, Term};
-use kore_time::Starts;
+use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
 
 use crate::event_ages::EventAging;
@@ -57,6 +57,7 @@ pub(crate) enum Item<'a> {
     IdsGivenUp(Duration),
     EventAging(EventAging),
     Starts(Starts),
+    Delays(DeletionDelays),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -103,6 +104,7 @@ pub struct CheckpointLoader {
     locks: Locks,
     records: Unordered<HashMap<Attempt, TxnRecord>>,
     reservations: Reservations,
+    delays: DeletionDelays,
     is_complete: bool,
 }
 
@@ -219,6 +221,9 @@ impl Partition {
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
         }
+        if !self.delays.is_empty() {
+            slice.push(&Item::Delays(self.delays.clone()));
+        }
         let timeline =
             self.timeline.map(Item::Timeline).into_iter().chain(self.starts.map(Item::Starts));
         for item in intents.chain(locks).chain(records).chain(timeline).chain([end]) {
@@ -236,6 +241,7 @@ impl CheckpointLoader {
             locks: Locks::default(),
             records: Unordered::default(),
             reservations: Reservations::default(),
+            delays: DeletionDelays::default(),
             is_complete: true,
         }
     }
@@ -269,6 +275,7 @@ impl CheckpointLoader {
                 Item::IdsGivenUp(over) => self.partition.request_ids.given_up_over = Some(over),
                 Item::EventAging(aging) => self.partition.event_aging = aging,
                 Item::Starts(starts) => self.partition.starts = Some(starts),
+                Item::Delays(delays) => self.delays = delays,
                 Item::End(end) => self.load_end(end),
             }
         }
@@ -305,5 +312,6 @@ impl CheckpointLoader {
         partition.locks = take(&mut self.locks);
         partition.records = take(&mut self.records);
         partition.reservations = take(&mut self.reservations);
+        partition.delays = take(&mut self.delays);
     }
 }

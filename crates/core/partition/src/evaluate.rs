@@ -221,7 +221,11 @@ impl Partition {
             ChangeRef::Add(add) | ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => {
                 let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
                 sum = value.expect("the add was evaluated").to_string();
-                (sum.as_bytes(), self.row(key).and_then(|row| row.expires))
+                let expiry = self.row(key).and_then(|row| row.expiry());
+                if let Some((expires, old)) = expiry {
+                    self.delays.note_add(expires, old, version);
+                }
+                (sum.as_bytes(), expiry.map(|(expires, _)| expires))
             }
             ChangeRef::Delete => {
                 if self.tables.entry(key.table).or_default().delete(key.bytes) {

@@ -18,7 +18,7 @@ use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::time::may_have_expired;
+use crate::time::{has_ended, may_have_expired};
 use crate::{ApplyOutput, BatchPart, KeyRef, Partition, SubBatch, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
@@ -49,7 +49,10 @@ impl Partition {
     /// The tables with rows that a sweep would delete.
     fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter_map(move |(&table, rows)| {
-            let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
+            let may_go = |row: RowRef| {
+                has_ended(table, row, &self.delays, now)
+                    && !is_held(table, row, &self.locks, &self.intents)
+            };
             rows.has_expired(now, may_go).then_some(table)
         })
     }
@@ -63,7 +66,10 @@ impl Partition {
         let share = EXPIRED_MAX.div_ceil(due.len().max(1));
         for table in due {
             let rows = self.tables.get_mut(&table).expect("it has rows that are due");
-            let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
+            let may_go = |row: RowRef| {
+                has_ended(table, row, &self.delays, now)
+                    && !is_held(table, row, &self.locks, &self.intents)
+            };
             rows.expire(now, share, may_go, |row| self.changes.expired(table, row));
         }
         out.extend(self.has_expired(now).then_some(ApplyOutput::SweepCutShort));
@@ -93,6 +99,9 @@ impl Partition {
                     return Err(EvalError::InDoubt);
                 }
                 continue;
+            }
+            if !self.row(key).is_some_and(|row| has_ended(key.table, row, &self.delays, now)) {
+                return Err(EvalError::InDoubt);
             }
             let mut holders = self.locks.queue(LockTarget::row(key)).iter();
             if holders.any(|(holder, _)| self.pending_vote(*holder).is_some()) {

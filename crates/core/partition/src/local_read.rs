@@ -11,7 +11,7 @@ use kore_model::{Offset, Row, StreamId, TableId, Timestamp};
 
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::table::RowRef;
-use crate::time::may_have_expired;
+use crate::time::{has_ended, may_have_expired};
 use crate::{
     ApplyPosition, Collection, Duplicate, KeyRef, Partition, RequestIdPart, RowKey, TimeBasis,
 };
@@ -86,7 +86,9 @@ impl Partition {
                 && self.row(key).is_some_and(|it| time.is_overdue(it))
         };
         if has_expired || expires.is_some() && is_in_doubt() {
-            let may_go = has_expired && time.is_settled() && self.locks.is_free(key);
+            let may_go = time.is_settled()
+                && self.locks.is_free(key)
+                && self.row(key).is_some_and(|it| has_ended(key.table, it, &self.delays, time.now));
             return if may_go { LocalRead::Lock } else { LocalRead::Wait };
         }
         LocalRead::Found(row)
@@ -94,8 +96,12 @@ impl Partition {
 
     /// Whether a get waits because the row may have expired in a doubt.
     pub fn is_in_doubt(&self, key: &RowKey, time: ReadTime) -> bool {
-        let is_doubtful = |row: RowRef| row.expires > Some(time.now) && time.is_overdue(row);
-        self.doubts_of(key.table).is_some() && self.row(key.into()).is_some_and(is_doubtful)
+        self.row(key.into()).is_some_and(|row| match row.expires {
+            Some(expires) if expires <= time.now => {
+                !has_ended(key.table, row, &self.delays, time.now)
+            }
+            _ => self.doubts_of(key.table).is_some() && time.is_overdue(row),
+        })
     }
 
     /// Reads the offset that the stream's next event will get. `began` is as for [`Self::get`].

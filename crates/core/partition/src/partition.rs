@@ -8,7 +8,7 @@ use kore_model::{
     Event, FinalOutcome, GroupTable, LogIndex, Offset, PartitionId, Reservations, Row, StreamId,
     TableId, Term, Timestamp,
 };
-use kore_time::Starts;
+use kore_time::{DeletionDelays, Starts};
 
 use crate::changes::PendingChanges;
 use crate::event_ages::EventAging;
@@ -37,6 +37,7 @@ pub struct Partition {
     pub(crate) time_bounds: TimeBounds,
     pub(crate) timeline: Option<Timeline>,
     pub(crate) starts: Option<Starts>,
+    pub(crate) delays: DeletionDelays,
     /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
@@ -89,6 +90,7 @@ impl Partition {
             time_bounds: TimeBounds::default(),
             timeline: None,
             starts: None,
+            delays: DeletionDelays::default(),
             position: ApplyPosition::default(),
             tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),

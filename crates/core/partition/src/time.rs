@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_model::{CopyDate, PRODUCERS_ID, SkippedTime, TableId, Timestamp, Version, limits};
 use kore_time::legacy::Retime;
-use kore_time::{Confirm, LateRows, Leap, Starts, TimeBasis, TimeBounds};
+use kore_time::{Confirm, DeletionDelays, LateRows, Leap, Starts, TimeBasis, TimeBounds};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Outputs;
@@ -83,12 +83,22 @@ impl Partition {
     /// does not count, because the status of the clocks shows it.
     pub fn has_late_rows_due(&self, now: Timestamp) -> bool {
         self.tables.iter().any(|(&table, rows)| {
+            let delays = delays_of(table, &self.delays);
+            let is_delayed = |(expires, version)| delays.is_long_in_doubt(expires, version, now);
+            if !delays.is_empty() && rows.expiries_through(now).any(is_delayed) {
+                return true;
+            }
             self.doubts_of(table).filter(|it| it.doubt.is_none()).is_some_and(|basis| {
                 let is_due =
                     |row: RowRef| row.expires > Some(now) && may_have_expired(basis, row, now);
                 rows.has_expired(basis.latest(now), is_due)
             })
         })
+    }
+
+    /// Whether some row is, or will be, neither shown nor deleted for a while.
+    pub fn has_doubts(&self) -> bool {
+        !self.delays.is_empty() || self.timeline.as_ref().is_some_and(|it| !it.basis.is_exact())
     }
 
     /// The version for a put or a delete.
@@ -159,6 +169,8 @@ impl Partition {
             }
             self.request_ids.move_all(moves.irreplaceable_ms);
         }
+        let rows = self.tables.values().flat_map(|it| it.expiries_through(Timestamp(u64::MAX)));
+        self.delays.leap(&moves, rows);
         if is_first {
             self.inherit_event_ages(out);
         }
@@ -174,6 +186,7 @@ impl Partition {
             self.note_start();
         }
         self.forget_empty_late_ranges();
+        self.delays.forget_ended(self.time());
     }
 
     /// Applies what earlier releases logged in place of a [`Leap`].
@@ -218,6 +231,21 @@ impl Partition {
         };
         basis.late = basis.late.iter().filter(has_rows).collect();
     }
+}
+
+/// The delays of this table's rows. A producer's row has none, because every leap moves it.
+fn delays_of(table: TableId, delays: &DeletionDelays) -> &DeletionDelays {
+    if table == PRODUCERS_ID { DeletionDelays::NONE } else { delays }
+}
+
+/// Whether a row's TTL has certainly passed by `now`, so that it may be deleted.
+pub(crate) fn has_ended(
+    table: TableId,
+    row: RowRef,
+    delays: &DeletionDelays,
+    now: Timestamp,
+) -> bool {
+    row.expires.is_some_and(|expires| delays_of(table, delays).end_of(expires, row.version) <= now)
 }
 
 /// Whether a row has expired by `now`, or may have in a doubt.

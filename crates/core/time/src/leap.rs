@@ -6,7 +6,7 @@ use kore_model::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GAP_MIN, LEAP_MIN, LateRows, Leaps, StopLength, TimeBasis, TimeBounds, TimeDoubt, millis,
+    GAP_MIN, LEAP_MIN, LateRows, Leaps, StopLength, TimeBasis, TimeBounds, TimeDoubt, millis, span,
 };
 
 /// Says that the log's time goes further than a replica has measured, or that a doubt has changed.
@@ -20,11 +20,20 @@ pub struct Leap {
     pub(crate) unmeasured_ms: i64,
     /// The elapsed time at which the leader's node last went on from a saved time.
     pub(crate) stopped: Timestamp,
-    /// Whether the time has followed synchronised clocks, and no replica knows of a pause. Such clocks
-    /// are believed about a stop, so they are also believed about the keys from just before a reboot.
-    pub(crate) are_dates_right: bool,
+    pub(crate) keys: UnconfirmedKeys,
     /// See [`Starts::are_later_than`].
     pub(crate) is_disputed: bool,
+}
+
+/// What a [`Leap`] does to the keys that may have been stamped by a time that lacked a part of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum UnconfirmedKeys {
+    /// Their expiries move by that part.
+    Moved,
+    /// They age by it, unless the leap is disputed. That can end one early, and only old logs have it.
+    Aged,
+    /// Their expiries stay, and their deletions are delayed by it.
+    Delayed,
 }
 
 /// Says that a majority of the nodes has agreed with the times at which some lifetimes began.
@@ -60,6 +69,8 @@ pub struct Moves {
     /// The rest of the leap: a stop that is believed, and time that only the nodes have measured.
     believed_ms: i64,
     unchecked_ms: i64,
+    /// That time again, if it delays deletions and moves no key.
+    delay_ms: i64,
     confirmed: Version,
     doubt: Option<TimeDoubt>,
 }
@@ -136,7 +147,11 @@ impl Leap {
         // Lifetimes that are unconfirmed may have begun by a time that lacked all of this.
         let unchecked_ms = if starts.is_confirmed() { 0 } else { passed_ms - believed_ms };
         let irreplaceable_ms = set_ms.saturating_add(believed_ms + unchecked_ms);
-        let unchecked_ms = if self.are_dates_right && !is_disputed { 0 } else { unchecked_ms };
+        let (unchecked_ms, delay_ms) = match self.keys {
+            UnconfirmedKeys::Delayed => (0, unchecked_ms),
+            UnconfirmedKeys::Aged if !is_disputed => (0, 0),
+            UnconfirmedKeys::Aged | UnconfirmedKeys::Moved => (unchecked_ms, 0),
+        };
         let confirmed = starts.confirmed.version;
 
         let mut late = Vec::from_iter(basis.late.iter());
@@ -172,11 +187,16 @@ impl Leap {
                 .map(|stop| TimeDoubt { since: doubt.map_or(version, |it| it.since), stop }),
             late: late.into_iter().collect(),
         };
-        Moves { set_ms, irreplaceable_ms, believed_ms, unchecked_ms, confirmed, doubt }
+        Moves { set_ms, irreplaceable_ms, believed_ms, unchecked_ms, delay_ms, confirmed, doubt }
     }
 }
 
 impl Moves {
+    /// The version after which rows are deleted later, and by how much, if any are.
+    pub(crate) fn delay(&self) -> Option<(Version, Duration)> {
+        (self.delay_ms > 0).then(|| (self.confirmed, span(self.delay_ms)))
+    }
+
     /// The move for the user's row with this version.
     pub fn of_row(&self, version: Version) -> i64 {
         let stop = self.doubt.map(|doubt| (doubt.since, doubt.is_older(version)));

@@ -13,6 +13,7 @@
 //! 4. The leader logs a [`Confirm`] once a majority of the nodes has agreed with those stamps.
 //! 5. If its time has gone further than a replica has measured, the leader first logs a [`Leap`]
 //!    ([`Timekeeper`]). That moves the end of each lifetime by the part that it must not age by.
+//!    A key whose expiry is likely to be right keeps it, and is only deleted later ([`DeletionDelays`]).
 //!
 //! It assumes that no majority of the monotonic clocks runs fast, and that the wall clocks by which a
 //! stop is believed were right at both its ends. See `journal/one-rule-for-time.md`.
@@ -21,6 +22,7 @@ mod basis;
 mod bounds;
 mod checkers;
 mod cluster;
+mod delays;
 mod heartbeat;
 mod leap;
 mod leaps;
@@ -34,6 +36,7 @@ pub use basis::{LateRanges, LateRows, StopLength, TimeBasis, TimeDoubt};
 pub use bounds::TimeBounds;
 pub use checkers::{Checkers, FollowerTime};
 pub use cluster::{ClusterClock, SavedClock};
+pub use delays::DeletionDelays;
 pub use heartbeat::{ClockReport, Heard, PeerClock};
 pub use leap::{Confirm, Leap, Moves, Starts};
 pub use leaps::Leaps;

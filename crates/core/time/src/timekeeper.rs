@@ -9,6 +9,7 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 
 use crate::bounds::{ClockBounds, ClockReading};
+use crate::leap::UnconfirmedKeys;
 use crate::{
     AGREEMENT_SPREAD, Checkers, Confirm, GAP_MIN, LEAP_MIN, Leap, Leaps, NodeTime, Starts,
     StopLength, TimeBasis, TimeBounds,
@@ -75,15 +76,20 @@ impl Timekeeper {
             .and_then(|starts| checkers.measured(starts.unconfirmed_since(), node))
             .map(|elapsed| elapsed.shift(self.leaps.set_ms));
         let measured = self.clock.into_iter().chain(by_checkers).fold(by_log_age, Ord::max);
+        // Machines that stop and boot in turn dispute a leap too, so a dispute alone shows no pause.
+        let logged = log_time.moved(-self.leaps.set_ms);
+        let shows_pause =
+            |it: Starts| checkers.knows_of_a_pause(it.unconfirmed_since().min(logged), node);
+        let are_dates_likely = node.ours.was_synchronised
+            && leaps.epoch == self.leaps.epoch
+            && !starts.is_none_or(shows_pause);
         let leap = Leap {
             time: date.at(now),
             leaps,
             stop: node.stop,
             unmeasured_ms: date.latest.ahead_of(measured),
             stopped: node.ours.stopped,
-            are_dates_right: node.ours.was_synchronised
-                && starts
-                    .is_some_and(|it| !checkers.knows_of_a_pause(it.unconfirmed_since(), node)),
+            keys: if are_dates_likely { UnconfirmedKeys::Delayed } else { UnconfirmedKeys::Moved },
             is_disputed: was_away && date.earliest - measured > LEAP_MIN,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.

@@ -197,7 +197,8 @@ impl ReadQueue {
                 && matches!(&read.query, ReadQuery::Row(key) if partition.is_in_doubt(key, time))
         };
         let gets = self.waiting.extract_if(.., is_doubtful).map(|(_, read)| read);
-        let is_doubtful = |it: &mut PendingScan| it.read.deadline <= now && it.waits_for_doubt();
+        let is_doubtful =
+            |it: &mut PendingScan| it.read.deadline <= now && it.waits_for_doubt(partition);
         for read in gets.chain(self.scans.extract_if(.., is_doubtful).map(|it| it.read)) {
             cx.refuse(read.caller, NotAttempted::ClocksInDoubt { partition: partition.id() });
         }

@@ -90,8 +90,8 @@ impl PendingScan {
     }
 
     /// Whether it has met a row that is overdue, while some rows' ends are in doubt.
-    pub fn waits_for_doubt(&self) -> bool {
-        self.blocked.is_some() && self.basis.is_some_and(|it| !it.is_exact())
+    pub fn waits_for_doubt(&self, partition: &Partition) -> bool {
+        self.blocked.is_some() && partition.has_doubts()
     }
 
     /// Takes the present time if the log has a new basis, because the rows may have moved.

@@ -200,6 +200,11 @@ impl Table {
             && self.get(key).and_then(|row| row.expires).is_some_and(|expires| expires <= now)
     }
 
+    /// The expiries up to `now`, oldest first. This reads no row.
+    pub fn expiries_through(&self, now: Timestamp) -> impl Iterator<Item = Expiry> {
+        self.expiries.due(now).map(|(expiry, _)| expiry)
+    }
+
     /// Whether [`Self::expire`] would delete anything.
     pub fn has_expired(&self, now: Timestamp, may_expire: impl Fn(RowRef) -> bool) -> bool {
         self.expired(now, may_expire).next().is_some()

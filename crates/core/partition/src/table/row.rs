@@ -38,7 +38,7 @@ impl<'a> RowRef<'a> {
         postcard::to_slice(self, into).expect("there is room for the row");
     }
 
-    pub(super) fn expiry(&self) -> Option<Expiry> {
+    pub fn expiry(&self) -> Option<Expiry> {
         Some((self.expires?, self.version))
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Timestamp, Version};
-use kore_time::{Leap, NodeTime, Starts, TimeBasis, TimeBounds, Timekeeper};
+use kore_time::{DeletionDelays, Leap, NodeTime, Starts, TimeBasis, TimeBounds, Timekeeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -72,6 +72,7 @@ pub struct World {
     time: TimeBounds,
     basis: TimeBasis,
     starts: Option<Starts>,
+    delays: DeletionDelays,
     version: Version,
     lifetimes: Vec<Lifetime>,
 }
@@ -95,6 +96,7 @@ impl World {
             time: TimeBounds::default(),
             basis: TimeBasis::default(),
             starts: None,
+            delays: DeletionDelays::default(),
             version: Version(0),
             lifetimes: Vec::new(),
             rng,
@@ -305,6 +307,7 @@ impl World {
             let by_ms = if is_key { moves.of_row(it.version) } else { moves.irreplaceable_ms };
             (it.expires, it.grace) = (it.expires.moved(by_ms), it.grace + DOUBT_MIN);
         }
+        self.delays.leap(&moves, self.lifetimes.iter().map(|it| (it.expires, it.version)));
         self.note(format!("leap of {} ms", moves.irreplaceable_ms));
     }
 
@@ -320,8 +323,12 @@ impl World {
     }
 
     fn sweep(&mut self, time: TimeBounds) -> Verdict {
-        let ended: Vec<_> =
-            self.lifetimes.extract_if(.., |it| it.expires <= time.earliest).collect();
+        let end = |it: &Lifetime| match it.is_key {
+            true => self.delays.end_of(it.expires, it.version),
+            false => it.expires,
+        };
+        let ended: Vec<_> = self.lifetimes.extract_if(.., |it| end(it) <= time.earliest).collect();
+        self.delays.forget_ended(time.earliest);
         if !ended.is_empty() {
             self.log(time);
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_model::{Add, Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
 use crate::leases::{
     self, HOUR, HOUR_MS, MINUTE, SECOND, an_hour_behind, claim, has, lasts_a_minute,
@@ -257,18 +257,46 @@ fn a_woken_majority_that_loses_power_at_once_shortens_no_lifetime() -> Judgement
 }
 
 #[test]
-#[should_panic(expected = "known issue 162")]
-fn a_woken_majority_with_synchronised_clocks_that_loses_power_at_once_ends_no_key_early() {
-    let story = |seed| -> Judgement<bool> {
+fn a_woken_majority_with_synchronised_clocks_that_loses_power_at_once_ends_no_key_early()
+-> Judgement {
+    for seed in 0..10 {
         let mut world = World::new(Shape::plain(7, 1), seed)?;
         leases::synchronise(&mut world, true);
         let (paused, woke, _) = claim_at_a_paused_majority(&mut world)?;
         paused.into_iter().for_each(|host| world.cluster.cut_power(host));
         paused.into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(woke + MINUTE - 4 * SECOND - world.now())?;
+        assert!(leases::waits(&mut world, "lease")?, "seed {seed}: the key is not in doubt");
         world.run_for(woke + MINUTE - SECOND - world.now())?;
-        Ok(world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)? == Response::Row(None))
-    };
-    assert!(!(0..10).any(|seed| story(seed).unwrap()), "known issue 162: the key went early");
+        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+        assert_ne!(lease, Response::Row(None), "seed {seed}: the key went early");
+        world.run_for(5 * SECOND)?;
+        assert!(!has(&mut world, "lease")?, "seed {seed}: the key outlived its TTL");
+    }
+    Ok(())
+}
+
+/// Each add gives the counter a new version. The delay must also come back from a checkpoint.
+#[test]
+fn a_counter_whose_deletion_is_delayed_keeps_the_delay_through_adds_and_restarts() -> Judgement {
+    let mut world = World::new(Shape { log_bytes: 16 << 10, ..Shape::plain(7, 1) }, 0)?;
+    leases::synchronise(&mut world, true);
+    let (paused, woke, _) = claim_at_a_paused_majority(&mut world)?;
+    paused.into_iter().for_each(|host| world.cluster.cut_power(host));
+    paused.into_iter().for_each(|host| world.cluster.start(host));
+    for _ in 0..100 {
+        let id = RequestId::chosen(world.history.next_id().label(0), HOUR);
+        let add = Batch::new().add(Key::new(TABLE, "lease"), Add::unbounded(1)).with_id(id);
+        let add = add.put(Key::new(TABLE, "filler"), vec![0; 1000]);
+        let answer = world.call(Request::Batch(add), CALL_TIMEOUT)?;
+        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+    }
+    leases::restart_all(&mut world, Cluster::kill, SECOND)?;
+    world.run_for(woke + MINUTE - 4 * SECOND - world.now())?;
+    assert!(leases::waits(&mut world, "lease")?, "the counter is not in doubt");
+    world.run_for(8 * SECOND)?;
+    assert!(!has(&mut world, "lease")?, "the counter outlived its TTL");
+    Ok(())
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kore_model::{
     Batch, ClockState, GeneratedId, Key, PRODUCERS, PartitionId, Request, RequestId, Response,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, SimRng, TABLE, World, wall_clock};
 
 use crate::leases::{
     HOUR, HOUR_MS, MINUTE, SECOND, are_all, claim, has, keeps_time, lasts_a_minute, put,
@@ -38,6 +38,33 @@ fn a_key_that_is_put_just_before_a_power_cut_keeps_its_expiry() -> Judgement {
         }
         world.run_for(3 * SECOND)?;
         assert_eq!(world.call(get, CALL_TIMEOUT)?, before, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Each key is put as soon as the last stop is believed, and the power goes again within moments.
+#[test]
+fn keys_keep_their_expiries_through_power_cuts_in_quick_succession() -> Judgement {
+    for seed in 0..300 {
+        let mut world = synchronised(seed)?;
+        let mut shown = Vec::new();
+        let mut rng = SimRng::new(seed);
+        for name in ["a", "b", "c", "d"] {
+            put(&mut world, name, HOUR)?;
+            let get = Request::Get(Key::new(TABLE, name));
+            shown.push((world.call(get.clone(), CALL_TIMEOUT)?, get));
+            for host in world.cluster.hosts() {
+                world.run_for(rng.millis(1..200))?;
+                world.cluster.cut_power(host);
+            }
+            for host in world.cluster.hosts() {
+                world.run_for(rng.millis(10..1000))?;
+                world.cluster.start(HostId((host.0 + seed as usize) % 3));
+            }
+        }
+        for (row, get) in shown {
+            assert_eq!(world.call(get, CALL_TIMEOUT)?, row, "seed {seed}");
+        }
     }
     Ok(())
 }

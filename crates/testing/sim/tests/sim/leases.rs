@@ -163,7 +163,7 @@ pub fn waits(world: &mut World, name: &'static str) -> Judgement<bool> {
 /// A batch that takes a lease for a minute, under a chosen ID that is kept as long.
 pub fn claim() -> Request {
     let id = RequestId::chosen("claim".into(), MINUTE);
-    Request::Batch(Batch::new().put_with_ttl(Key::new(TABLE, "lease"), "", MINUTE).with_id(id))
+    Request::Batch(Batch::new().put_with_ttl(Key::new(TABLE, "lease"), "0", MINUTE).with_id(id))
 }
 
 /// The lease and the ID of a [`claim`] that was made at `made` last for their minute, and no more.

@@ -1,0 +1,82 @@
+//! The rows that are deleted later than they say that they expire.
+//!
+//! After a reboot, replicas cannot tell "paused, then stamped" from "stamped, then off". In the first
+//! case a row's expiry is too early, and in the second it is right, and callers have seen it. So the
+//! expiry stays, and only the deletion is delayed. In between, the row is in doubt.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{GAP_MIN, Moves};
+
+/// How long after their expiries a log's rows may be deleted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeletionDelays {
+    /// One for each leap whose rows have yet to end. They may overlap, and then add up.
+    ranges: Vec<DelayedRows>,
+    /// An add keeps a row's lifetime under a new version, which takes the old one's delay along.
+    counters: BTreeMap<Version, Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct DelayedRows {
+    after: Version,
+    through: Version,
+    last_expiry: Timestamp,
+    by: Duration,
+}
+
+impl DeletionDelays {
+    pub const NONE: &Self = &Self { ranges: Vec::new(), counters: BTreeMap::new() };
+
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    /// The time by which the TTL of a row with this expiry and version has certainly passed.
+    pub fn end_of(&self, expires: Timestamp, version: Version) -> Timestamp {
+        let has_row = |it: &&DelayedRows| {
+            it.after < version && version <= it.through && expires <= it.last_expiry
+        };
+        let kept = self.counters.get(&version).copied().unwrap_or_default();
+        self.ranges.iter().filter(has_row).fold(expires + kept, |end, it| end + it.by)
+    }
+
+    /// Whether the row is in doubt at `now`, and for long enough that an operator should be told.
+    pub fn is_long_in_doubt(&self, expires: Timestamp, version: Version, now: Timestamp) -> bool {
+        expires + GAP_MIN <= now && now < self.end_of(expires, version)
+    }
+
+    /// Follows a leap. `rows` has the expiry and the version of each row, once the leap has moved it.
+    pub fn leap(&mut self, moves: &Moves, rows: impl Iterator<Item = (Timestamp, Version)>) {
+        for range in &mut self.ranges {
+            // No row moves further.
+            range.last_expiry = range.last_expiry.moved(moves.irreplaceable_ms);
+        }
+        let Some((after, by)) = moves.delay() else { return };
+        let last = rows.filter(|it| it.1 > after).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
+        let range = |(last_expiry, through)| DelayedRows { after, through, last_expiry, by };
+        self.ranges.extend(last.map(range));
+    }
+
+    /// An add has given the row a new version.
+    pub fn note_add(&mut self, expires: Timestamp, old: Version, new: Version) {
+        let delay = self.end_of(expires, old) - expires;
+        if !delay.is_zero() {
+            self.counters.remove(&old);
+            self.counters.insert(new, delay);
+        }
+    }
+
+    /// Forgets the delays that are over by `now`.
+    pub fn forget_ended(&mut self, now: Timestamp) {
+        let total = self.ranges.iter().fold(Duration::ZERO, |sum, it| sum.saturating_add(it.by));
+        self.ranges.retain(|it| now < it.last_expiry + total);
+        if self.ranges.is_empty() {
+            self.counters.clear();
+        }
+    }
+}
