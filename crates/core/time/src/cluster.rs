@@ -327,6 +327,8 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
     let was_in_majority = |it: &Estimate| it.agreed + AGREEMENT_SPREAD >= before.agreed;
     let trusted = heard.times().filter(was_in_majority).map(|it| it.elapsed.latest);
     let leap = ours.elapsed.earliest - trusted.fold(before.elapsed.latest, Ord::max);
+    // A stop that a peer has believed is in the sums already. Twice, it would set the stopwatch back.
+    let leap = leap.saturating_sub(leaps.believed - before.leaps.believed);
     if leap > LEAP_MIN {
         ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
     }

@@ -32,6 +32,33 @@ const COMPACTED: Retention = Retention {
     ..Retention::FOR_EVER
 };
 
+/// The machine that loses power first is the first to hear all, and believes the stop. The others last
+/// agreed without it, and must not count the stop again as a leap that they dispute.
+#[test]
+fn a_believed_stop_keeps_no_event_longer_though_the_machines_stopped_in_turn() -> Judgement {
+    for seed in 0..10 {
+        let mut story = Story::new(seed)?;
+        crate::leases::synchronise(&mut story.world, true);
+        story.set(TRIMMED, SHORT)?;
+        let world = &mut story.world;
+        world.run_for(3 * SECOND)?;
+        world.cluster.cut_power(HostId(0));
+        world.run_for(SECOND)?;
+        (1..3).for_each(|host| world.cluster.cut_power(HostId(host)));
+        world.run_for(1200 * SECOND)?;
+        world.cluster.start(HostId(0));
+        world.run_for(4 * SECOND)?;
+        world.cluster.network.cut(HostId(1), HostId(2));
+        (1..3).for_each(|host| world.cluster.start(HostId(host)));
+        world.run_for(SECOND)?;
+        world.cluster.network.heal();
+        story.write(TRIMMED, 0, true)?;
+        story.world.run_for(SHORT.age + 10 * SECOND)?;
+        assert_eq!(story.check(HostId(0)), 1, "seed {seed}: the event was kept");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_replica_that_is_cut_off_does_not_delete_by_a_retention_that_has_been_raised() -> Judgement {
     for host in (0..3).map(HostId) {
