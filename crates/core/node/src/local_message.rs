@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId};
-use kore_time::NodeTime;
+use kore_time::{LoggedTime, NodeTime};
 
 use crate::message::Pressure;
 use crate::{Incarnation, WorkerId};
@@ -82,6 +82,8 @@ pub(crate) enum LocalMessage {
     TrustApplied,
     /// Tells the system worker to list the partition in [`Pressure::full_partitions`] until then.
     NoRoomFor(PartitionId, Instant),
+    /// Tells the system worker that a log is ahead of the node's time.
+    LoggedTime(LoggedTime),
     /// Answers `Halt`.
     Halted,
     /// Tells the system worker that every replica that this map gives the shard has ended its

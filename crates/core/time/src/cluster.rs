@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::{ClockBounds, ClockReading};
 use crate::heartbeat::{AGREEMENT, Estimate, Source};
 use crate::{
-    AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, NodeTime,
-    StopLength, TOLERANCE, TimeBounds, millis, span,
+    AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
+    NodeTime, StopLength, TOLERANCE, TimeBounds, millis, span,
 };
 
 /// Cluster time loses a millisecond in each of these periods while the wall clocks are a little behind.
@@ -90,6 +90,15 @@ impl ClusterClock {
         }
         let SavedClock { steady_since, woke, .. } = saved;
         Self { ours: Some(ours), steady_since, woke, ..Self::default() }
+    }
+
+    /// Takes over what one of our logs knows of the time.
+    pub fn follow_log(&mut self, logged: LoggedTime, now: Instant) {
+        if let Some(ours) = &mut self.ours
+            && logged.raise(ours, now)
+        {
+            (self.steady_since, self.leapt) = (ours.elapsed.earliest.at(now), now);
+        }
     }
 
     pub fn save(&self, uptime: Uptime, now: Instant) -> Option<SavedClock> {

@@ -27,6 +27,7 @@ mod heartbeat;
 mod leap;
 mod leaps;
 pub mod legacy;
+mod logged;
 mod node_time;
 mod timekeeper;
 
@@ -40,6 +41,7 @@ pub use delays::DeletionDelays;
 pub use heartbeat::{ClockReport, Heard, PeerClock};
 pub use leap::{Confirm, Leap, Moves, Starts};
 pub use leaps::Leaps;
+pub use logged::LoggedTime;
 pub use node_time::NodeTime;
 pub use timekeeper::Timekeeper;
 

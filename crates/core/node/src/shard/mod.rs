@@ -488,6 +488,7 @@ impl Shard {
             | LocalMessage::ProbationEnded(_)
             | LocalMessage::TrustApplied
             | LocalMessage::NoRoomFor(..)
+            | LocalMessage::LoggedTime(_)
             | LocalMessage::LoadReport { .. }
             | LocalMessage::Halted => {
                 unreachable!("this is for the system worker")

@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 
 use kore_commit::Message;
 use kore_partition::{Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, rare};
-use kore_time::{NodeTime, Timekeeper};
+use kore_time::{LoggedTime, NodeTime, Timekeeper};
 
 use super::reads::ReadQueue;
+use crate::WorkerId;
 use crate::context::Context;
+use crate::local_message::LocalMessage;
 use crate::replica::RaftGroup;
 
 /// One leader's rounds for time, and the commands that follow from them.
@@ -128,7 +130,13 @@ impl LeaderTime {
         self.is_leaping = false;
     }
 
-    pub fn confirm(&mut self, partition: &Partition, cx: &Context) -> Option<PartitionCommand> {
+    /// Returns a Confirm that is due. None is until our node knows all that the log does of the time.
+    pub fn confirm(&mut self, partition: &Partition, cx: &mut Context) -> Option<PartitionCommand> {
+        let logged = LoggedTime::new(&partition.time_basis()?, partition.time());
+        if logged.is_ahead_of(node_time(cx), cx.now.instant) {
+            cx.send_local(WorkerId::SYSTEM, LocalMessage::LoggedTime(logged));
+            return None;
+        }
         let applied = partition.to_confirm().filter(|_| !self.is_leaping);
         self.keeper.confirm(applied, node_time(cx), cx.now.instant).map(PartitionCommand::Confirm)
     }

@@ -6,7 +6,7 @@ use kore_control::GroupId;
 use kore_model::{Instant, LeapSums};
 use kore_partition::rare;
 use kore_time::legacy::SavedTime;
-use kore_time::{ClockReport, ClusterClock, Heard, Leaps, SavedClock};
+use kore_time::{ClockReport, ClusterClock, Heard, Leaps, LoggedTime, SavedClock};
 
 use super::announce;
 use crate::context::{Context, Interval};
@@ -64,6 +64,10 @@ impl NodeClock {
 
     pub fn report(&self, cx: &Context) -> ClockReport {
         self.clock.report(cx.now.wall, cx.now.is_synchronised, cx.now.instant)
+    }
+
+    pub fn follow_log(&mut self, logged: LoggedTime, cx: &Context) {
+        self.clock.follow_log(logged, cx.now.instant);
     }
 
     pub fn ask_to_accept(&mut self, after_pause: bool, cx: &Context) {

@@ -301,6 +301,7 @@ impl SystemWorker {
                     self.proven[shard.0 - 1] = Some(map_version)
                 }
                 LocalMessage::ProbationEnded(groups) => self.note_probation_ended(&groups),
+                LocalMessage::LoggedTime(logged) => self.clock.follow_log(logged, cx),
                 LocalMessage::TrustApplied => self.trust.note_shard_done(),
                 LocalMessage::NoRoomFor(partition, until) => {
                     self.pressure.note_full_partition(partition, until)

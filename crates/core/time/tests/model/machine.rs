@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kore_model::{Instant, Timestamp};
-use kore_time::{Checkers, ClockReport, ClusterClock, Heard, NodeTime, PeerClock, SavedClock};
+use kore_time::{
+    Checkers, ClockReport, ClusterClock, Heard, LoggedTime, NodeTime, PeerClock, SavedClock,
+};
 
 const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -123,6 +125,12 @@ impl Machine {
             if self.saved.is_some_and(|it| self.clock.has_outdated(&it)) {
                 self.save();
             }
+        }
+    }
+
+    pub fn follow_log(&mut self, logged: LoggedTime) {
+        if self.time.is_some_and(|node| logged.is_ahead_of(&node, self.instant())) {
+            self.clock.follow_log(logged, self.instant());
         }
     }
 

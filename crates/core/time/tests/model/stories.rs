@@ -1,12 +1,36 @@
 //! Orders of faults that once broke a promise, and that random runs meet only once in thousands.
 
+use std::time::Duration;
+
+use kore_time::{LoggedTime, TimeBasis};
+
 use crate::faults::Fault::{self, Heal, Isolate, Jump, Set, Wake};
 use crate::faults::Faults;
 use crate::machine::Power::{Off, Paused};
+use crate::machine::{Machine, Ntp};
 use crate::world::World;
 
 fn play(faults: Faults, story: &[(Fault, &[usize], u64)]) {
     (0..60).for_each(|seed| World::new(seed, None).play(faults, story).unwrap());
+}
+
+/// The node that believed the stop logged it, and lost power before it had saved it or told a peer.
+#[test]
+fn a_stop_that_only_a_log_remembers_is_taken_over_by_its_node() {
+    let mut machines = [Ntp::Honest; 2].map(Machine::new);
+    let exchange = |machines: &mut [Machine; 2]| {
+        for (from, to) in [(1, 0), (0, 1)] {
+            let report = machines[from].heartbeat(Duration::ZERO);
+            machines[to].hear(from, report);
+            machines[to].update(Duration::ZERO);
+        }
+    };
+    exchange(&mut machines);
+    let basis =
+        TimeBasis { leaps_ms: 700, over_stops: Duration::from_millis(700), ..TimeBasis::default() };
+    machines[0].follow_log(LoggedTime::new(&basis, Default::default()));
+    exchange(&mut machines);
+    assert_eq!(machines.map(|it| it.time.unwrap().leaps().total_ms()), [700; 2]);
 }
 
 #[test]

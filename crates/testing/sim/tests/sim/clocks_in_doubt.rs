@@ -314,9 +314,8 @@ fn a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl() -> Judgeme
     Ok(())
 }
 
-/// The saved time is then behind the log's, which stands still until the node's has reached it.
+/// The saved time is then behind the log's, which would stand still until the node's had reached it.
 #[test]
-#[should_panic(expected = "known issue 651")]
 fn a_thread_that_stalls_until_a_power_cut_prolongs_no_later_key() {
     let is_shown = |seed| -> Judgement<bool> {
         let mut world = World::new(Shape::plain(1, 1), seed)?;
@@ -330,5 +329,5 @@ fn a_thread_that_stalls_until_a_power_cut_prolongs_no_later_key() {
         let answer = world.call(Request::Get(Key::new(TABLE, "brief")), SECOND)?;
         Ok(matches!(answer, Response::Row(Some(_))))
     };
-    assert!(!(0..10).any(|seed| is_shown(seed).unwrap()), "known issue 651: it was shown");
+    assert!(!(0..10).any(|seed| is_shown(seed).unwrap()), "it was shown");
 }
