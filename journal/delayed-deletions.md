@@ -31,6 +31,8 @@ has measured since it booted. That is right, because it might have run through a
 - **An event outlived its retention.** If the first machine believed the stop before the others, they disputed the stop too. It was then in two sums, so the
   stopwatch by which events age went back by its length. The story fails without the fix. That the one failure on real processes had this cause is only argued.
 
+A leap of under a second delays whatever the clocks are. In the timers' seed 5200305 at `2c3bc2aa`, one node's pause of 0.29 s had moved a timer by as much.
+
 ## What it costs
 
 - After a staggered stop and boot, any key with a TTL can wait at its expiry, for as long as the first machine ran alone. It waited as long before, if that was over a second.

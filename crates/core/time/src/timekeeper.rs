@@ -12,7 +12,7 @@ use crate::bounds::{ClockBounds, ClockReading};
 use crate::leap::UnconfirmedKeys;
 use crate::{
     AGREEMENT_SPREAD, Checkers, Confirm, GAP_MIN, LEAP_MIN, Leap, Leaps, NodeTime, Starts,
-    StopLength, TimeBasis, TimeBounds,
+    StopLength, TimeBasis, TimeBounds, millis,
 };
 
 /// A busy log gets a [`Confirm`] this often.
@@ -83,13 +83,20 @@ impl Timekeeper {
         let are_dates_likely = node.ours.was_synchronised
             && leaps.epoch == self.leaps.epoch
             && !starts.is_none_or(shows_pause);
+        // One paused node can cause a brief leap, which is not worth changing a date that callers have seen.
+        let unmeasured_ms = date.latest.ahead_of(measured);
+        let is_brief = unmeasured_ms - (leaps.set_ms - self.leaps.set_ms) <= millis(GAP_MIN);
         let leap = Leap {
             time: date.at(now),
             leaps,
             stop: node.stop,
-            unmeasured_ms: date.latest.ahead_of(measured),
+            unmeasured_ms,
             stopped: node.ours.stopped,
-            keys: if are_dates_likely { UnconfirmedKeys::Delayed } else { UnconfirmedKeys::Moved },
+            keys: if are_dates_likely || is_brief {
+                UnconfirmedKeys::Delayed
+            } else {
+                UnconfirmedKeys::Moved
+            },
             is_disputed: was_away && date.earliest - measured > LEAP_MIN,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.

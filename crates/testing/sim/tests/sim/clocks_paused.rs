@@ -276,6 +276,25 @@ fn a_woken_majority_with_synchronised_clocks_that_loses_power_at_once_ends_no_ke
     Ok(())
 }
 
+#[test]
+fn a_pause_of_under_a_second_moves_no_expiry() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        put(&mut world, "lease", HOUR)?;
+        let get = Request::Get(Key::new(TABLE, "lease"));
+        let (before, pause) = (world.call(get.clone(), CALL_TIMEOUT)?, SECOND / 3);
+        let holders = world.cluster.map().partitions[0].holders();
+        let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
+        replicas.iter().for_each(|&host| world.cluster.pause(host));
+        world.run_for(pause)?;
+        replicas.iter().for_each(|&host| world.cluster.resume_machine(host, pause));
+        world.run_for(3 * SECOND)?;
+        assert_eq!(world.call(get, CALL_TIMEOUT)?, before, "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Each add gives the counter a new version. The delay must also come back from a checkpoint.
 #[test]
 fn a_counter_whose_deletion_is_delayed_keeps_the_delay_through_adds_and_restarts() -> Judgement {
