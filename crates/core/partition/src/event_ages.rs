@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::output::Outputs;
 use crate::{ApplyOutput, Partition};
 
+/// Stands for the date of the first unnoted event, if the dates say nothing of the events' ages.
+const UNKNOWN_DATE: Timestamp = Timestamp(0);
+
 /// What a log knows of its events' ages.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct EventAging {
@@ -33,12 +36,22 @@ impl Partition {
         self.event_aging.unnoted.map(|(first, _)| first)
     }
 
+    /// Has an earlier release's events age only from the log's first Confirm on. That is for a state that
+    /// comes with no record of the leaps between its dates.
+    pub fn distrust_event_dates(&mut self) {
+        self.event_aging.unnoted = Some((UNKNOWN_DATE, self.highest_time()));
+    }
+
     /// Takes over the events of an earlier release, which noted none. Their dates are as good as ages,
     /// but for a leap back, and for the stops and pauses that the log had made up for.
     pub(crate) fn inherit_event_ages(&mut self, out: &mut Outputs) {
         let (before, age, made_up) = (self.highest_time(), self.age(), self.made_up());
         let lag_ms = self.time_basis().unwrap_or_default().leaps_ms.min(0).saturating_neg();
         let made_up_ms = i64::try_from(made_up.total.as_millis()).unwrap_or(i64::MAX);
+        if self.first_unaged_event() == Some(UNKNOWN_DATE) {
+            // The first Confirm notes them, as it does new events.
+            return;
+        }
         let noted = &mut self.event_aging.noted;
         if made_up_ms > 0 {
             let until = made_up.until.min(before);

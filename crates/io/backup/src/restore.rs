@@ -108,7 +108,10 @@ impl<'a> Restore<'a> {
     /// Verifies one partition, and writes it for each node that holds it. This computes and blocks
     /// at length, so give each concurrent call a thread.
     pub async fn write_partition(&self, partition: PartitionId) -> Result<Verified, Error> {
-        let (state, verified) = load_state(self.repository, self.manifest, partition).await?;
+        let (mut state, verified) = load_state(self.repository, self.manifest, partition).await?;
+        if self.manifest.time.is_none() {
+            state.distrust_event_dates();
+        }
         self.last_time.fetch_max(state.time().0, Relaxed);
         let (mut state, mut is_first, mut is_complete) = (state.into_restored(), true, false);
         while !is_complete {

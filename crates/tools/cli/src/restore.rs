@@ -177,7 +177,7 @@ fn write(
     restore.finish()?;
     let contents = Contents::new(manifest, verified, began)?;
     for (node, disk) in disks {
-        if manifest.was_secured() == Some(true) {
+        if manifest.was_secured() != Some(false) {
             identity::mark_secured(&**disk).map_err(kore_backup::Error::Disk)?;
         }
         let membership = Some(ClusterMembership::new(*node, map.clone()));

@@ -100,12 +100,14 @@ impl AuditEntry {
     }
 }
 
+fn is_log_file(name: &str) -> bool {
+    name.starts_with("admin.log") || name.starts_with("refusals.log")
+}
+
 impl AuditLog {
     pub fn start(dir: &Path) -> Result<Self, Error> {
         let (admin, refusals) = (dir.join("admin.log"), dir.join("refusals.log"));
-        let is_ours =
-            |name: &str| name.starts_with("admin.log") || name.starts_with("refusals.log");
-        let ready = create_private_directory(dir, is_ours).and_then(|()| open(&admin));
+        let ready = create_private_directory(dir, is_log_file).and_then(|()| open(&admin));
         match ready {
             Err(cause) if cause.kind() != io::ErrorKind::StorageFull => {
                 return Err(Error::AuditLog { dir: dir.into(), cause });
@@ -126,6 +128,12 @@ impl AuditLog {
             .spawn(write)
             .map_err(Error::Thread)?;
         Ok(Self { queue, refusals: TokenBucket::default(), omitted: AtomicU64::new(0) })
+    }
+
+    /// Whether a secured node has kept its log in this directory.
+    pub fn is_in(dir: &Path) -> bool {
+        let mut files = std::fs::read_dir(dir).into_iter().flatten().flatten();
+        files.any(|it| it.file_name().to_str().is_some_and(is_log_file))
     }
 
     /// Records an admin action. Returns once the entry is on disk, or after [`WRITE_TIMEOUT`].

@@ -145,8 +145,9 @@ impl Security {
     }
 
     /// Refuses to serve a secured cluster's data without security, even on loopback, unless the node
-    /// was told `--insecure`. A secured node marks its directory as holding such data.
-    pub fn check_data_directory(&self, disk: &dyn Disk) -> Result<(), Error> {
+    /// was told `--insecure`. A secured node marks its directory as holding such data. One of an earlier
+    /// release did not, but it created its audit log at every start.
+    pub fn check_data_directory(&self, disk: &dyn Disk, audit_dir: &Path) -> Result<(), Error> {
         if self.is_on() {
             // A node must be able to start on a full disk. A later start sets the mark.
             return match identity::mark_secured(disk) {
@@ -154,7 +155,7 @@ impl Security {
                 marked => Ok(marked?),
             };
         }
-        match identity::is_secured(disk)? {
+        match identity::is_secured(disk)? || AuditLog::is_in(audit_dir) {
             true if !self.is_insecure => return Err(Error::SecuredData),
             true => warn!("the data of a secured cluster is served without security"),
             false => {}

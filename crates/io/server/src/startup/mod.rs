@@ -138,7 +138,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     // The Kafka port opens last, which may be after a long wait for an operator's order.
     let mut kafka = options.kafka_listen.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten();
     kafka.try_for_each(|address| security.check_exposure(address))?;
-    security.check_data_directory(&*disk)?;
+    security.check_data_directory(&*disk, &options.audit_dir)?;
 
     let saved = Identity::load(&*disk)?;
     // An identity found on disk may be an old copy, even one that has yet to join.

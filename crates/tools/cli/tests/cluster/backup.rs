@@ -300,3 +300,18 @@ async fn a_backup_has_the_events_that_are_deleted_while_it_runs() {
     assert_eq!(verified["events"], 120);
     assert!(kore.client.fetch(Fetch::new(STREAM, first, Start::Offset(Offset(0)))).await.is_err());
 }
+
+/// Changes each manifest under `path`, and mends its checksum.
+pub fn edit_manifests(path: &std::path::Path, edit: fn(&mut serde_json::Value)) {
+    let children = std::fs::read_dir(path).into_iter().flatten();
+    children.for_each(|child| edit_manifests(&child.unwrap().path(), edit));
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    if let Some((header, json)) = text.split_once('\n').filter(|it| it.0.starts_with("kore-backup"))
+    {
+        let mut manifest = serde_json::from_str(json).unwrap();
+        edit(&mut manifest);
+        let (format, json) = (header.rsplit_once(' ').unwrap().0, manifest.to_string());
+        std::fs::write(path, format!("{format} {}\n{json}", blake3::hash(json.as_bytes())))
+            .unwrap();
+    }
+}

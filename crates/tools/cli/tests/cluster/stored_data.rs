@@ -40,6 +40,52 @@ async fn one_node_needs_its_flag_only_at_the_upgrade() {
     brief.check(&Shell::of(&mut nodes)).unwrap();
 }
 
+fn assert_refuses_to_start_without_security(nodes: &mut Cluster) {
+    nodes.restart(0).unwrap();
+    assert_eq!(nodes.await_end(0).and_then(|it| it.code()), Some(1));
+    let log = fs::read_to_string(nodes.log_file(0)).unwrap();
+    assert!(log.contains("holds the data of a secured cluster"), "{log}");
+}
+
+#[tokio::test]
+async fn an_earlier_releases_directory_is_known_as_secured_only_by_its_audit_log() {
+    let _room = Kore::room().await;
+    let (mut nodes, _): (_, Brief) =
+        unpack_for(&archive("brief/7e9ce451-secured"), Kore::options(NODES));
+    assert_refuses_to_start_without_security(&mut nodes);
+
+    let elsewhere = nodes.dir().join("audit");
+    fs::rename(nodes.data_dir(0).join("audit"), &elsewhere).unwrap();
+    nodes.options_mut().flags.push(format!("--audit-dir={}", elsewhere.display()));
+    assert_refuses_to_start_without_security(&mut nodes);
+
+    nodes.options_mut().flags.pop();
+    nodes.restart(0).unwrap();
+    let log = || fs::read_to_string(nodes.log_file(0)).unwrap();
+    until("it starts", async || log().contains("starting")).await;
+}
+
+#[tokio::test]
+async fn a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore() {
+    let _room = Kore::room().await;
+    let (mut nodes, fixture) = unpack(&archive("fixtures/b0ff177b-stopped"));
+    // The first era's events are a minute old, and the clocks were set forward by an hour since.
+    backup::edit_manifests(&nodes.dir().join(BACKUPS), |it| {
+        it["catalog"]["streams"]["payments"]["retention"]["age"]["secs"] = 1800.into();
+    });
+    start_restored(&mut nodes, &fixture);
+    let shell = Shell::of(&mut nodes);
+    let fetch = |stream| shell.run(&format!("stream fetch {stream}"));
+    assert!(!fetch("hold-changes").unwrap().is_empty());
+    shell.run("stream alter hold-changes --retention 1s").unwrap();
+    until("retention has run", async || fetch("hold-changes").is_ok_and(|it| it.is_empty())).await;
+    assert_eq!(fetch("payments").unwrap().len(), 16, "each era has eight");
+}
+
+fn archive(name: &str) -> PathBuf {
+    format!("{}/../../testing/stored/{name}.tar.zst", env!("CARGO_MANIFEST_DIR")).into()
+}
+
 struct LogsOnPanic(Vec<PathBuf>);
 
 impl Drop for LogsOnPanic {
@@ -61,9 +107,8 @@ pub fn unpack(archive: &Path) -> (Cluster, Fixture) {
 
 /// Starts the nodes of a brief archive, and checks their contents.
 pub fn open_brief(name: &str, options: Options) -> (Cluster, Brief) {
-    let root = env!("CARGO_MANIFEST_DIR");
-    let archive = format!("{root}/../../testing/stored/brief/7e9ce451-{name}.tar.zst");
-    let (mut nodes, brief): (_, Brief) = unpack_for(archive.as_ref(), options);
+    let archive = archive(&format!("brief/7e9ce451-{name}"));
+    let (mut nodes, brief): (_, Brief) = unpack_for(&archive, options);
     backup::start(&mut nodes);
     brief.check(&Shell::of(&mut nodes)).unwrap();
     (nodes, brief)
@@ -101,16 +146,20 @@ async fn open_years_later(archive: &Path) {
     check(&mut nodes, &fixture.directories, YEARS).await;
 }
 
-async fn restore(archive: &Path) {
-    let _room = Kore::room().await;
-    let (mut nodes, fixture) = unpack(archive);
+fn start_restored(nodes: &mut Cluster, fixture: &Fixture) {
     (0..NODES).for_each(|node| fs::remove_dir_all(nodes.data_dir(node)).unwrap());
     let (location, name) = (nodes.dir().join(BACKUPS).display().to_string(), &fixture.backup_name);
     finish(&mut command(&format!("backup verify {location} {name}"))).text();
-    finish(&mut command(&backup::restore(&location, name, &nodes))).text();
-    // A backup with users is taken for that of a secured cluster.
+    finish(&mut command(&backup::restore(&location, name, nodes))).text();
+    // An earlier release's backup is taken for that of a secured cluster.
     nodes.options_mut().flags.push("--insecure".into());
-    backup::start(&mut nodes);
+    backup::start(nodes);
+}
+
+async fn restore(archive: &Path) {
+    let _room = Kore::room().await;
+    let (mut nodes, fixture) = unpack(archive);
+    start_restored(&mut nodes, &fixture);
     fixture.backup.check_expiries(&Shell::of(&mut nodes)).unwrap();
     check(&mut nodes, &fixture.backup, Duration::ZERO).await;
 }

@@ -8,7 +8,7 @@ use std::process::Command;
 use kore_local::{Cluster, Options};
 use kore_model::{Batch, Event};
 
-use crate::backup::{connect, name, restore, start};
+use crate::backup::{connect, edit_manifests, name, restore, start};
 use crate::support::command::{command, finish};
 use crate::support::{BINARY, Kore, STREAM, committed, key};
 
@@ -112,6 +112,18 @@ async fn a_secured_backup_is_served_without_security_only_on_request() {
     let mut cluster = Cluster::prepare(Kore::options(1)).unwrap();
     let advice = finish(&mut command(&restore(&store, name(&created), &cluster))).stderr;
     assert!(advice.contains("--certs CERTS"), "{advice}");
+    assert_needs_insecure(&mut cluster).await;
+}
+
+/// An earlier release's manifest does not say, and root is not among its users.
+#[tokio::test]
+async fn a_backup_that_does_not_say_whether_it_was_secured_is_taken_for_secured() {
+    let kore = with_a_card(true).await;
+    let store = kore.nodes.dir().join("backups");
+    let created = kore.run(&format!("backup create {} --json", store.display())).json();
+    edit_manifests(&store, |it| _ = it.as_object_mut().unwrap().remove("secured").unwrap());
+    let mut cluster = Cluster::prepare(Kore::options(1)).unwrap();
+    finish(&mut command(&restore(store.to_str().unwrap(), name(&created), &cluster))).text();
     assert_needs_insecure(&mut cluster).await;
 }
 
