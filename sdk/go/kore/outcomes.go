@@ -43,6 +43,8 @@ func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
 
 // lookUp never fails as not attempted, which a caller could take for the fate of the batch.
 func (c *Client) lookUp(ctx context.Context, id RequestID, firstSent time.Time, message *korepb.Call) (*Receipt, error) {
+	// Protobuf merges these with the options of each copy.
+	message.Options = &korepb.CallOptions{ChecksIdAge: true}
 	r, err := c.ask(ctx, func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfID(id) }, message)
 	var (
 		refusal *NotAttemptedError

@@ -31,6 +31,9 @@ pub struct CallOptions {
     pub unconfirmed: bool,
     /// For a direct batch with a chosen ID: when the first copy that may have run was sent.
     pub date: Option<CopyDate>,
+    /// For an inspection or a cancellation: the caller applies [`RequestId::may_hide_a_commit`]
+    /// itself. Otherwise the node does, with no age.
+    pub checks_id_age: bool,
 }
 
 /// One request on a pipeline. A client uses `Arc<Request>` for `R`, to keep the request for a
@@ -80,27 +83,36 @@ pub struct CallResponse {
 }
 
 impl From<CallOptions> for pb::CallOptions {
-    fn from(CallOptions { timeout, direct, coordinator, unconfirmed, date }: CallOptions) -> Self {
+    fn from(options: CallOptions) -> Self {
+        let CallOptions { timeout, direct, coordinator, unconfirmed, date, checks_id_age } =
+            options;
         Self {
             timeout_ms: short_millis(timeout).max(1),
             direct,
             coordinator: coordinator.map(|it| it.0),
             unconfirmed,
             date_ms: date.map(|it| it.0),
+            checks_id_age,
         }
     }
 }
 
 impl From<Option<pb::CallOptions>> for CallOptions {
     fn from(options: Option<pb::CallOptions>) -> Self {
-        let pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, date_ms } =
-            options.unwrap_or_default();
+        let pb::CallOptions {
+            timeout_ms,
+            direct,
+            coordinator,
+            unconfirmed,
+            date_ms,
+            checks_id_age,
+        } = options.unwrap_or_default();
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             _ => Duration::from_millis(timeout_ms.into()).min(limits::TIMEOUT),
         };
         let (coordinator, date) = (coordinator.map(PartitionId), date_ms.map(CopyDate));
-        Self { timeout, direct, coordinator, unconfirmed, date }
+        Self { timeout, direct, coordinator, unconfirmed, date, checks_id_age }
     }
 }
 

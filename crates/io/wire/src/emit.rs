@@ -19,14 +19,14 @@ struct FieldWriter<'a>(&'a mut Vec<u8>);
 
 /// Appends a [`pb::Call`].
 pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<u8>) {
-    let (mut call, pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, date_ms }) =
-        (FieldWriter(out), options.into());
+    let (mut call, options) = (FieldWriter(out), pb::CallOptions::from(options));
     call.varint(1, number).message(2, |it| {
-        it.varint(1, timeout_ms)
-            .varint(2, direct)
-            .each(coordinator, |it, id| it.varint(3, id))
-            .varint(4, unconfirmed)
-            .each(date_ms, |it, date| it.varint(5, date))
+        it.varint(1, options.timeout_ms)
+            .varint(2, options.direct)
+            .each(options.coordinator, |it, id| it.varint(3, id))
+            .varint(4, options.unconfirmed)
+            .each(options.date_ms, |it, date| it.varint(5, date))
+            .each(options.checks_id_age.then_some(true), |it, checks| it.varint(6, checks))
     });
     match request {
         Request::Batch(batch) => call.message(3, |it| it.batch(batch)),

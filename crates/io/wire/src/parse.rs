@@ -30,7 +30,15 @@ pub fn call(whole: &Bytes) -> Option<Call> {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
         let coordinator = it.varint(3).map(|it| it as u32);
         let (unconfirmed, date_ms) = (it.number(4) != 0, it.varint(5));
-        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, date_ms })
+        let checks_id_age = it.number(6) != 0;
+        Some(pb::CallOptions {
+            timeout_ms,
+            direct,
+            coordinator,
+            unconfirmed,
+            date_ms,
+            checks_id_age,
+        })
     });
     let request = (call.message(3, FieldReader::batch).map(Request::Batch))
         .or_else(|| call.message(4, FieldReader::key).map(Request::Get))
@@ -216,6 +224,7 @@ mod tests {
                     coordinator: None,
                     unconfirmed: false,
                     date: Some(kore_model::CopyDate(7)),
+                    checks_id_age: false,
                 },
                 vec![],
             );

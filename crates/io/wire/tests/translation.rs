@@ -20,6 +20,7 @@ const OPTIONS: CallOptions = CallOptions {
     coordinator: None,
     unconfirmed: false,
     date: Some(kore_model::CopyDate(7)),
+    checks_id_age: false,
 };
 
 fn encode<M: Message + From<T>, T>(value: T) -> Vec<u8> {

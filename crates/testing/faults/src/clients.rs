@@ -218,6 +218,7 @@ impl Clients {
                             coordinator,
                             unconfirmed: false,
                             date: None,
+                            checks_id_age: false,
                         },
                     )
                     .await;

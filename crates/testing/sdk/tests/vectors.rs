@@ -203,6 +203,7 @@ fn batches() -> Value {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let call = Call { correlation_id: 1, options, request: Request::Batch(batch) };
         json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_message(&pb::Call::from(call), out))})

@@ -78,6 +78,7 @@ class Requests(Caller):
         """Never fails as not attempted, which a caller could take for the fate of the batch."""
         call = Call()
         set_id(call.cancel if cancel else call.inspect, id)
+        call.options.checks_id_age = True  # Protobuf merges this with the options of each copy.
         try:
             response = await self.call(call, lambda map: map.group_of_id(id))
         except NotAttemptedError as error:

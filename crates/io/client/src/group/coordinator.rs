@@ -37,6 +37,7 @@ impl Client {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let (call, mut is_outcome_unknown) =
             (GroupCall { group: group.clone(), options, request }, false);
@@ -62,6 +63,7 @@ impl Client {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let gathering = async {
             let mut attempt_timeout = self.attempt_timeout();

@@ -217,6 +217,8 @@ impl PendingCall {
             coordinator: self.coordinator,
             unconfirmed: self.confirmation.is_some(),
             date: self.time_to_keep().map(dated),
+            checks_id_age: matches!(&self.task, ClientTask::Request(request)
+                if matches!(**request, Request::Inspect(_) | Request::Cancel(_))),
         }
     }
 

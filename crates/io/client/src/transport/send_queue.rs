@@ -208,6 +208,7 @@ mod tests {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         Call { correlation_id, options, request: Arc::new(Request::Batch(batch)) }
     }

@@ -27,6 +27,13 @@ use crate::peer::forwarder::NEW_NAME_TIMEOUT;
 use crate::security::{Principal, describe_change};
 use crate::shared::inbox::{BUSY, RequestCost};
 
+/// The chosen ID that the call asks about, if its caller would take a cancellation for proof that
+/// nothing was written. The batch may have committed and been forgotten.
+pub(super) fn unaged_id(call: &Call) -> Option<&RequestId> {
+    let (Request::Inspect(id) | Request::Cancel(id)) = &call.request else { return None };
+    (!call.options.checks_id_age && matches!(id, RequestId::Chosen { .. })).then_some(id)
+}
+
 impl Api {
     /// Authorizes a request for a partition's leader, charges its quota, and runs it.
     pub(super) async fn call(
@@ -35,6 +42,7 @@ impl Api {
         call: Call,
         permit: TaskPermit,
     ) -> CallResponse {
+        let unaged_id = unaged_id(&call).cloned();
         let Call { correlation_id, options, mut request } = call;
         let mut generated_id = None;
         let response = async {
@@ -59,6 +67,14 @@ impl Api {
             .await
             .inspect_err(metrics::not_attempted)
             .unwrap_or_else(Response::NotAttempted);
+        let response = match &response {
+            Response::Final(Err(abort)) | Response::Replayed(Err(abort))
+                if unaged_id.as_ref().is_some_and(|id| id.may_hide_a_commit(abort, None)) =>
+            {
+                Response::Unknown(UnknownOutcome::TooOld)
+            }
+            _ => response,
+        };
         CallResponse { correlation_id, generated_id, response }
     }
 

@@ -43,6 +43,7 @@ impl KafkaBackend {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let response = self
             .0
@@ -155,6 +156,7 @@ impl BrokerBackend for KafkaBackend {
                 coordinator: None,
                 unconfirmed: false,
                 date: None,
+                checks_id_age: false,
             },
         );
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await

@@ -119,6 +119,7 @@ impl Api {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         match self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(0))

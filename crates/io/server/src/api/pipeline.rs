@@ -12,6 +12,7 @@ use kore_wire::{
     AlterCluster, Call, CallResponse, DEFAULT_TIMEOUT, GroupCall, PipelineRequest, pb,
 };
 
+use super::calls::unaged_id;
 use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
 use crate::peer::forwarder::may_be_in_newer_map;
@@ -171,6 +172,7 @@ impl Api {
         if call.options.direct
             && !is_audited
             && !has_snapshot
+            && unaged_id(&call).is_none()
             && !principal.may_reroute(&call.request)
         {
             self.node.auth.authorize_request(principal, &call.request)?;

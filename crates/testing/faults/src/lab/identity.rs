@@ -138,6 +138,7 @@ impl Lab {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let ask = async |(node, partition): (&Node, u32)| {
             let what = format!("{} reaches partition {partition}", node.address);

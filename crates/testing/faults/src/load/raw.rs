@@ -37,6 +37,7 @@ impl Actor {
             coordinator: None,
             unconfirmed: true,
             date: None,
+            checks_id_age: false,
         };
         let partition = clients.map.catalog.partition_of_row(key);
         let calls = [

@@ -46,6 +46,7 @@ pub async fn refusal_at(
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         }
         .into(),
     );

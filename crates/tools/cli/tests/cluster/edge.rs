@@ -25,6 +25,7 @@ async fn call(node: &mut KoreClient<Channel>, request: Request) -> CallResponse 
         coordinator: None,
         unconfirmed: false,
         date: None,
+        checks_id_age: false,
     };
     let call = pb::Call::from(Call { correlation_id: 1, options, request });
     let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();

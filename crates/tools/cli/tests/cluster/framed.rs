@@ -25,6 +25,7 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let call = Call { correlation_id: number, options, request: Request::Get(key("k")) };
         framed::put_message(&pb::Call::from(call), &mut calls);

@@ -46,6 +46,7 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
         coordinator: None,
         unconfirmed: false,
         date: None,
+        checks_id_age: false,
     };
     let call = move |number| {
         pb::Call::from(Call { correlation_id: number, options, request: request.clone() })
@@ -184,6 +185,7 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
         coordinator: None,
         unconfirmed: false,
         date: None,
+        checks_id_age: false,
     };
     let call = pb::Call::from(Call { correlation_id: 0, options, request: Request::Batch(reads) });
     let mut unread = Vec::new();

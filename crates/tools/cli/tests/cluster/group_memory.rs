@@ -32,6 +32,7 @@ fn message(group: &str, request: NativeGroupRequest) -> pb::GroupRequest {
         coordinator: None,
         unconfirmed: false,
         date: None,
+        checks_id_age: false,
     };
     GroupCall { group: group.into(), options, request }.into()
 }

@@ -57,6 +57,7 @@ async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         }
         .into(),
     );

@@ -4,8 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use kore_client::{Error, Inspection};
 use kore_local::Options;
-use kore_model::{AbortReason, Batch, Expect, Outcome, RequestId, UnknownOutcome};
-use kore_wire::pb;
+use kore_model::{
+    AbortReason, Batch, Expect, Outcome, Request, RequestId, Response, UnknownOutcome,
+};
+use kore_wire::status::from_result;
+use kore_wire::{Call, CallOptions, CallResponse, pb};
 use tonic::Code;
 
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
@@ -208,4 +211,34 @@ async fn a_cancel_never_denies_a_batch_that_committed_and_was_forgotten() {
     kore.run(&cancel("pay-2", "1h", &just_now)).failed(3, &["Nothing was written"]);
     assert_eq!(over_http("pay-3", "1h", &just_now).await.json(409)["reason"], "cancelled");
     assert_eq!(over_http("pay-4", "1h", "noon").await.json(400)["outcome"], "unknown");
+}
+
+/// Earlier libraries send the same direct calls, and report an abort as it is.
+#[tokio::test]
+async fn a_node_reports_a_chosen_id_as_aborted_only_to_a_caller_that_checks_its_age() {
+    let kore = Kore::start(1).await;
+    kore.run("table put orders order/1 paid --request-id pay-1 --keep 2s").text();
+    until("it is forgotten", async || {
+        kore.client.inspect(chosen("pay-1")).await == Ok(Inspection::NoOutcome)
+    })
+    .await;
+    let too_old = Response::Unknown(UnknownOutcome::TooOld);
+    let aborted = Response::Final(Err(AbortReason::Cancelled));
+    let of = |it: pb::CallResponse| CallResponse::try_from(it).unwrap().response.ignoring_replay();
+    let mut node = kore.plain(0).await;
+    for (checks_id_age, expected) in [(false, too_old), (true, aborted)] {
+        let options = CallOptions { timeout: TEST_TIMEOUT, checks_id_age, ..None.into() };
+        let id = || Some(chosen("pay-1").into());
+        let cancel = pb::CancelRequest { id: id(), options: Some(options.into()) };
+        assert_eq!(of(from_result(node.cancel(cancel).await).unwrap()), expected);
+        let inspect = pb::InspectRequest { id: id(), options: Some(options.into()) };
+        assert_eq!(of(from_result(node.inspect(inspect).await).unwrap()), expected);
+
+        let options = CallOptions { direct: true, ..options };
+        for request in [Request::Cancel, Request::Inspect].map(|ask| ask(chosen("pay-1"))) {
+            let call = pb::Call::from(Call { correlation_id: 1, options, request });
+            let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap();
+            assert_eq!(of(answers.get_mut().message().await.unwrap().unwrap()), expected);
+        }
+    }
 }

@@ -44,6 +44,7 @@ impl Stuck {
                     coordinator: None,
                     unconfirmed: false,
                     date: None,
+                    checks_id_age: false,
                 }
                 .into(),
             );

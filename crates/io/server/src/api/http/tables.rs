@@ -206,6 +206,7 @@ async fn call(
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: true,
         },
         request,
     };

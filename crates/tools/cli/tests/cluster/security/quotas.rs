@@ -56,6 +56,7 @@ async fn requests_and_bytes_are_held_to_their_rates() {
             coordinator: None,
             unconfirmed: false,
             date: None,
+            checks_id_age: false,
         };
         let get = move |number| {
             Call { correlation_id: number, options, request: Request::Get(key("k")) }.into()

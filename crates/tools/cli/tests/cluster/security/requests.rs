@@ -33,6 +33,7 @@ const OPTIONS: CallOptions = CallOptions {
     coordinator: None,
     unconfirmed: false,
     date: None,
+    checks_id_age: false,
 };
 
 enum Rpc {

@@ -34,7 +34,8 @@ final class OutcomeCall extends Call<Receipt> {
 
   @Override
   dev.kore.proto.v1.Call.Builder request(CallOptions options) {
-    var call = dev.kore.proto.v1.Call.newBuilder().setOptions(options);
+    var call = dev.kore.proto.v1.Call.newBuilder();
+    call.setOptions(options.toBuilder().setChecksIdAge(true));
     return cancels ? call.setCancel(id.message) : call.setInspect(id.message);
   }
 
