@@ -41,6 +41,8 @@ pub(crate) struct RecoveryResponse {
     /// The last entry that the sender has applied, and its membership at that entry.
     pub applied: LogId,
     pub membership: Box<Membership>,
+    /// The voters of that membership, and of every later one in the sender's log.
+    pub logged_voters: Box<[NodeId]>,
     /// That membership has not changed since this entry.
     pub membership_since: LogId,
     /// The last of the asker's earlier incarnations that the sender's process has heard.

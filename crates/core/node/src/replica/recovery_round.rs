@@ -109,6 +109,7 @@ mod tests {
             could_lead: true,
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
+            logged_voters: VOTERS.into(),
             membership_since: LogId::default(),
             met: None,
             is_stable_leader: node == 1,
