@@ -62,3 +62,5 @@ attestor had fallen silent. No restart waits two seconds for a silent neighbour.
 
 - A copy on another machine, which is why [that copy holds back](bugs/bug-132-original-after-its-clone.md).
 - Memory that is restored along with the disk restores the record too. See [bug 23](bugs/bug-023-resumed-machine.md).
+
+**Since then** [a series of epochs](epoch-series.md) has replaced the test of whether a peer would know, and its waits.

@@ -64,6 +64,7 @@ The simulator has an operator for just those two waits (`sim/src/world/operator.
 - **The wait beside a lost disk can follow plain kills,** if a lagging replica's only peer has restarted too. A dead machine has always caused the same wait. The model loses nothing
   if such a peer counts, now that no late volume is passed over. The wait stays: it keeps a write when `--original-is-gone` was wrong
   (`a_peer_that_has_restarted_and_got_ahead_does_not_excuse_an_original`), and a peer that starts from a checkpoint cannot show that the members never changed.
+  It has [since been removed](epoch-series.md), and that test still passes.
 - **A test of trust during a move failed on 57 of 200 seeds,** and the guess was the new rule, or time. It was the clients. They asked only a partition's new replicas for its leader, and so
   never ended a suspicion of a leader that was leaving. All four libraries now ask that leader too, and no seed fails.
 - **A removed seed's key could stop any node that started,** by saying that it was revoked. A seed is now silence if another's map revokes its key.

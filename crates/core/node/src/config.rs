@@ -75,9 +75,9 @@ pub enum DiskState {
 /// in memory that outlives the process but not the boot, so that it does not go back in time with
 /// the disk.
 ///
-/// A driver passes on only the record of a process that has ended, and replaces it with its own
-/// before any worker starts. So no two processes go on from one record. It also voids the records of
-/// the disk's other copies on the machine.
+/// A driver passes on only the record of a process that has ended, and replaces it with its own before
+/// it tells a worker of any flush. So of the processes that go on from one record, only the last has
+/// promised anything. It also voids the records of the disk's other copies on the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FlushRecord {
     pub epoch: Epoch,

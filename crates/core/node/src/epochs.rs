@@ -13,17 +13,22 @@
 //! [`crate::Envelope::holder_epochs`]. Every later leader has thus fenced the original.
 //!
 //! A complete disk lets a restarted node go on without hearing every replica. But the disk may be
-//! the original's, while a clone did the work. So a node also keeps the epoch that it
-//! accepted before the latest, and reports it to the latest: see [`crate::Input::AcceptedBefore`].
+//! the original's, while a clone did the work. So the processes that hand one [flush record](crate::FlushRecord) on form a
+//! *series*, and share an epoch's number. A clone begins a new series, and so fences even the original's
+//! later processes. One that is fenced starts again in a new series, where its disk is not complete.
 //!
-//! See `journal/identity.md`.
+//! A node also keeps the epoch that it accepted before the latest, and reports it to the latest, which
+//! may so learn that its disk is old: see [`crate::Input::AcceptedBefore`].
+//!
+//! See `journal/identity.md` and `journal/epoch-series.md`.
 
 use std::collections::BTreeMap;
 
 use kore_model::{NodeId, Response, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// Identifies one life of a node's process, from its start to its end. It is drawn at random.
+/// Identifies one life of a node's process, from its start to its end. The first of a series is drawn
+/// at random.
 #[derive(
     Clone,
     Copy,
@@ -39,12 +44,34 @@ use serde::{Deserialize, Serialize};
 )]
 pub struct Incarnation(pub u64);
 
+/// Within a series, each incarnation is at most this much above the last. The step is random, so that
+/// a machine that is resumed from a snapshot does not repeat an incarnation.
+const STEP_MAX: u64 = 1 << 16;
+/// How far a series may get beyond its record, by processes that end before their first flush.
+const UNRECORDED_MAX: u64 = 1 << 32;
+
+impl Incarnation {
+    /// Whether this is `recorded`, or went on from its flush record.
+    pub(crate) fn follows(self, recorded: Self) -> bool {
+        self.0.checked_sub(recorded.0).is_some_and(|distance| distance < UNRECORDED_MAX)
+    }
+}
+
 /// Orders the processes of one node. No two have the same epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
+    /// The processes of one series share it.
     pub number: u64,
-    /// Breaks the tie between two processes that started from copies of one disk.
+    /// Orders a series, and breaks the tie between two that started from copies of one disk.
     pub incarnation: Incarnation,
+}
+
+impl Epoch {
+    /// What a process saves as its node's latest epoch once this one has fenced it. The next process
+    /// then begins a later series, whatever its clock and its flush record say.
+    pub fn past_its_series(self) -> Self {
+        Self { number: self.number.saturating_add(1), ..self }
+    }
 }
 
 /// How a process's epoch compares with the latest that is known of its node.
@@ -68,12 +95,25 @@ pub struct Epochs {
 impl Epochs {
     /// Chooses and records the epoch of a process that is starting.
     ///
-    /// The epoch is at least the wall clock, so that an old copy of a disk gets past the epochs
-    /// that it has forgotten. If the clock is wrong too, a peer reports a later epoch. The process
-    /// then saves that epoch, and starts again.
-    pub fn begin(&mut self, node: NodeId, incarnation: Incarnation, wall: Timestamp) -> Epoch {
-        let next = self.of(node).map_or(0, |last| last.number.saturating_add(1));
-        let epoch = Epoch { number: next.max(wall.0), incarnation };
+    /// It continues the series in the machine's flush `record`, unless the disk knows of a later one. A new
+    /// series is numbered by at least the wall clock, so that an old copy of a disk gets past the epochs
+    /// that it has forgotten. If the clock is wrong too, a peer [fences](Epoch::past_its_series) it.
+    pub fn begin(
+        &mut self,
+        node: NodeId,
+        random: Incarnation,
+        wall: Timestamp,
+        record: Option<Epoch>,
+    ) -> Epoch {
+        let last = self.of(node);
+        let continued = record.and_then(|recorded| {
+            let last = last?.max(recorded);
+            let next = last.incarnation.0.checked_add(1 + random.0 % STEP_MAX).map(Incarnation)?;
+            (last.number == recorded.number && next.follows(recorded.incarnation))
+                .then_some(Epoch { incarnation: next, ..last })
+        });
+        let next = last.max(record).map_or(0, |it| it.number.saturating_add(1));
+        let epoch = continued.unwrap_or(Epoch { number: next.max(wall.0), incarnation: random });
         self.raise(node, epoch);
         epoch
     }
@@ -137,15 +177,30 @@ mod tests {
     fn an_epoch_rises_though_the_clock_goes_back_or_the_disk_is_old() {
         let mut disk = Epochs::default();
         let mut old_disk = disk.clone();
-        let first = disk.begin(NODE, Incarnation(9), Timestamp(100));
-        let second = disk.begin(NODE, Incarnation(8), Timestamp(50));
-        let third = old_disk.begin(NODE, Incarnation(7), Timestamp(200));
+        let first = disk.begin(NODE, Incarnation(9), Timestamp(100), None);
+        let second = disk.begin(NODE, Incarnation(8), Timestamp(50), None);
+        let third = old_disk.begin(NODE, Incarnation(7), Timestamp(200), None);
         assert!(first < second && second < third);
     }
 
     #[test]
+    fn a_clone_fences_every_process_that_goes_on_from_the_originals_record() {
+        let mut disk = Epochs::default();
+        let mut last = disk.begin(NODE, Incarnation(9), Timestamp(100), None);
+        let clone = disk.clone().begin(NODE, Incarnation(1), Timestamp(0), None);
+        for wall in 200..210 {
+            let next = disk.begin(NODE, Incarnation(u64::MAX), Timestamp(wall), Some(last));
+            assert!(last < next && next < clone);
+            last = next;
+        }
+        disk.raise(NODE, clone.past_its_series());
+        let next = disk.begin(NODE, Incarnation(1), Timestamp(0), Some(last));
+        assert!(next > clone && !next.incarnation.follows(last.incarnation));
+    }
+
+    #[test]
     fn of_two_copies_that_start_together_one_is_fenced_for_good() {
-        let begin = |it| Epochs::default().begin(NODE, Incarnation(it), Timestamp(100));
+        let begin = |it| Epochs::default().begin(NODE, Incarnation(it), Timestamp(100), None);
         let (loser, winner, mut peer) = (begin(1), begin(2), Epochs::default());
         peer.raise(NODE, loser);
         assert_eq!(peer.compare(NODE, winner), EpochOrder::Newer);

@@ -8,7 +8,7 @@ use kore_model::{Instant, NodeId, PartitionId};
 use kore_time::{LoggedTime, NodeTime};
 
 use crate::message::Pressure;
-use crate::{Incarnation, WorkerId};
+use crate::{Epoch, Incarnation, WorkerId};
 
 /// A message from one worker to another on the same node. Its contents are hidden from the driver.
 #[derive(Clone, Debug)]
@@ -33,8 +33,8 @@ pub(crate) enum LocalMessage {
     /// The peer has stopped answering pings. That holds until `PeerHeard`.
     PeerSilent(NodeId),
     PeerHeard(NodeId),
-    /// A heartbeat has come from this incarnation of the peer.
-    Met(NodeId, Incarnation),
+    /// The peer's first heartbeat has come.
+    Met(NodeId),
     /// An operator declares that the node's disk has forgotten nothing.
     TrustDisk,
     /// What the node knows of its disk at the start. This comes before the first map.
@@ -99,11 +99,11 @@ pub(crate) enum LocalMessage {
 pub(crate) struct DiskEvidence {
     /// The last incarnation that wrote to the WAL.
     pub writer: Option<Incarnation>,
-    /// The last one that may have met a peer.
-    pub predecessor: Option<Incarnation>,
-    /// The groups in which the WAL holds all that the predecessor acted on.
+    /// The epoch in the flush record, if this process does not continue its series.
+    pub ended_series: Option<Epoch>,
+    /// The groups in which the WAL holds all that the node has acted on, unless a clone has run.
     pub complete: BTreeSet<GroupId>,
-    /// The groups in which the predecessor was on probation.
+    /// The groups in which the writer could not tell that its WAL was complete.
     pub unproven: BTreeSet<GroupId>,
     /// Those of them that it may have left and been given again.
     pub returned: BTreeSet<GroupId>,

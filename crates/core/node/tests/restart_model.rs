@@ -51,7 +51,8 @@ fn each_bug_is_found_when_its_fix_is_taken_out() {
         (Group::at_rest(), Flaw::MovedDiskIsTrusted),
         (Group::at_rest(), Flaw::EmptyDirectoryIsPassedOver),
         (Group::at_rest(), Flaw::EpochsAreIgnored),
-        (Group::moving_with_a_clone(), Flaw::AnyPeerWouldKnow),
+        (Group::moving_with_a_clone(), Flaw::EpochsAreNotPassedOn),
+        (Group::restarting_often(), Flaw::EachStartBeginsASeries),
     ] {
         assert!(!Group { flaw: Some(flaw), ..group }.holds(), "{flaw:?} was not found");
     }
@@ -69,7 +70,8 @@ enum Flaw {
     MovedDiskIsTrusted,
     EmptyDirectoryIsPassedOver,
     EpochsAreIgnored,
-    AnyPeerWouldKnow,
+    EpochsAreNotPassedOn,
+    EachStartBeginsASeries,
 }
 
 /// One bit for each node.
@@ -110,8 +112,6 @@ struct State {
     records: [Option<(Epoch, Log)>; 3],
     place: usize,
     epoch: Epoch,
-    /// The last process that the disk knew of when this one started.
-    predecessor: Epoch,
     /// The most that any of A's processes has had.
     promised: (Epoch, Log),
     has_written: bool,
@@ -128,18 +128,16 @@ struct Node {
     floor: Option<Log>,
     is_late: bool,
     is_complete: bool,
-    /// The last process of A that this process has met, and whether that was so of the predecessor
-    /// when A last started.
-    met: Option<Epoch>,
-    has_met_the_predecessor: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Disk {
     log: Log,
     map: u8,
-    /// A's last process that has met a peer, as far as this disk knows.
+    /// A's last series that has met a peer, as far as this disk knows.
     epoch: Epoch,
+    /// The series of the writer, by the number of its first process.
+    series: Epoch,
     /// A's last process that has written to this disk.
     writer: Epoch,
     was_proven: bool,
@@ -155,15 +153,33 @@ struct Disk {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Commit { leader: usize, quorum: Set, changes_voters: bool },
-    CatchUp { leader: usize, follower: usize },
+    Commit {
+        leader: usize,
+        quorum: Set,
+        changes_voters: bool,
+    },
+    CatchUp {
+        leader: usize,
+        follower: usize,
+    },
     NextMap,
     LearnMap(usize),
-    Round { node: usize, heard: Set },
+    Round {
+        node: usize,
+        heard: Set,
+    },
+    /// A peer accepts A, and its answer is lost.
+    Greet(usize),
     CopyDisk,
-    Start { place: usize, from_copy: bool, reboots: bool },
+    Start {
+        place: usize,
+        from_copy: bool,
+        reboots: bool,
+    },
     LoseLog,
-    Trust { original_is_gone: bool },
+    Trust {
+        original_is_gone: bool,
+    },
     Unmount(usize),
     Mount(usize),
     Found,
@@ -294,32 +310,33 @@ impl Group {
         if self.trusts_disks && !ours.disk.is_damaged {
             return is_quorum(voters, peers | us);
         }
-        let would_know = state.those(|_, peer| {
-            let is_one_membership = state.moves_in(peer.disk.log) == state.moves_in(ours.disk.log);
-            peer.disk.log <= ours.disk.log
-                || (peer.has_met_the_predecessor && is_one_membership)
-                || node != A
-                || self.has(Flaw::AnyPeerWouldKnow)
-        });
         // A stop record required the third node. An attestor had heard of nothing later.
-        let attestors =
-            state.those(|_, it| it.has_met_the_predecessor && it.disk.log <= ours.disk.log);
+        let attestors = state.those(|_, it| it.disk.log <= ours.disk.log);
         let is_complete = ours.is_complete
             || (ours.disk.has_stop_record && heard & 0b100 != 0)
             || (self.has(Flaw::RefusedPortIsProof) && heard & attestors != 0);
-        is_complete && (is_quorum(voters, peers & would_know | us) || is_quorum(voters, peers))
+        is_complete && is_quorum(voters, peers | us)
     }
 
-    /// A handshake, in which a peer saves A's epoch and reports the one that it had.
-    fn meet(&self, state: &mut State, one: usize, other: usize) {
+    /// A handshake, in which a peer saves A's series and reports the one that it had. Returns false if that
+    /// is later, and so fences A.
+    fn meet(&self, state: &mut State, one: usize, other: usize) -> bool {
         if one == other || one.min(other) != A {
-            return;
+            return true;
         }
-        let (peer, epoch) = (&mut state.nodes[one.max(other)], state.epoch);
-        let before = std::mem::replace(&mut peer.disk.epoch, epoch);
-        peer.met = Some(epoch);
-        let is_unknown = before > state.predecessor && before != epoch;
-        state.nodes[A].disk.is_old |= is_unknown && !self.has(Flaw::EpochsAreIgnored);
+        let Disk { epoch, series, .. } = state.nodes[A].disk;
+        let before = std::mem::replace(&mut state.nodes[one.max(other)].disk.epoch, series);
+        let is_heeded = !self.has(Flaw::EpochsAreIgnored);
+        state.nodes[A].disk.is_old |= before > epoch && before != series && is_heeded;
+        !(before > series && is_heeded)
+    }
+
+    /// A change of voters and a response carry the epochs that their sender has saved.
+    fn pass_on(&self, state: &mut State, from: usize, to: usize) {
+        if from != A && to != A && !self.has(Flaw::EpochsAreNotPassedOn) {
+            state.nodes[to].disk.epoch =
+                state.nodes[to].disk.epoch.max(state.nodes[from].disk.epoch);
+        }
     }
 
     fn start(&self, state: &mut State, place: usize, from_copy: bool, reboots: bool) {
@@ -341,13 +358,13 @@ impl Group {
         disk.has_moved |= disk.is_on_the_other_machine != (place == OTHER_MACHINE);
         disk.is_on_the_other_machine = place == OTHER_MACHINE;
         let is_complete = disk.was_proven && record == Some((disk.writer, disk.log));
-        // Until the process meets a peer, its disk is as complete as it found it.
+        let continues = record.is_some_and(|(writer, _)| writer == disk.writer);
+        if !continues || self.has(Flaw::EachStartBeginsASeries) {
+            disk.series = state.epoch + 1;
+        }
         (disk.was_proven, disk.writer) = (is_complete, state.epoch + 1);
         state.nodes[A] = Node { disk, is_complete, ..Node::default() };
-        for peer in &mut state.nodes {
-            peer.has_met_the_predecessor = peer.met == Some(disk.epoch);
-        }
-        (state.place, state.epoch, state.predecessor) = (place, state.epoch + 1, disk.epoch);
+        (state.place, state.epoch) = (place, state.epoch + 1);
     }
 
     /// A node discards its log when it leaves the group, and is a newcomer when it is given it.
@@ -395,6 +412,8 @@ impl Group {
         for node in members(self.running(state) & !(1 << A)) {
             let may = state.late_volumes < self.late_volumes;
             steps.extend(may.then_some(Step::Unmount(node)));
+            let is_newer = a.is_complete && a.disk.series > state.nodes[node].disk.epoch;
+            steps.extend(is_newer.then_some(Step::Greet(node)));
         }
         if state.epoch < self.starts {
             let has_copy = state.copy.is_some();
@@ -427,7 +446,7 @@ impl Model for Group {
         let mut state = State { history: 1, promised: (0, 1), ..State::default() };
         for founder in members(self.plan[0]) {
             let disk = Disk { log: 1, was_proven: true, ..Disk::default() };
-            state.nodes[founder] = Node { disk, floor: Some(0), met: Some(0), ..Node::default() };
+            state.nodes[founder] = Node { disk, floor: Some(0), ..Node::default() };
         }
         vec![state]
     }
@@ -491,6 +510,10 @@ impl Model for Group {
             }
             Step::LearnMap(node) => self.learn_map(&mut state, node),
             Step::Round { node, heard } => contacts = (node, heard),
+            Step::Greet(node) => {
+                let series = state.nodes[A].disk.series;
+                (state.nodes[node].disk.epoch, state.nodes[A].disk.epoch) = (series, series);
+            }
             Step::CopyDisk => state.copy = Some(state.nodes[A].disk),
             Step::Start { place, from_copy, reboots } => {
                 self.start(&mut state, place, from_copy, reboots)
@@ -524,21 +547,32 @@ impl Model for Group {
             }
         }
         let (node, others) = contacts;
-        members(others).for_each(|other| self.meet(&mut state, node, other));
+        if !members(others).all(|other| self.meet(&mut state, node, other)) {
+            // The step does not happen, and A starts again in a new series.
+            let mut fenced = before.clone();
+            let disk = Disk { series: before.epoch, was_proven: false, ..before.nodes[A].disk };
+            fenced.nodes[A] = Node { disk, ..Node::default() };
+            return Some(fenced);
+        }
+        for other in members(others) {
+            let moves = |it: &State| it.moves_in(it.nodes[other].disk.log);
+            if matches!(step, Step::Round { .. }) {
+                self.pass_on(&mut state, other, node);
+            } else if moves(&state) > moves(before) {
+                self.pass_on(&mut state, node, other);
+            }
+        }
         if matches!(step, Step::Round { .. }) && self.is_enough(&state, node, others) {
             state.nodes[node].floor = Some(state.longest(others));
         }
-        if (1..NODES).any(|peer| state.nodes[peer].met == Some(state.epoch)) {
-            let disk = &mut state.nodes[A].disk;
-            disk.was_proven &= std::mem::replace(&mut disk.epoch, state.epoch) == state.epoch;
+        let series = state.nodes[A].disk.series;
+        if (1..NODES).any(|peer| state.nodes[peer].disk.epoch == series) {
+            state.nodes[A].disk.epoch = series;
         }
         state.nodes.iter_mut().for_each(Node::end_probation);
         // Forget what can no longer matter, so that fewer states differ.
         if state.epoch == self.starts {
             (state.copy, state.records, state.place) = Default::default();
-        }
-        if state.nodes[A].floor.is_some() {
-            state.nodes.iter_mut().for_each(|it| it.has_met_the_predecessor = false);
         }
         let Disk { epoch, log, .. } = state.nodes[A].disk;
         state.promised = (state.promised.0.max(epoch), state.promised.1.max(log));
@@ -577,8 +611,16 @@ impl Node {
 
     fn end_probation(&mut self) {
         if self.is_proven() {
-            let Disk { log, map, epoch, writer, is_on_the_other_machine, .. } = self.disk;
-            let disk = Disk { log, map, epoch, writer, is_on_the_other_machine, ..Disk::default() };
+            let Disk { log, map, epoch, series, writer, is_on_the_other_machine, .. } = self.disk;
+            let disk = Disk {
+                log,
+                map,
+                epoch,
+                series,
+                writer,
+                is_on_the_other_machine,
+                ..Disk::default()
+            };
             self.disk = Disk { was_proven: true, ..disk };
             (self.floor, self.is_complete) = (Some(0), false);
         }

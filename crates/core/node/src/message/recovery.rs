@@ -43,10 +43,6 @@ pub(crate) struct RecoveryResponse {
     pub membership: Box<Membership>,
     /// The voters of that membership, and of every later one in the sender's log.
     pub logged_voters: Box<[NodeId]>,
-    /// That membership has not changed since this entry.
-    pub membership_since: LogId,
-    /// The last of the asker's earlier incarnations that the sender's process has heard.
-    pub met: Option<Incarnation>,
     /// Whether the sender leads, no change of membership is under way, and no removed voter could
     /// still be elected.
     pub is_stable_leader: bool,

@@ -27,8 +27,7 @@ pub(crate) struct MarkScope {
     pub incomplete: Vec<GroupId>,
     /// Whether the disk is known to be an old copy.
     pub is_old: bool,
-    /// Set while the incarnation has met no peer. Its successor then continues from the same
-    /// incarnation as it does.
+    /// Only earlier releases set this, while the incarnation had met no peer.
     pub inherited: Option<Incarnation>,
     /// Those of the incomplete groups of which the node may have discarded a log.
     pub returned: Vec<GroupId>,

@@ -53,9 +53,7 @@ const ROUND_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Probation {
     pub recovery: RecoveryRound,
-    /// The end of the log that the replica was opened with.
-    pub found: LogId,
-    /// The index that it had applied then, and its voters at that index.
+    /// The index that the replica had applied when it was opened, and its voters at that index.
     pub found_voters: (u64, BTreeSet<NodeId>),
     /// The entry that our log must reach. It is `None` in the first stage.
     pub floor: Option<LogId>,
@@ -96,7 +94,6 @@ impl Probation {
             && has_unknown_majority(membership, placement);
         Self {
             recovery: RecoveryRound::new(cx.state.config.incarnation),
-            found: log.log_id_at(log.last()).expect("a log has its last entry"),
             found_voters: (log.applied, membership.voters.clone()),
             floor: None,
             heard_at: BTreeMap::new(),
@@ -207,7 +204,6 @@ impl RaftGroup {
         let shared =
             self.raft.raft_log.match_term(request.last_log_id.index, request.last_log_id.term);
         self.rewind_if_forgotten(from, if shared { request.last_log_id.index } else { 0 });
-        let met = cx.state.disk.met.get(&from).into_iter().flatten();
         let response = RecoveryResponse {
             holders: cx.holders(self.group).map(|node| (node, None)).collect(),
             round: request.round,
@@ -222,8 +218,6 @@ impl RaftGroup {
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
             logged_voters: self.logged_voters(),
-            membership_since: self.raft.store().membership_since,
-            met: met.copied().find(|&it| it != request.round.incarnation),
             is_stable_leader: self.is_stable_leader_without(from),
             arrival: self.arrival,
         };

@@ -110,8 +110,6 @@ mod tests {
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
             logged_voters: VOTERS.into(),
-            membership_since: LogId::default(),
-            met: None,
             is_stable_leader: node == 1,
             arrival: None,
             holders: Box::default(),

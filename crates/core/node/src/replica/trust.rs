@@ -58,7 +58,7 @@ impl RaftGroup {
     fn awaits_running_peer(&self, probation: &mut Probation, cx: &Context) -> bool {
         let since = *probation.trusted_at.get_or_insert(self.election.ticks);
         let is_awaited = |node: &NodeId| {
-            cx.state.disk.met.contains_key(node)
+            cx.state.disk.met.contains(node)
                 && !cx.state.health.silent_peers.contains(node)
                 && !probation.recovery.latest.contains_key(node)
         };

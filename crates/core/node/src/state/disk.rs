@@ -1,13 +1,13 @@
 //! What a worker knows of whether its node's disk has forgotten anything.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
 
 use crate::local_message::{DiskEvidence, LocalMessage};
-use crate::{DiskState, Epoch, Incarnation, NodeConfig};
+use crate::{DiskState, Epoch, NodeConfig};
 
 /// The evidence for and against the node's disk, from the disk itself, its peers and its operator.
 #[derive(Debug)]
@@ -21,9 +21,8 @@ pub(crate) struct DiskTrust {
     pub returned: BTreeSet<GroupId>,
     /// The processes of this node that peers had accepted before this one.
     pub accepted_before: BTreeSet<Epoch>,
-    /// The last two incarnations of each peer that this process has heard, the latest first. Both
-    /// are the same if it has heard only one.
-    pub met: BTreeMap<NodeId, [Incarnation; 2]>,
+    /// The peers that this process has heard.
+    pub met: BTreeSet<NodeId>,
     /// Damage to the WAL may have taken the node's last map, and no peer has shown otherwise yet.
     pub may_have_lost_map: bool,
     /// See [`LocalMessage::MapChecked`]. A new disk has forgotten no move, and a single node has none.
@@ -38,7 +37,7 @@ impl DiskTrust {
             evidence: Arc::default(),
             returned: BTreeSet::new(),
             accepted_before: BTreeSet::new(),
-            met: BTreeMap::new(),
+            met: BTreeSet::new(),
             may_have_lost_map: false,
             is_map_checked: config.disk == DiskState::New || config.is_single_node,
         }
@@ -57,27 +56,17 @@ impl DiskTrust {
     }
 
     fn has_been_succeeded(&self) -> bool {
+        // If a peer has fenced our last series, the disk's last epoch is that of the clone.
+        let last_own = self.evidence.ended_series.or(self.previous);
         let is_unknown = |epoch: &Epoch| {
-            Some(*epoch) > self.previous && Some(epoch.incarnation) != self.evidence.writer
+            Some(*epoch) > last_own && Some(epoch.incarnation) != self.evidence.writer
         };
         self.accepted_before.iter().any(is_unknown)
     }
 
-    /// Whether a peer may have met a process of this node that came after our predecessor, though
-    /// the disk knows of that process. It would hide any clone that came in between.
-    pub fn may_have_missed_an_incarnation(&self) -> bool {
-        let predecessor = self.evidence.predecessor;
-        let is_last = self.previous.map(|it| it.incarnation) == predecessor;
-        let is_another = |epoch: &Epoch| Some(epoch.incarnation) != predecessor;
-        !is_last && self.accepted_before.iter().any(is_another)
-    }
-
     pub fn learn(&mut self, message: &LocalMessage) {
         match message {
-            LocalMessage::Met(peer, latest) => {
-                let met = self.met.entry(*peer).or_insert([*latest; 2]);
-                *met = [*latest, met[0]];
-            }
+            LocalMessage::Met(peer) => _ = self.met.insert(*peer),
             LocalMessage::TrustDisk => self.is_trusted = true,
             LocalMessage::DiskEvidence(evidence) => {
                 self.returned.clone_from(&evidence.returned);

@@ -21,7 +21,7 @@ mod slow_node;
 mod speed;
 mod trust;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,8 +89,8 @@ pub(crate) struct SystemWorker {
     /// Whether all replicas have been past probation at once.
     was_proven: bool,
     trust: TrustCommand,
-    /// Whether no peer has been heard yet, and the map is still the one that was replayed.
-    is_alone: bool,
+    /// The groups in which the disk was complete at the start, and that the node has held ever since.
+    complete: BTreeSet<GroupId>,
     /// Whether the WAL was found damaged, and peers have yet to make up for what it lost.
     awaits_repair: bool,
     heartbeats: Interval,
@@ -126,7 +126,7 @@ impl SystemWorker {
             on_probation: BTreeMap::new(),
             was_proven: false,
             trust: TrustCommand::default(),
-            is_alone: true,
+            complete: BTreeSet::new(),
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Interval::default(),
             raft_ticks: Interval::default(),
@@ -212,8 +212,10 @@ impl SystemWorker {
                 let mut previous = std::mem::take(&mut self.previous);
                 previous.replay_map(self.node, &replayed, &map);
                 let evidence = previous.judge(&cx.state.config, &replayed, cx.state.wal.end());
+                self.complete.clone_from(&evidence.complete);
                 announce(LocalMessage::DiskEvidence(evidence.into()), cx);
                 self.on_probation = gained_groups(cx.id(), None, &map).collect();
+                self.complete.retain(|group| self.on_probation.contains_key(group));
                 self.clock.start(cx);
                 // Write a mark before any shard writes, so that no incarnation adds to a WAL whose
                 // last mark is another's.
@@ -342,10 +344,9 @@ impl SystemWorker {
         }
         let map = self.next_map.take();
         if let Some(map) = &map {
-            self.is_alone = false;
-            self.on_probation.retain(|&group, _| {
-                map.placement(group).is_some_and(|it| it.is_held_by(self.node))
-            });
+            let is_held = |group| map.placement(group).is_some_and(|it| it.is_held_by(self.node));
+            self.complete.retain(|&group| is_held(group));
+            self.on_probation.retain(|&group, _| is_held(group));
             self.on_probation.extend(gained_groups(cx.id(), Some(&cx.state.map), map));
             // The mark comes before the map is installed.
             cx.state.disk.returned.extend(returned_groups(self.node, &cx.state.map, map));
@@ -413,7 +414,6 @@ impl SystemWorker {
     }
 
     fn receive(&mut self, from: NodeId, body: PeerMessage, cx: &mut Context) {
-        self.is_alone = false;
         self.failure_detector.hear(from, cx);
         match body {
             PeerMessage::Replica(message) => {
@@ -465,9 +465,8 @@ impl SystemWorker {
         self.neighbours.hear(from, heartbeat, cx);
         self.neighbours.compare_maps(&heartbeat, self.map_log.digest(), cx);
         self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(cx), cx.now.instant);
-        let incarnation = heartbeat.incarnation();
-        if cx.state.disk.met.get(&from).is_none_or(|&[latest, _]| latest != incarnation) {
-            announce(LocalMessage::Met(from, incarnation), cx);
+        if !cx.state.disk.met.contains(&from) {
+            announce(LocalMessage::Met(from), cx);
         }
     }
 
@@ -542,12 +541,11 @@ impl SystemWorker {
             && self.control.replica.as_ref().is_none_or(RaftGroup::is_proven)
     }
 
-    /// What the next incarnation must know of the replicas that are on probation. Until this one
-    /// has met a peer, its disk is as complete as it found it.
+    /// What the next incarnation must know of the replicas that are on probation. A disk that was
+    /// complete stays so, because this process promises nothing that it has not synced.
     fn mark_scope(&self, cx: &Context) -> MarkScope {
-        let disk = &cx.state.disk.evidence;
-        let inherited = disk.predecessor.filter(|_| self.is_alone);
-        let is_inherited = |group: &GroupId| inherited.is_some() && disk.complete.contains(group);
+        let is_inherited =
+            |group: &GroupId| self.complete.contains(group) && !cx.state.disk.is_old();
         let incomplete = self.on_probation.keys().copied().filter(|it| !is_inherited(it)).collect();
         let returned = cx.state.disk.returned.iter().copied();
         let returned = returned.filter(|it| self.on_probation.contains_key(it)).collect();
@@ -555,7 +553,7 @@ impl SystemWorker {
             self.on_probation.keys().copied().filter(|it| !cx.state.disk.is_old_in(*it));
         let is_old = cx.state.disk.is_old() && !self.was_proven;
         let caught_up = caught_up.filter(|_| is_old).collect();
-        MarkScope { caught_up, returned, incomplete, is_old, inherited }
+        MarkScope { caught_up, returned, incomplete, is_old, inherited: None }
     }
 
     /// Writes the next mark, which speaks for `map`, the last in the WAL. The heartbeats go out when

@@ -19,7 +19,6 @@ use kore_time::{ClockReport, Heard, PeerClock};
 use tracing::warn;
 
 use super::map_log::MapLog;
-use crate::Incarnation;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::message::{MapDigest, NodeHeartbeat, SpeedReport};
@@ -78,10 +77,6 @@ impl Peer {
 }
 
 impl NodeHeartbeat {
-    pub(super) fn incarnation(&self) -> Incarnation {
-        self.mark.incarnation
-    }
-
     /// A time by our clock after which the heartbeat was sent, if its sender had heard this
     /// incarnation.
     pub(super) fn sent_after(&self, cx: &Context) -> Option<Instant> {

@@ -5,9 +5,9 @@
 //! machine's [`crate::FlushRecord`]. A clean stop leaves none on the disk, since whatever it writes
 //! there goes back in time with the disk.
 //!
-//! The proof holds only for the groups in which that incarnation was past probation. It does not
-//! show that no later incarnation has run on another machine. That is for the peers to show: see
-//! `replica/probation.rs`.
+//! The proof holds only for the groups in which some process of the same [series](crate::Epochs) was
+//! past probation. It does not show that no later incarnation has run on another machine. That is for
+//! the peers to show: see `replica/complete_disk.rs`.
 //!
 //! See `journal/flush-record.md`.
 
@@ -20,7 +20,7 @@ use kore_partition::rare;
 use crate::local_message::DiskEvidence;
 use crate::record::{MarkScope, WalMark};
 use crate::state::{gained_groups, returned_groups};
-use crate::{DiskState, NodeConfig, WalPosition};
+use crate::{DiskState, FlushRecord, NodeConfig, WalPosition};
 
 /// What replay has found of the last incarnation that wrote to the WAL.
 #[derive(Debug, Default)]
@@ -65,23 +65,24 @@ impl PreviousIncarnation {
         let unproven: BTreeSet<_> = incomplete.into_iter().chain(self.gained).collect();
 
         // The record of an earlier incarnation says nothing, because the disk has run elsewhere
-        // since.
-        let record = config.last_flush.filter(|record| {
-            Some(record.epoch.incarnation) == writer || Some(record.epoch) >= config.previous
-        });
-        let has_last_flush = record.and_then(|record| {
-            Some(record.flushed? < end && Some(record.epoch.incarnation) == writer)
-        });
-        let has_missed_one = record.is_some_and(|record| {
-            Some(record.epoch.incarnation) != writer && Some(record.epoch) > config.previous
-        });
+        // since. A writer that ended before it heard of a flush has left the record as it found it.
+        let is_writers = |it: &FlushRecord| writer.is_some_and(|w| w.follows(it.epoch.incarnation));
+        let record =
+            config.last_flush.filter(|it| is_writers(it) || Some(it.epoch) >= config.previous);
+        let has_last_flush = record.and_then(|it| Some(it.flushed? < end && is_writers(&it)));
+        let has_missed_one =
+            record.is_some_and(|it| !is_writers(&it) && Some(it.epoch) > config.previous);
+        let ended_series =
+            record.map(|it| it.epoch).filter(|it| !config.incarnation.follows(it.incarnation));
         let has_gone_back = has_missed_one || has_last_flush == Some(false);
         let is_old = was_old || has_gone_back;
         let proven = held().map(|(group, _)| group).filter(|it| !unproven.contains(it));
         let caught_up = proven.chain(caught_up).filter(|_| was_old && !has_gone_back).collect();
 
         let is_sound = config.disk == DiskState::Intact && config.previous.is_some() && !is_old;
-        let is_shown = is_sound && has_last_flush == Some(true);
+        // An earlier release began a series at each start, so what it inherited may predate a clone.
+        let is_one_series = ended_series.is_none() && inherited.is_none();
+        let is_shown = is_sound && has_last_flush == Some(true) && is_one_series;
         let complete = held().filter(|(group, _)| is_shown && !unproven.contains(group));
         let complete: BTreeSet<_> = complete.map(|(group, _)| group).collect();
         if is_old {
@@ -89,7 +90,6 @@ impl PreviousIncarnation {
         } else if has_last_flush == Some(true) {
             rare!("a disk had its last flush");
         }
-        let predecessor = inherited.or(writer);
-        DiskEvidence { writer, predecessor, complete, unproven, returned, is_old, caught_up }
+        DiskEvidence { writer, ended_series, complete, unproven, returned, is_old, caught_up }
     }
 }

@@ -88,7 +88,6 @@ impl Flusher {
         space: Arc<DiskSpace>,
         settings: FlusherSettings,
     ) -> Result<(), crate::Error> {
-        note_flush(record.as_deref(), None);
         let device =
             Device { space, delay: settings.fsync_delay, delay_file: settings.fsync_delay_file };
         let start_syncer = |_| {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use kore_model::{NodeId, Response, Timestamp};
-use kore_node::{DiskLocation, Epoch, EpochOrder, Epochs, Incarnation, MachineId};
+use kore_node::{DiskLocation, Epoch, EpochOrder, Epochs, FlushRecord, Incarnation, MachineId};
 use kore_storage::{Disk, epochs};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -45,8 +45,9 @@ impl Fence {
     pub fn open(
         disk: Arc<dyn Disk>,
         node: NodeId,
-        incarnation: Incarnation,
+        random: Incarnation,
         wall: Timestamp,
+        record: Option<FlushRecord>,
     ) -> Result<Self, Error> {
         let copies = epochs::read(&*disk);
         let copies = copies.iter().filter_map(|bytes| postcard::take_from_bytes(bytes).ok());
@@ -54,7 +55,10 @@ impl Fence {
         // The first copy is written first.
         let location = rests.iter().find_map(|rest| postcard::from_bytes(rest).ok()?);
         let mut saved = copies.into_iter().fold(Epochs::default(), Epochs::merge);
-        let (epoch, file) = (saved.begin(node, incarnation, wall), EpochsFile { disk, location });
+        let (epoch, file) = (
+            saved.begin(node, random, wall, record.map(|it| it.epoch)),
+            EpochsFile { disk, location },
+        );
         // Our own epoch need not be durable: a peer that knows a later one will tell us.
         file.save_unless_full(&saved)?;
         let (saved, unsaved) = (ArcSwap::from_pointee(saved), parking_lot::Mutex::default());
@@ -142,10 +146,11 @@ impl Fence {
     /// Stops the process, because `peer` has accepted a `later` one of this node. That epoch is
     /// saved first, so that the next start takes a higher one whatever the clock says.
     ///
-    /// If the peer has never accepted us, the later process may be one that an old disk has
-    /// forgotten, and whose clock was ahead. So we start again at once. Peers then turn us away if
+    /// If the peer has never accepted us, the later process may be a clone that has ended, or one
+    /// that an old disk has forgotten. So we start again at once. Peers then turn us away if
     /// another copy does run at the node's address.
     pub async fn stop(&self, later: Epoch, peer: NodeId) -> ! {
+        let later = later.past_its_series();
         _ = self.accept(self.node, later).await;
         let is_saved = self.of(self.node) >= Some(later);
         if is_saved && !self.accepted_by.lock().contains(&peer) {

@@ -81,7 +81,7 @@ pub fn node(id: u32, address: &str) -> Arc<Peers> {
 }
 
 pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Peers> {
-    let fence = Fence::open(Arc::new(epochs.clone()), NodeId(id), INCARNATION, Timestamp(1));
+    let fence = Fence::open(Arc::new(epochs.clone()), NodeId(id), INCARNATION, Timestamp(1), None);
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();

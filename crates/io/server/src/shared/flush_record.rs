@@ -2,7 +2,7 @@
 //! and does not go back in time with the data directory. See `journal/flush-record.md`.
 //!
 //! - A process holds the file's lock until it ends, so no other reads a record that may still move.
-//! - A process overwrites the record before its workers start, so no two go on from one record.
+//! - A process overwrites the record before its workers hear of a flush, so no two act on one record.
 //! - A process voids the records of its disk's copies at other paths, unless their processes run.
 //! - A record from another boot is ignored.
 //! - The file may be deleted at any time. That costs at most a wait after the next restart.
@@ -52,13 +52,8 @@ pub struct FlushRecordFile {
 }
 
 impl FlushRecordFile {
-    /// Opens and locks the file in `dir`, for the process with this `epoch`.
-    pub fn open(
-        dir: &Path,
-        (disk, data_dir): (DiskId, &Path),
-        boot: u64,
-        epoch: Epoch,
-    ) -> io::Result<Self> {
+    /// Opens and locks the file in `dir`. The process's [epoch](Self::kept_by) depends on the record.
+    pub fn open(dir: &Path, (disk, data_dir): (DiskId, &Path), boot: u64) -> io::Result<Self> {
         // A file on a disk could be restored from a snapshot, along with the data directory.
         if !MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(dir)?.f_type as u32)) {
             return Err(io::Error::other("it is not on a memory file system"));
@@ -82,7 +77,12 @@ impl FlushRecordFile {
         if file.metadata()?.len() == 0 {
             file.write_all_at(&[0; FILE_BYTES], 0)?;
         }
-        Ok(Self { file, path, disk, boot, epoch })
+        Ok(Self { file, path, disk, boot, epoch: Epoch { number: 0, incarnation: Incarnation(0) } })
+    }
+
+    /// Names the process that is to write the file.
+    pub fn kept_by(self, epoch: Epoch) -> Self {
+        Self { epoch, ..self }
     }
 
     /// Deletes the records of this disk's other copies, so that none goes on without knowing what this
@@ -226,7 +226,8 @@ pub mod tests {
     }
 
     pub fn open(dir: &TempDir, disk: u64, boot: u64) -> io::Result<FlushRecordFile> {
-        FlushRecordFile::open(dir.path(), (DiskId(disk), dir.path()), boot, EPOCH)
+        FlushRecordFile::open(dir.path(), (DiskId(disk), dir.path()), boot)
+            .map(|it| it.kept_by(EPOCH))
     }
 
     #[test]
@@ -249,7 +250,7 @@ pub mod tests {
         let (dir, elsewhere) = (memory_dir(), memory_dir());
         let [original, other_disk] = [1, 2].map(|disk| open(&dir, disk, 1).unwrap());
         [&original, &other_disk].into_iter().for_each(|it| it.write(Some(512)).unwrap());
-        let copy = FlushRecordFile::open(dir.path(), (DiskId(1), elsewhere.path()), 1, EPOCH);
+        let copy = FlushRecordFile::open(dir.path(), (DiskId(1), elsewhere.path()), 1);
         let copy = copy.unwrap();
         assert!(copy.void_copies(false), "the original runs");
         drop((original, other_disk));

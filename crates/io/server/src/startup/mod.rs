@@ -197,14 +197,17 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let ClusterMembership { node: id, map, is_single_node, .. } = membership.clone();
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
-    let mut fence = Fence::open(disk.clone(), id, Incarnation(rand::random()), clock::wall())?;
     let generation = generation::read();
-    let record = open_flush_record(options, identity.disk, &fence);
+    let record = open_flush_record(options, identity.disk);
+    let last_flush = record.as_ref().and_then(FlushRecordFile::read);
+    let random = Incarnation(rand::random());
+    let mut fence = Fence::open(disk.clone(), id, random, clock::wall(), last_flush)?;
+    let record = record.map(|it| it.kept_by(fence.epoch));
     let has_moved =
         fence.locate(machine_id::read(record.as_ref().map(|_| &*options.runtime_dir)))?;
     let has_running_copy = record.as_ref().is_some_and(|it| it.void_copies(false));
     let config = NodeConfig {
-        last_flush: record.as_ref().and_then(FlushRecordFile::read),
+        last_flush,
         may_have_original: has_moved || has_running_copy,
         is_single_node,
         ..node_config(options, id, &fence, disk_state(&wal, is_new))
@@ -376,16 +379,11 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
 }
 
 /// A node works without the record, but its next start may then have to wait for every peer.
-fn open_flush_record(
-    options: &ServerConfig,
-    disk: DiskId,
-    fence: &Fence,
-) -> Option<FlushRecordFile> {
+fn open_flush_record(options: &ServerConfig, disk: DiskId) -> Option<FlushRecordFile> {
     let dir = &options.runtime_dir;
     let boot = clock::boot().ok_or_else(|| std::io::Error::other("the kernel gives no boot ID"));
-    let opened = boot.and_then(|boot| {
-        FlushRecordFile::open(dir, (disk, &options.data_dir), boot.id, fence.epoch)
-    });
+    let opened =
+        boot.and_then(|boot| FlushRecordFile::open(dir, (disk, &options.data_dir), boot.id));
     let explain = |error: &_| {
         let dir = dir.display();
         warn!(%dir, %error, "cannot keep a flush record, so after a crash this node will wait for all its peers")

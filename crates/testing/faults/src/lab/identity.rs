@@ -1,7 +1,7 @@
 //! Faults in which an address leads to something other than its own node.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -27,19 +27,6 @@ impl Lab {
     pub fn replace_by_mistake(&mut self, node: usize) -> Result<()> {
         say!(self, "  kore cluster replace node{}", node + 1);
         Ok(self.cluster.replace(node)?)
-    }
-
-    /// A node that restarts beside a lost disk may wait for it, as for a dead machine, and the disk
-    /// cannot be replaced meanwhile. Only then does the operator trust the disks that are left.
-    pub async fn end_waits_for_a_lost_disk(&mut self) -> Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(10);
-        while self.cluster.has_unreplaced_disk() {
-            if Instant::now() > deadline {
-                return self.command("cluster trust-disk --all --yes").map(drop);
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        Ok(())
     }
 
     pub fn mount(&mut self, node: usize) -> Result<()> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_node::{DiskState, Input, WalPosition, WalSpan, WorkerId};
+use kore_node::{DiskState, FlushRecord, Input, WalPosition, WalSpan, WorkerId};
 use kore_storage::{Error, Wal, WalConfig, WalHealth};
 use tracing::info;
 
@@ -147,9 +147,11 @@ impl Cluster {
         log.flushing = Some(0);
         log.repaired_after = log.repaired_after.map(|chunks| chunks.saturating_sub(count));
         let writers: Vec<WorkerId> = log.writers.drain(..count).collect();
-        let disk = self[host].disk_id.0;
-        let record = self[host].flush_records.get_mut(&disk).expect("a process has a record");
-        record.flushed = positions.last().copied().map(WalPosition).or(record.flushed);
+        if let Some(&last) = positions.last() {
+            let (disk, epoch) = (self[host].disk_id.0, self.running(host).epoch);
+            let record = FlushRecord { epoch, flushed: Some(WalPosition(last)) };
+            self[host].flush_records.insert(disk, record);
+        }
         for (writer, position) in writers.into_iter().zip(positions) {
             self.post(host, writer, Input::Written { position: WalPosition(position) });
         }

@@ -24,6 +24,7 @@ impl Cluster {
     pub fn start_clone(&mut self, of: HostId) -> HostId {
         let (clone, volume) = (self.clone_host(), self.copy_volume(of));
         info!("{clone} is a clone of {of}");
+        self[of].has_only_been_killed = false;
         self.put_volume(clone, volume);
         self.put_in_service(clone);
         clone
@@ -86,6 +87,7 @@ impl Cluster {
         self.kill(host);
         self[host].flush_records = record.map(|record| (disk, record)).into_iter().collect();
         self[host].stamps.clear();
+        self[host].has_only_been_killed = false;
         self.start(host);
     }
 
@@ -128,7 +130,8 @@ impl Cluster {
     pub(super) fn stop_fenced(&mut self, host: HostId, later: Epoch) {
         info!("{host} is fenced");
         let node = self.running(host).node;
-        self[host].epochs.raise(node, later);
+        self[host].has_only_been_killed = false;
+        self[host].epochs.raise(node, later.past_its_series());
         self.kill(host);
         self.schedule.after(RESTART_DELAY, Due::Start(host, self[host].power_cuts));
     }

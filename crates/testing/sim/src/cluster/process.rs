@@ -11,9 +11,9 @@ use kore_model::{
     ClockStatus, CopyDate, NodeId, PartitionId, Resource, Slowness, Term, Timestamp, UnsettledPart,
 };
 use kore_node::{
-    Caller, DiskLocation, DiskState, Effect, Epoch, FlushRecord, Incarnation, Input,
-    LocalReplicaStatus, MachineId, MemoryRoom, NodeConfig, RollbackDetector, StampMemory,
-    WalPosition, Worker, WorkerId, WorkerStatus,
+    Caller, DiskLocation, DiskState, Effect, Epoch, Incarnation, Input, LocalReplicaStatus,
+    MachineId, MemoryRoom, NodeConfig, RollbackDetector, StampMemory, WalPosition, Worker,
+    WorkerId, WorkerStatus,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -278,10 +278,11 @@ impl Cluster {
         let Some((mut log, chunks)) = self.open_log(host) else { return };
         let Some((checkpointer, (files, saved_map))) = self.open_checkpoints(host) else { return };
         let (node, map) = self[host].identity.clone().expect("only a member boots");
-        let incarnation = Incarnation(self.rng.bits());
+        let random = Incarnation(self.rng.bits());
         let wall = self.clocks(host).wall;
-        let epoch = self[host].epochs.begin(node, incarnation, wall);
-        let (disk, record) = (self[host].disk_id.0, FlushRecord { epoch, flushed: None });
+        let last_flush = self[host].flush_records.get(&self[host].disk_id.0).copied();
+        let epoch = self[host].epochs.begin(node, random, wall, last_flush.map(|it| it.epoch));
+        let (disk, incarnation) = (self[host].disk_id.0, epoch.incarnation);
         let machine = MachineId { names: host.0 as u64, boot: self[host].power_cuts, device: 0 };
         let location = DiskLocation::at_start(self[host].location, machine);
         self[host].location = Some(location);
@@ -291,7 +292,7 @@ impl Cluster {
             id: node,
             incarnation,
             previous: self[host].epochs.previous(node),
-            last_flush: self[host].flush_records.insert(disk, record),
+            last_flush,
             boot: Some(self[host].boot(incarnation)),
             disk: log.state().unwrap_or(if_intact),
             shards: self.rng.pick(&[1, 1, 2, 3]),
@@ -305,6 +306,7 @@ impl Cluster {
             transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
             backlog_bytes: self.shape.backlog_bytes,
         };
+        self[host].has_only_been_killed &= config.disk != DiskState::Damaged;
         log.needs = vec![0; config.shards + 1];
         debug!("{host} replays {} chunks as {config:?}", chunks.len());
         let mut effects = Vec::new();
@@ -544,6 +546,7 @@ impl Cluster {
                 }
                 Effect::SlowNodes(_) | Effect::LeaderElsewhere { .. } => {}
                 Effect::Proven => {
+                    self[host].has_only_been_killed = true;
                     self[host].location = self[host].location.map(DiskLocation::once_proven)
                 }
                 Effect::Trusted => self.running(host).is_trust_unanswered = false,

@@ -1,6 +1,7 @@
 //! The two waits after a restart that only an operator ends, with `kore cluster trust-disk`:
 //!
 //! - A replica waits for a member whose disk is lost, and that member cannot be replaced without it.
+//!   Its own host must have rebooted, forgotten, been paused for long or been cloned: kills alone get no help.
 //!   If a move makes the replica wait even then, the operator gives the member up with `recover`.
 //! - The control group's only voter cannot rule out that the group has grown.
 //!
@@ -63,10 +64,11 @@ impl World {
 
     fn waits_for_an_operator(&mut self, host: HostId) -> bool {
         let (lost, node) = (self.cluster.lost_disks(), self.cluster[host].node());
+        let was_only_killed = self.cluster[host].has_only_been_killed;
         let may_grow = !self.cluster.shape().is_single_node();
         let waits = |replica: &LocalReplicaStatus| {
             let is_alone = replica.group == GroupId::Control && replica.voters == node.as_slice();
-            replica.waiting_for.iter().any(|it| lost.contains(it))
+            (!was_only_killed && replica.waiting_for.iter().any(|it| lost.contains(it)))
                 || (may_grow && is_alone && replica.on_probation && replica.waiting_for.is_empty())
         };
         self.cluster.status(host).iter().any(waits)

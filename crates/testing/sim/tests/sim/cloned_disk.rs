@@ -80,6 +80,26 @@ fn a_peer_that_has_restarted_and_got_ahead_does_not_excuse_an_original() -> Judg
     the_original_meets_only_c(world, true)
 }
 
+/// C keeps only the last two epochs of A, so the original's own could push the clone's out.
+#[test]
+fn an_original_that_is_killed_at_any_point_of_its_starts_is_not_excused() -> Judgement {
+    for doublings in 0..12 {
+        let mut world = an_order_that_is_pending()?;
+        let clone = a_clone_that_both_reach(&mut world)?;
+        lagging(&mut world);
+        assert!(clone_and_b_commit(&mut world, clone, "paid")?);
+        world.cluster.destroy_clone();
+        world.cluster.kill(B);
+        for _ in 0..3 {
+            world.cluster.start(A);
+            world.run_for(std::time::Duration::from_micros(50 << doublings))?;
+            world.cluster.kill(A);
+        }
+        only_b_knows(world)?;
+    }
+    Ok(())
+}
+
 fn a_clone_that_only_b_reaches(world: &mut World) -> Judgement<HostId> {
     world.cluster.kill(A);
     let clone = world.cluster.start_clone(A);

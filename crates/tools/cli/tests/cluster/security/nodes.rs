@@ -286,7 +286,7 @@ async fn a_removed_nodes_key_loses_its_rights_on_a_relayed_connection() {
     kore.client.set_node_state(NodeId(4), kore_control::NodeState::Removing).await.unwrap();
     until("the connection ends", async || !commits().await && copying.is_finished()).await;
     let end = tokio::task::block_in_place(|| kore.nodes.await_end(3));
-    assert!(end.is_some(), "the removed node runs on");
+    assert_eq!(end.and_then(|it| it.code()), Some(1), "the removed node stops itself");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
