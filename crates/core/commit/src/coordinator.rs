@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    CopyDate, Instant, NodeId, NotAttempted, PartitionId, Response, Term, Timestamp, UnknownOutcome,
+    CopyDate, Instant, NodeId, NotAttempted, RaftGroupId, Response, Term, Timestamp, UnknownOutcome,
 };
 use kore_partition::{
     Attempt, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
@@ -51,10 +51,10 @@ pub(crate) struct Coordinator<C> {
     backing_off: BTreeMap<Priority, u64>,
     bytes: usize,
     /// The partitions whose votes have lately been overdue, and when that was last so.
-    overdue_partitions: BTreeMap<PartitionId, Instant>,
+    overdue_partitions: BTreeMap<RaftGroupId, Instant>,
     /// The sessions with hot homes. They last for the whole term, because home relies on their
     /// serial numbers never starting again.
-    sessions: BTreeMap<PartitionId, Session<C>>,
+    sessions: BTreeMap<RaftGroupId, Session<C>>,
     /// The number of batches that wait or run in those sessions. `bytes` includes them.
     remote: usize,
 }
@@ -161,7 +161,7 @@ impl<C> Coordinator<C> {
         self.admit(home, cx);
     }
 
-    pub fn overdue_participant(&self, plan: &BatchPlan) -> Option<PartitionId> {
+    pub fn overdue_participant(&self, plan: &BatchPlan) -> Option<RaftGroupId> {
         plan.away
             .iter()
             .map(|away| away.partition)
@@ -169,7 +169,7 @@ impl<C> Coordinator<C> {
     }
 
     /// Starts as many of the session's batches as its window has room for.
-    fn admit(&mut self, home: PartitionId, cx: &mut TxnContext<C>) {
+    fn admit(&mut self, home: RaftGroupId, cx: &mut TxnContext<C>) {
         while let Some(submission) = self.session(home).admit(cx.now) {
             let bytes = submission.plan.bytes;
             match self.join_inflight_copy(submission, cx) {
@@ -212,7 +212,7 @@ impl<C> Coordinator<C> {
     /// Handles a home's answer to our [`crate::Message::Open`].
     pub fn on_opened(
         &mut self,
-        home: PartitionId,
+        home: RaftGroupId,
         term: Term,
         id: Option<SessionId>,
         window: u32,
@@ -275,7 +275,7 @@ impl<C> Coordinator<C> {
     pub fn on_vote(
         &mut self,
         attempt: Attempt,
-        from: PartitionId,
+        from: RaftGroupId,
         vote: Vote,
         cx: &mut TxnContext<C>,
     ) {
@@ -289,7 +289,7 @@ impl<C> Coordinator<C> {
         }
     }
 
-    pub fn on_no_room(&mut self, attempt: Attempt, from: PartitionId, cx: &mut TxnContext<C>) {
+    pub fn on_no_room(&mut self, attempt: Attempt, from: RaftGroupId, cx: &mut TxnContext<C>) {
         self.overdue_partitions.remove(&from);
         if let Some(batch) = self.batch_mut(attempt) {
             let next = batch.on_no_room(from, cx);
@@ -408,7 +408,7 @@ impl<C> Coordinator<C> {
         }
     }
 
-    pub fn on_leader_changes(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn on_leader_changes(&self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         self.batches.values().for_each(|batch| batch.resend_prepares_to(moved, cx));
         for session in moved.iter().filter_map(|home| self.sessions.get(home)) {
             session.probe(self.term, false, cx);
@@ -418,8 +418,8 @@ impl<C> Coordinator<C> {
     /// Answers every caller at the end of the term. A batch whose Decide may commit has an unknown
     /// outcome, and the rest were not attempted.
     pub fn resign(self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
-        let partition = Some(cx.partition.id());
-        let not_leader = Response::NotAttempted(NotAttempted::NotLeader { partition, leader });
+        let not_leader =
+            Response::NotAttempted(NotAttempted::not_leader(cx.partition.id(), leader));
         for mut session in self.sessions.into_values() {
             session.refuse_all(&not_leader, cx);
         }
@@ -446,11 +446,11 @@ impl<C> Coordinator<C> {
         batch
     }
 
-    fn session(&mut self, home: PartitionId) -> &mut Session<C> {
+    fn session(&mut self, home: RaftGroupId) -> &mut Session<C> {
         self.sessions.get_mut(&home).expect("a session lasts for the term")
     }
 
-    fn next_attempt(&mut self, home: PartitionId, cx: &TxnContext<C>) -> Attempt {
+    fn next_attempt(&mut self, home: RaftGroupId, cx: &TxnContext<C>) -> Attempt {
         self.last_sequence += 1;
         let sequence = self.last_sequence;
         if home == cx.partition.id() {

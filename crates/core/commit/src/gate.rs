@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
-use kore_model::{AbortReason, PartitionId, Term};
+use kore_model::{AbortReason, RaftGroupId, Term};
 use kore_partition::{Attempt, Decide, DecideResult, PartitionCommand, SessionId, Unordered, rare};
 
 use crate::{Message, TxnContext};
@@ -31,7 +31,7 @@ const DECIDING_MAX: usize = 2 * WINDOW_TOTAL;
 pub(crate) struct DecideGate {
     term: Term,
     /// The latest session of each coordinator's partition. Its earlier sessions are closed.
-    sessions: Unordered<HashMap<PartitionId, RemoteSession>>,
+    sessions: Unordered<HashMap<RaftGroupId, RemoteSession>>,
     /// The number of Decides that are proposed and not yet applied, over all sessions.
     deciding: usize,
 }
@@ -66,7 +66,7 @@ impl DecideGate {
 
     /// Opens a session for the leader that `from` has in `coordinator_term`, or confirms the one
     /// that it has.
-    pub fn open<C>(&mut self, from: PartitionId, coordinator_term: Term, cx: &mut TxnContext<C>) {
+    pub fn open<C>(&mut self, from: RaftGroupId, coordinator_term: Term, cx: &mut TxnContext<C>) {
         let id = match self.sessions.get(&from) {
             Some(known) if known.term > coordinator_term => return,
             Some(known) if known.term == coordinator_term => Some(known.id),

@@ -8,7 +8,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use kore_model::{
-    AbortReason, Instant, Invalid, NotAttempted, PartitionId, Response, UnknownOutcome,
+    AbortReason, Instant, Invalid, NotAttempted, RaftGroupId, Response, UnknownOutcome,
 };
 use kore_partition::{
     Attempt, Decide, DecideResult, Decision, Duplicate, IdLifetime, PartResults, Participant,
@@ -69,9 +69,9 @@ pub(crate) struct InflightBatch<C> {
     timeouts: u32,
     /// A participant that did not vote in time. The next attempt prepares it first, and alone, so
     /// that an outage there locks nothing elsewhere.
-    suspect: Option<PartitionId>,
+    suspect: Option<RaftGroupId>,
     /// A partition that could not say whether something of the batch has expired.
-    doubtful: Option<PartitionId>,
+    doubtful: Option<RaftGroupId>,
 }
 
 /// How far the current attempt has got.
@@ -200,7 +200,7 @@ impl<C> InflightBatch<C> {
     /// fit in `room` bytes.
     pub fn on_vote(
         &mut self,
-        from: PartitionId,
+        from: RaftGroupId,
         mut vote: Vote,
         room: usize,
         cx: &mut TxnContext<C>,
@@ -233,14 +233,14 @@ impl<C> InflightBatch<C> {
 
     /// Handles a participant that had no room for what it would read. That ends the attempt only
     /// once the others have voted, since one of them may abort the batch.
-    pub fn on_no_room(&mut self, from: PartitionId, cx: &mut TxnContext<C>) -> NextStep {
+    pub fn on_no_room(&mut self, from: RaftGroupId, cx: &mut TxnContext<C>) -> NextStep {
         let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
         self.votes[index] = Some(Vote::Conflict);
         self.count_votes(cx)
     }
 
     /// The participant's place in `votes`, if its vote is still wanted.
-    fn awaited_vote(&self, from: PartitionId) -> Option<usize> {
+    fn awaited_vote(&self, from: RaftGroupId) -> Option<usize> {
         let Stage::Voting { .. } = self.stage else { return None };
         let index = self.plan.away.binary_search_by_key(&from, |away| away.partition);
         index.ok().filter(|&at| self.votes[at].is_none())
@@ -366,7 +366,7 @@ impl<C> InflightBatch<C> {
     }
 
     /// Resends the Prepare to those of these partitions that have not voted.
-    pub fn resend_prepares_to(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn resend_prepares_to(&self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         if let Stage::Voting { .. } = self.stage {
             self.send_prepares_where(|partition| moved.contains(&partition), false, cx);
         }
@@ -378,15 +378,15 @@ impl<C> InflightBatch<C> {
             return (**refusal).clone();
         }
         match self.missing_vote().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
-            Some(partition) => NotAttempted::Unavailable { partition: Some(partition) },
-            None => self.doubtful.map_or(NotAttempted::Contended, |partition| {
-                NotAttempted::ClocksInDoubt { partition }
+            Some(partition) => NotAttempted::unavailable(partition),
+            None => self.doubtful.map_or(NotAttempted::Contended, |group| {
+                NotAttempted::ClocksInDoubt { partition: group.first_partition() }
             }),
         }
     }
 
     /// A participant whose vote is overdue.
-    pub fn overdue(&self, now: Instant) -> Option<PartitionId> {
+    pub fn overdue(&self, now: Instant) -> Option<RaftGroupId> {
         let Stage::Voting { until, .. } = self.stage else { return None };
         if now >= until { self.missing_vote() } else { self.suspect }
     }
@@ -408,7 +408,7 @@ impl<C> InflightBatch<C> {
 
     fn send_prepares_where(
         &self,
-        is_selected: impl Fn(PartitionId) -> bool,
+        is_selected: impl Fn(RaftGroupId) -> bool,
         is_resend: bool,
         cx: &mut TxnContext<C>,
     ) {
@@ -490,7 +490,7 @@ impl<C> InflightBatch<C> {
 
     /// A doubt may last for hours. No attempt begins just before the deadline, which would leave the
     /// caller with an unknown outcome in place of the reason.
-    fn on_doubt(&mut self, partition: PartitionId, cx: &mut TxnContext<C>) -> NextStep {
+    fn on_doubt(&mut self, partition: RaftGroupId, cx: &mut TxnContext<C>) -> NextStep {
         self.doubtful = Some(partition);
         let next = self.on_conflict(cx);
         if let (NextStep::BackOff, Stage::Backoff { until }) = (&next, &mut self.stage) {
@@ -534,7 +534,7 @@ impl<C> InflightBatch<C> {
     }
 
     /// A participant that has been sent a Prepare, and has not voted.
-    fn missing_vote(&self) -> Option<PartitionId> {
+    fn missing_vote(&self) -> Option<RaftGroupId> {
         let Stage::Voting { .. } = self.stage else { return None };
         let missing = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());
         self.suspect.or(missing.map(|(away, _)| away.partition))
@@ -546,9 +546,9 @@ impl<C> InflightBatch<C> {
 }
 
 /// Tells the caller of a remote coordinator to send the batch to its home instead.
-pub(crate) fn redirect_to_home(home: PartitionId) -> Response {
+pub(crate) fn redirect_to_home(home: RaftGroupId) -> Response {
     rare!("a remote coordinator sent a batch home");
-    Response::NotAttempted(NotAttempted::NotLeader { partition: Some(home), leader: None })
+    Response::NotAttempted(NotAttempted::not_leader(home, None))
 }
 
 pub(crate) fn response_to_duplicate(duplicate: Duplicate) -> Response {

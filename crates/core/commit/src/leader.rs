@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, PartitionId, Term, Timestamp};
+use kore_model::{Instant, NodeId, RaftGroupId, Term, Timestamp};
 use kore_partition::{
     ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Partition, Vote, rare,
 };
@@ -93,7 +93,7 @@ impl<C> TxnLeader<C> {
     /// Handles a message from the leader of `from`.
     pub fn receive(
         &mut self,
-        from: PartitionId,
+        from: RaftGroupId,
         message: Message,
         reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
@@ -184,7 +184,7 @@ impl<C> TxnLeader<C> {
 
     /// Resends at once what the new leaders of these partitions may have missed. This only saves
     /// time: the resend timers would do the same.
-    pub fn on_leader_changes(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn on_leader_changes(&mut self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         self.coordinator.on_leader_changes(moved, cx);
         self.resolver.on_leader_changes(moved, cx);
         self.participant.on_leader_changes(moved, cx);
@@ -206,7 +206,7 @@ impl<C> TxnLeader<C> {
     fn decision(
         &mut self,
         attempt: Attempt,
-        partition: PartitionId,
+        partition: RaftGroupId,
         position: ApplyPosition,
         cx: &TxnContext<C>,
     ) -> Option<Decision> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, PartitionId, Response, Term};
+use kore_model::{Instant, RaftGroupId, Response, Term};
 use kore_partition::{
     Ack, ApplyPosition, Attempt, Decide, DecideResult, Decision, Partition, PartitionCommand,
     Priority, RequestIdPart, SessionId, SubBatch, Vote,
@@ -53,7 +53,7 @@ pub enum TxnAction<C> {
     /// Send this to the leader of a partition, which may be our own. `is_resend` means that an
     /// earlier message got no answer, so the cached leader may be wrong.
     Send {
-        to: PartitionId,
+        to: RaftGroupId,
         message: Message,
         is_resend: bool,
     },
@@ -66,7 +66,7 @@ pub enum TxnAction<C> {
     /// or busy.
     Refuse {
         caller: C,
-        late: PartitionId,
+        late: RaftGroupId,
     },
 }
 
@@ -82,7 +82,7 @@ impl<C> TxnContext<'_, C> {
         self.actions.push(TxnAction::Propose(command));
     }
 
-    pub(crate) fn send(&mut self, to: PartitionId, message: Message) {
+    pub(crate) fn send(&mut self, to: RaftGroupId, message: Message) {
         self.actions.push(TxnAction::Send { to, message, is_resend: false });
     }
 

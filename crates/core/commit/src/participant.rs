@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use kore_model::{AbortReason, Instant, PartitionId};
+use kore_model::{AbortReason, Instant, RaftGroupId};
 use kore_partition::{
     Ack, ApplyPosition, Attempt, Decision, Partition, PartitionCommand, Priority, RequestIdPart,
     SubBatch, Unordered, Vote, rare,
@@ -38,7 +38,7 @@ pub(crate) struct ParticipantRole {
     /// not to add to a slow log.
     preparing: Unordered<HashSet<Attempt>>,
     /// The same for Resolves, each with the partition that sent it and awaits the acknowledgement.
-    resolving: Unordered<HashMap<Attempt, PartitionId>>,
+    resolving: Unordered<HashMap<Attempt, RaftGroupId>>,
     /// What the attempts that have yet to vote are expected to read, and the sum of that.
     expected_reads: Unordered<HashMap<Attempt, ExpectedReads>>,
     expected_bytes: usize,
@@ -177,7 +177,7 @@ impl ParticipantRole {
 
     pub fn resolve<C>(
         &mut self,
-        from: PartitionId,
+        from: RaftGroupId,
         attempt: Attempt,
         position: Option<ApplyPosition>,
         decision: Decision,
@@ -200,7 +200,7 @@ impl ParticipantRole {
         }
     }
 
-    pub fn on_leader_changes<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn on_leader_changes<C>(&self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         self.inquire(
             |attempt| moved.contains(&attempt.home) || moved.contains(&attempt.coordinator()),
             cx,

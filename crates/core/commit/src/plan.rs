@@ -10,8 +10,9 @@ use bytes::Bytes;
 use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
 use kore_model::{
-    Batch, Catalog, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Mutation, Name,
-    NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RequestId, StreamId, StreamInfo, limits,
+    Batch, Catalog, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Layout, Mutation, Name,
+    NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RaftGroupId, RequestId, StreamId,
+    StreamInfo, limits,
 };
 use kore_partition::{
     AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
@@ -48,12 +49,14 @@ pub struct BatchPlan {
     pub(crate) read_bytes_max: usize,
     /// What it counts for against the limit on bytes in flight.
     pub(crate) bytes: usize,
+    /// The partition by which the batch was routed to its home.
+    pub(crate) home_partition: PartitionId,
 }
 
 /// Where one partition's sub-batch is in a plan's buffer, and what it contains.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct SubBatchMeta {
-    pub partition: PartitionId,
+    pub partition: RaftGroupId,
     at: Range<u32>,
     pub has_id: bool,
     pub has_events: bool,
@@ -62,7 +65,7 @@ pub(crate) struct SubBatchMeta {
 }
 
 /// A batch's parts, each with its partition and its number.
-type Parts<'a> = SmallVec<[(PartitionId, (u32, BatchPart<'a>)); 8]>;
+type Parts<'a> = SmallVec<[(RaftGroupId, (u32, BatchPart<'a>)); 8]>;
 
 /// The stored form of those keys of a batch for which it differs from the given one. See
 /// [`Key::qualified`].
@@ -70,7 +73,7 @@ type Qualified<'a> = BTreeMap<&'a Key, Bytes>;
 
 /// The offset commit for one stream partition, with the bytes that its two [`BatchPart`]s borrow.
 struct OffsetCommitParts {
-    partition: PartitionId,
+    partition: RaftGroupId,
     key: Bytes,
     owner: Bytes,
     partition_commit: PartitionCommit,
@@ -99,12 +102,14 @@ impl BatchPlan {
         let offset_commits = OffsetCommitParts::all(catalog, batch)?;
         let qualified: Qualified =
             batch.keys().filter_map(|key| Some((key, key.qualified()?))).collect();
-        let (home, mut parts) = (catalog.home(batch)?, Parts::new());
+        let (layout, home_partition) = (catalog.layout(), catalog.home(batch)?);
+        let (home, mut parts) = (layout.group_of(home_partition), Parts::new());
         locate_parts(catalog, batch, &qualified, &mut parts)?;
         for (number, commit) in (0..).zip(&offset_commits) {
             commit.add(number, &mut parts);
         }
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
+        let id_at = id_at.map(|partition| layout.group_of(partition));
         let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
         let id =
             batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches).dated(date));
@@ -160,6 +165,7 @@ impl BatchPlan {
         let (own, read_bytes_max) = (own.expect("home has a sub-batch"), header.read_bytes_max());
         Ok(Self {
             sub_batches: sub_batches.into(),
+            home_partition,
             own,
             away,
             id,
@@ -171,7 +177,9 @@ impl BatchPlan {
     }
 
     /// A plan that reads one key under a lock, for a get that met pending adds.
-    pub fn read(home: PartitionId, key: RowKey) -> Self {
+    pub fn read(layout: Layout, key: RowKey) -> Self {
+        let home_partition = layout.partition_of_stored_key(&key.bytes);
+        let home = layout.group_of(home_partition);
         let (header, mut sub_batches) = (SubBatchHeader::default(), Vec::new());
         let own = SubBatchMeta::encode(
             home,
@@ -182,6 +190,7 @@ impl BatchPlan {
         let (read_bytes_max, bytes) = (header.read_bytes_max(), key.bytes.len());
         Self {
             sub_batches: sub_batches.into(),
+            home_partition,
             own,
             away: SmallVec::new(),
             id: None,
@@ -196,12 +205,15 @@ impl BatchPlan {
     /// like any batch, so exactly one of it and a batch with that ID stores the outcome.
     pub fn cancel(catalog: &Catalog, id: &RequestId) -> Result<Self, Invalid> {
         limits::check_id(id)?;
-        let (home, id) = (catalog.partition_of_id(id)?, Some(RequestIdPart::cancellation(id)));
+        let (home_partition, id) =
+            (catalog.partition_of_id(id)?, Some(RequestIdPart::cancellation(id)));
+        let home = catalog.layout().group_of(home_partition);
         let (header, mut sub_batches) = (SubBatchHeader { id, read_limit: None }, Vec::new());
         // The ID may be kept for years, so it is refused when memory is short, as a row is.
         let own = SubBatchMeta::encode(home, header, [], &mut sub_batches);
         Ok(Self {
             sub_batches: sub_batches.into(),
+            home_partition,
             own: SubBatchMeta { adds: true, ..own },
             away: SmallVec::new(),
             id,
@@ -227,12 +239,13 @@ impl BatchPlan {
             let header = SubBatchHeader { id: id.filter(|_| meta.has_id), read_limit: None };
             SubBatchMeta::encode(meta.partition, header, [], &mut sub_batches)
         };
-        let own = id_only(&self.own);
+        let (own, home_partition) = (id_only(&self.own), self.home_partition);
         let away = self.away.iter().filter(|meta| meta.has_id).map(id_only).collect();
         let (read_bytes_max, bytes) =
             (SubBatchHeader::default().read_bytes_max(), sub_batches.len());
         Self {
             sub_batches: sub_batches.into(),
+            home_partition,
             own,
             away,
             id,
@@ -247,7 +260,7 @@ impl BatchPlan {
     /// If there is none, the caller gets `refusal`. Returns `None` if the plan has no ID.
     pub fn refused(&self, refusal: NotAttempted) -> Option<Self> {
         let id_at = self.away.iter().chain([&self.own]).find(|meta| meta.has_id)?.partition;
-        Some(Self::outcome_or(refusal, self.id?, id_at, self.home()))
+        Some(Self::outcome_or(refusal, self.id?, id_at, self.home(), self.home_partition))
     }
 
     /// Like [`Self::refused`], for a batch whose names no longer resolve. The fingerprint is of the
@@ -260,21 +273,24 @@ impl BatchPlan {
         sent_to: PartitionId,
         refusal: NotAttempted,
     ) -> Result<Self, Invalid> {
-        let id_at = catalog.partition_of_id(id)?;
+        let (layout, home) = (catalog.layout(), catalog.home(batch).unwrap_or(sent_to));
+        let id_at = layout.group_of(catalog.partition_of_id(id)?);
         let id = request_id_part(id, batch, &mut Vec::new());
-        Ok(Self::outcome_or(refusal, id, id_at, catalog.home(batch).unwrap_or(sent_to)))
+        Ok(Self::outcome_or(refusal, id, id_at, layout.group_of(home), home))
     }
 
     fn outcome_or(
         refusal: NotAttempted,
         id: RequestIdPart,
-        id_at: PartitionId,
-        home: PartitionId,
+        id_at: RaftGroupId,
+        home: RaftGroupId,
+        home_partition: PartitionId,
     ) -> Self {
         let (header, mut sub_batches) = (SubBatchHeader::default(), Vec::new());
         let own = SubBatchMeta::encode(home, header, [], &mut sub_batches);
         Self {
             sub_batches: sub_batches.into(),
+            home_partition,
             away: smallvec::smallvec![SubBatchMeta { partition: id_at, ..own.clone() }],
             own,
             id: Some(id),
@@ -288,7 +304,7 @@ impl BatchPlan {
     /// A plan for a group coordinator's own batch, on the [`GroupTable`]s of one partition. It is
     /// never resent, so it needs no request ID. It counts as adding nothing, because groups have
     /// their own limits, and must keep working when memory or disk is short.
-    pub fn of_groups(home: PartitionId, batch: &Batch) -> Self {
+    pub fn of_groups(home: RaftGroupId, batch: &Batch) -> Self {
         let tables = GroupTable::ALL.map(|table| (table.name(), table.id())).into();
         // The groups' keys are stored as they are given, as in an offset commit.
         let none = Qualified::new();
@@ -302,10 +318,11 @@ impl BatchPlan {
             parts.iter().map(|(_, part)| part),
             &mut sub_batches,
         );
-        let own = SubBatchMeta { adds: false, ..own };
+        let (own, home_partition) = (SubBatchMeta { adds: false, ..own }, home.first_partition());
         let (read_bytes_max, bytes) = (header.read_bytes_max(), sub_batches.len());
         Self {
             sub_batches: sub_batches.into(),
+            home_partition,
             own,
             away: SmallVec::new(),
             id: None,
@@ -345,12 +362,16 @@ impl BatchPlan {
             .then(|| partition.dropped_stream_of_offsets(&self.sub_batch(&self.own)))?
     }
 
-    pub fn home(&self) -> PartitionId {
+    pub fn home_partition(&self) -> PartitionId {
+        self.home_partition
+    }
+
+    pub fn home(&self) -> RaftGroupId {
         self.own.partition
     }
 
     /// Whether the leader of `partition` may be its remote coordinator.
-    pub fn can_be_coordinated_by(&self, partition: PartitionId) -> bool {
+    pub fn can_be_coordinated_by(&self, partition: RaftGroupId) -> bool {
         self.bytes <= REMOTE_BYTES_MAX
             && !self.has_reads
             && self.away.iter().any(|away| away.partition == partition)
@@ -358,12 +379,12 @@ impl BatchPlan {
     }
 
     /// The partitions to which the batch would add a row, an event or a stored outcome.
-    pub fn adds_to(&self) -> impl Iterator<Item = PartitionId> {
+    pub fn adds_to(&self) -> impl Iterator<Item = RaftGroupId> {
         self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.partition)
     }
 
     /// The partition that stores the batch's outcome, if it has a request ID.
-    pub fn id_partition(&self) -> Option<PartitionId> {
+    pub fn id_partition(&self) -> Option<RaftGroupId> {
         self.away.iter().chain([&self.own]).find(|it| it.has_id).map(|it| it.partition)
     }
 
@@ -382,7 +403,7 @@ impl BatchPlan {
 
 impl SubBatchMeta {
     fn encode<'a>(
-        partition: PartitionId,
+        partition: RaftGroupId,
         header: SubBatchHeader,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         sub_batches: &mut Vec<u8>,
@@ -391,7 +412,7 @@ impl SubBatchMeta {
     }
 
     fn encode_with<'a>(
-        partition: PartitionId,
+        partition: RaftGroupId,
         header: SubBatchHeader,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         locking: AddLocking,
@@ -411,7 +432,7 @@ impl OffsetCommitParts {
         let mut all = Vec::new();
         for commit in &batch.offset_commits {
             let stream = catalog.stream(&commit.stream)?;
-            let partition = catalog.partition_of_group(&commit.group);
+            let partition = catalog.layout().group_of(catalog.partition_of_group(&commit.group));
             for &partition_commit in &commit.partitions {
                 catalog.raft_partition(stream, partition_commit.partition)?;
                 let key = GroupTable::key(&commit.group, stream.id, partition_commit.partition);
@@ -456,9 +477,11 @@ fn locate_parts<'a>(
     qualified: &'a Qualified,
     parts: &mut Parts<'a>,
 ) -> Result<(), Invalid> {
+    let layout = catalog.layout();
     let locate = |key: &'a Key| -> Result<_, Invalid> {
         let bytes = qualified.get(key).unwrap_or(&key.bytes);
-        Ok((catalog.partition_of_row(key), KeyRef { table: catalog.table(&key.table)?, bytes }))
+        let group = layout.group_of(catalog.partition_of_row(key));
+        Ok((group, KeyRef { table: catalog.table(&key.table)?, bytes }))
     };
     for (number, condition) in (0..).zip(&batch.conditions) {
         let (partition, part) = match condition {
@@ -468,10 +491,8 @@ fn locate_parts<'a>(
             }
             Condition::NextOffset { stream, partition, offset } => {
                 let stream = writable_stream(catalog, stream)?;
-                (
-                    catalog.raft_partition(stream, *partition)?,
-                    BatchPart::NextOffset(stream.id, *offset),
-                )
+                let log = catalog.event_log(stream, *partition)?;
+                (layout.group_of(log.partition), BatchPart::next_offset(log, *offset, layout))
             }
         };
         parts.push((partition, (number, part)));
@@ -487,8 +508,9 @@ fn locate_parts<'a>(
     for (number, append) in (0..).zip(&batch.events) {
         let stream = writable_stream(catalog, &append.stream)?;
         let partition = stream.partition_of(append);
-        let event = BatchPart::Event(stream.id, partition, (&append.event).into());
-        parts.push((catalog.raft_partition(stream, partition)?, (number, event)));
+        let log = catalog.event_log(stream, partition)?;
+        let event = BatchPart::event(log, partition, (&append.event).into(), layout);
+        parts.push((layout.group_of(log.partition), (number, event)));
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use kore_model::{Instant, PartitionId};
+use kore_model::{Instant, RaftGroupId};
 use kore_partition::{Ack, Attempt, PartResults, PartitionCommand, TxnRecord, Unordered, rare};
 use smallvec::SmallVec;
 
@@ -42,7 +42,7 @@ pub(crate) struct Resolver {
 /// One round of Resolves for one attempt.
 #[derive(Clone, Debug, Hash)]
 struct Round {
-    unacknowledged: SmallVec<[PartitionId; 4]>,
+    unacknowledged: SmallVec<[RaftGroupId; 4]>,
     /// The offsets received so far, if this round assigns offsets.
     offsets: Option<Box<PartResults>>,
     resend_timer: ResendTimer,
@@ -74,7 +74,7 @@ impl Resolver {
     pub fn on_ack<C>(
         &mut self,
         attempt: Attempt,
-        from: PartitionId,
+        from: RaftGroupId,
         ack: Ack,
         cx: &mut TxnContext<C>,
     ) {
@@ -110,7 +110,7 @@ impl Resolver {
         }
     }
 
-    pub fn on_leader_changes<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn on_leader_changes<C>(&mut self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         self.resend(|round| round.unacknowledged.iter().any(|it| moved.contains(it)), false, cx);
     }
 

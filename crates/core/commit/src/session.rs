@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{Instant, NotAttempted, PartitionId, Response, Term};
+use kore_model::{Instant, NotAttempted, RaftGroupId, Response, Term};
 use kore_partition::{Attempt, Decide, SessionId, rare};
 
 use crate::congestion::CongestionWindow;
@@ -31,7 +31,7 @@ const OVERLOAD_COOLDOWN: Duration = Duration::from_secs(1);
 /// The coordinator's side of a session, with the batches that wait for its window.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Session<C> {
-    home: PartitionId,
+    home: RaftGroupId,
     /// Home's term, and its ID for this session. `None` until home has first answered.
     opened: Option<(Term, SessionId)>,
     /// How many batches home lets us run at once. `congestion` may allow fewer.
@@ -47,7 +47,7 @@ pub(crate) struct Session<C> {
 }
 
 impl<C> Session<C> {
-    pub fn new(home: PartitionId, now: Instant) -> Self {
+    pub fn new(home: RaftGroupId, now: Instant) -> Self {
         Self {
             home,
             opened: None,
@@ -143,8 +143,7 @@ impl<C> Session<C> {
         }
         let refused;
         (refused, self.waiting) = self.waiting.drain(..).partition(must_refuse);
-        let unavailable =
-            Response::NotAttempted(NotAttempted::Unavailable { partition: Some(self.home) });
+        let unavailable = Response::NotAttempted(NotAttempted::unavailable(self.home));
         refuse(refused, |it| if it.deadline <= now { unavailable.clone() } else { BUSY }, cx)
     }
 

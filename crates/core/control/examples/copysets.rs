@@ -23,7 +23,7 @@ fn main() {
         };
         let settings = ClusterSettings { nodes: NODES as u32, ..ClusterSettings::default() };
         let map = ClusterMap::bootstrap(ClusterId(1), settings, (0..NODES).map(member).collect());
-        let sets = map.partitions.iter().map(|it| it.holders().map(|it| it.0 as usize).collect());
+        let sets = map.placements.iter().map(|it| it.holders().map(|it| it.0 as usize).collect());
         println!("copysets in {racks} racks: {:.1}%", chance(sets));
     }
 }

@@ -119,12 +119,12 @@ impl ClusterMap {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::PartitionId;
+    use kore_model::RaftGroupId;
 
     use super::*;
     use crate::{ClusterId, ClusterSettings, DiskId, MetadataProposal, NodeState};
 
-    const P0: GroupId = GroupId::Partition(PartitionId(0));
+    const P0: GroupId = GroupId::Data(RaftGroupId(0));
 
     fn disk_at(disk: u64, host: u64) -> ClusterMember {
         ClusterMember::new(DiskId(disk), format!("host{host}:1"), "")
@@ -205,7 +205,7 @@ mod tests {
         assert!(map.is_replaced(NodeId(1)) && map.is_replacement(NodeId(6)));
         admit(&mut map, disk_at(1, 1), &[2, 3, 4, 5]);
         assert!(map.is_replaced(NodeId(6)) && !map.is_retired(NodeId(1)));
-        assert_eq!(map.partitions[0].replicas, [1, 2, 3].map(NodeId));
+        assert_eq!(map.placements[0].replicas, [1, 2, 3].map(NodeId));
         assert_eq!(map.ring, five_nodes().ring);
     }
 
@@ -215,7 +215,7 @@ mod tests {
         admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
         admit(&mut map, disk_at(1, 7), &[6]);
         assert_eq!(map.node_at("host7:1"), Some(NodeId(1)));
-        assert!(!map.is_retired(NodeId(6)) && !map.partitions[0].is_held_by(NodeId(1)));
+        assert!(!map.is_retired(NodeId(6)) && !map.placements[0].is_held_by(NodeId(1)));
         assert_eq!(map.first(), five_nodes());
     }
 
@@ -223,7 +223,7 @@ mod tests {
     #[test]
     fn a_replacement_has_not_taken_over_while_its_predecessor_has_yet_to_leave() {
         let (mut map, new) = (five_nodes(), NodeId(6));
-        map.partitions[0].move_to([2, 3, 4].map(NodeId).into());
+        map.placements[0].move_to([2, 3, 4].map(NodeId).into());
         admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
         assert!(!map.has_taken_over(new, &reports(&map, &[6])[&new]));
         map.finish_move(P0, 1);
@@ -234,9 +234,9 @@ mod tests {
     fn a_log_of_cluster_version_2_replays_as_it_did() {
         let mut map = five_nodes().founded_at(ClusterVersion(2));
         let change = map.admission(disk_at(9, 1), &reports(&map, &[2, 3, 4, 5])).unwrap();
-        map.partitions[0].move_to([2, 3, 4].map(NodeId).into());
+        map.placements[0].move_to([2, 3, 4].map(NodeId).into());
         assert!(apply(&mut map, change));
-        assert_eq!(map.partitions[0].leaving, []);
+        assert_eq!(map.placements[0].leaving, []);
     }
 
     #[test]

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Collection, Invalid, KeyPlacement, Name, NodeId, NotAttempted, PartitionId, Retention,
-    StreamId, StreamInfo, TableId, Timestamp, TopicConfigs, changes, limits,
+    Collection, Invalid, KeyPlacement, Name, NodeId, NotAttempted, PartitionId, RaftGroupId,
+    Retention, StreamId, StreamInfo, TableId, Timestamp, TopicConfigs, changes, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -152,7 +152,7 @@ pub enum MetadataChange {
     },
     /// Records that a replica has proved a batch to be torn. Only the control group's leader proposes it.
     RecordTear {
-        partition: PartitionId,
+        partition: RaftGroupId,
         tear: u64,
     },
     /// An operator has dealt with the torn batches.
@@ -404,7 +404,7 @@ mod tests {
         let mut map = three_nodes(4);
         assert!(!map.is_formed());
         map.apply(join(1, 4, "host4:1")).unwrap();
-        assert_eq!(map.partitions[3].replicas, [NodeId(4), NodeId(1), NodeId(2)]);
+        assert_eq!(map.placements[3].replicas, [NodeId(4), NodeId(1), NodeId(2)]);
     }
 
     #[test]
@@ -415,7 +415,7 @@ mod tests {
         map.apply(MetadataProposal { token: 1, change }).unwrap();
         assert!(map.is_retired(NodeId(2)));
         assert_eq!(map.control.replicas, [NodeId(1), NodeId(4), NodeId(3)]);
-        assert_eq!(map.partitions[0].founders, [NodeId(1), NodeId(2), NodeId(3)]);
+        assert_eq!(map.placements[0].founders, [NodeId(1), NodeId(2), NodeId(3)]);
     }
 
     #[test]

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use derive_more::{Display, From};
-use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, Reservations, limits};
+use kore_model::{
+    Catalog, Collection, Invalid, Layout, Name, NodeId, PartitionId, RaftGroupId, Reservations,
+    limits,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMember, ClusterVersion, NodeKeys, Placement, Tears, Users};
@@ -27,15 +30,16 @@ pub struct ClusterId(pub u64);
 #[display("{_0:016x}")]
 pub struct DiskId(pub u64);
 
-/// Identifies a Raft group.
+/// Identifies the control group, or a Raft group that holds partitions.
 #[derive(
     Clone, Copy, Debug, Display, From, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub enum GroupId {
     #[display("the control group")]
     Control,
-    #[display("partition {_0}")]
-    Partition(PartitionId),
+    #[display("Raft group {_0}")]
+    #[serde(rename = "Partition")]
+    Data(RaftGroupId),
 }
 
 /// The settings that are fixed at bootstrap.
@@ -70,8 +74,9 @@ pub struct ClusterMap {
     pub control: Placement,
     /// Whether an operator has chosen the control group's voters.
     pub voters_are_chosen: bool,
-    /// The placement of each partition. It is empty until enough nodes have joined.
-    pub partitions: Vec<Placement>,
+    /// The placement of each other Raft group. It is empty until enough nodes have joined.
+    #[serde(rename = "partitions")]
+    pub placements: Vec<Placement>,
     pub catalog: Catalog,
     /// The tables and streams whose drop may not yet be in every partition's log. Their names are
     /// not free.
@@ -107,10 +112,10 @@ pub struct ClusterMap {
 }
 
 impl GroupId {
-    pub fn partition(self) -> Option<PartitionId> {
+    pub fn data_group(self) -> Option<RaftGroupId> {
         match self {
             Self::Control => None,
-            Self::Partition(partition) => Some(partition),
+            Self::Data(group) => Some(group),
         }
     }
 }
@@ -128,6 +133,9 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
+    pub fn layout(&self) -> Layout {
+        Layout::new(self.partitions, None)
+    }
     pub fn check(&self) -> Result<(), Invalid> {
         let problem = if !(1..=limits::PARTITIONS).contains(&self.partitions) {
             "a cluster has 1 to 65,536 partitions"
@@ -164,7 +172,7 @@ impl ClusterMap {
             voters_are_chosen: false,
             last_founder: NodeId(members.len() as u32),
             members,
-            partitions: Vec::new(),
+            placements: Vec::new(),
             catalog: Catalog::new(settings.partitions),
             dropping: BTreeMap::new(),
             reservations: Reservations::default(),
@@ -197,20 +205,46 @@ impl ClusterMap {
 
     /// Whether enough nodes have joined for the partitions to be placed.
     pub fn is_formed(&self) -> bool {
-        !self.partitions.is_empty()
+        !self.placements.is_empty()
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.settings.layout()
+    }
+
+    /// The Raft group that holds the partition.
+    pub fn group_of(&self, partition: PartitionId) -> GroupId {
+        self.layout().group_of(partition).into()
+    }
+
+    /// The group's partitions, in order. The control group has none.
+    pub fn partitions_of(&self, group: GroupId) -> impl Iterator<Item = PartitionId> + use<> {
+        let layout = self.layout();
+        group.data_group().into_iter().flat_map(move |it| layout.partitions_of(it))
     }
 
     pub fn placement(&self, group: GroupId) -> Option<&Placement> {
         match group {
             GroupId::Control => Some(&self.control),
-            GroupId::Partition(partition) => self.partitions.get(partition.0 as usize),
+            GroupId::Data(group) => self.placements.get(group.0 as usize),
         }
     }
 
-    /// The partitions in order, and then the control group.
+    /// The placement of the partition's group. The cluster must be [formed](Self::is_formed).
+    pub fn placement_of(&self, partition: PartitionId) -> &Placement {
+        &self.placements[self.layout().group_of(partition).0 as usize]
+    }
+
+    /// The partitions in order, once they have been placed.
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, &Placement)> {
+        let all = (0..self.settings.partitions).map(PartitionId);
+        all.map_while(|it| Some((it, self.placement(self.group_of(it))?)))
+    }
+
+    /// The groups that hold partitions in order, and then the control group.
     pub fn groups(&self) -> impl Iterator<Item = (GroupId, &Placement)> {
-        let partitions = (0..).map(|partition| PartitionId(partition).into()).zip(&self.partitions);
-        partitions.chain([(GroupId::Control, &self.control)])
+        let data_groups = (0..).map(|it| RaftGroupId(it).into()).zip(&self.placements);
+        data_groups.chain([(GroupId::Control, &self.control)])
     }
 
     /// The nodes that run a replica of any group.

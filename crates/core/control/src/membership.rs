@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use kore_model::{Invalid, NodeId, Timestamp, limits};
+use kore_model::{Invalid, NodeId, RaftGroupId, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, ClusterVersion, DiskId, NodeVersions};
@@ -110,7 +110,7 @@ impl ClusterMap {
         let member = self.members.entry(new).or_insert(member);
         (member.state, member.silent_since) = (NodeState::Active, None);
         let forgets = self.forgets_replaced_voters();
-        for placement in self.partitions.iter_mut().chain([&mut self.control]) {
+        for placement in self.placements.iter_mut().chain([&mut self.control]) {
             if forgets {
                 placement.leaving.retain(|node| *node != old);
             }
@@ -214,11 +214,12 @@ impl ClusterMap {
             let others = || placement.replicas.iter().filter(|other| **other != node);
             let left = others().filter(|other| !is_silent(other)).count();
             if others().any(is_silent) && left <= placement.replicas.len() / 2 {
-                return Err(Invalid::CostsMajority { partition: group.partition() });
+                let partition = group.data_group().map(RaftGroupId::first_partition);
+                return Err(Invalid::CostsMajority { partition });
             }
         }
         let left = self.nodes().filter(|&(other, it)| other != node && it.is_available()).count();
-        let copies = self.partitions.iter().map(|placement| placement.replicas.len());
+        let copies = self.placements.iter().map(|placement| placement.replicas.len());
         let needed = copies.fold(self.control.replicas.len().min(3), usize::max);
         if left < needed {
             return Err(Invalid::TooFewNodes { left: left as u32, needed: needed as u32 });

@@ -77,7 +77,7 @@ impl ClusterMap {
     /// Starts the moves in order, and passes over any that would exceed [`MOVING_MAX`]. The planner
     /// keeps to that too, but it may have planned from a map that lacked its own last moves.
     pub(crate) fn start_moves(&mut self, changes: Vec<PlacementChange>) {
-        let mut moving = self.partitions.iter().filter(|it| self.is_moving_freely(it)).count();
+        let mut moving = self.placements.iter().filter(|it| self.is_moving_freely(it)).count();
         for change in changes {
             let group = change.group;
             let is_counted = |map: &Self| {
@@ -123,7 +123,7 @@ impl ClusterMap {
     fn placement_after(&mut self, group: GroupId, moves: u32) -> Option<&mut Placement> {
         let placement = match group {
             GroupId::Control => &mut self.control,
-            GroupId::Partition(partition) => self.partitions.get_mut(partition.0 as usize)?,
+            GroupId::Data(partition) => self.placements.get_mut(partition.0 as usize)?,
         };
         (placement.moves == moves).then_some(placement)
     }

@@ -264,7 +264,7 @@ impl ClusterMap {
         {
             spares.retain(|node| self.members[node].is_available());
         }
-        let placements = self.partitions.iter_mut().chain([&mut self.control]);
+        let placements = self.placements.iter_mut().chain([&mut self.control]);
         for (placement, &spare) in placements.zip(spares.iter().cycle()) {
             placement.remove_lost(nodes, spare);
         }

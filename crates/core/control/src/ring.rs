@@ -34,7 +34,7 @@ impl ClusterMap {
             _ => partition % sets,
         };
         let place = |partition| Placement::new(copysets[set_of(partition)].clone());
-        self.partitions = (0..partitions).map(place).collect();
+        self.placements = (0..partitions).map(place).collect();
     }
 
     /// The copyset that each of `nodes` starts. They must be in the ring's order, and number at

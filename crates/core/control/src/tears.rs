@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use serde::{Deserialize, Serialize};
 
 /// A replica reports only its latest tear, so this is enough for a few in each of 512 partitions. To
@@ -16,20 +16,20 @@ const KNOWN_MAX: usize = 2048;
 /// What the map records of torn batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tears {
-    uncleared: BTreeSet<PartitionId>,
-    known: VecDeque<(PartitionId, u64)>,
+    uncleared: BTreeSet<RaftGroupId>,
+    known: VecDeque<(RaftGroupId, u64)>,
 }
 
 impl Tears {
-    pub fn is_torn(&self, partition: PartitionId) -> bool {
+    pub fn is_torn(&self, partition: RaftGroupId) -> bool {
         self.uncleared.contains(&partition)
     }
 
-    pub fn knows(&self, partition: PartitionId, tear: u64) -> bool {
+    pub fn knows(&self, partition: RaftGroupId, tear: u64) -> bool {
         self.known.contains(&(partition, tear))
     }
 
-    pub(crate) fn record(&mut self, partition: PartitionId, tear: u64) {
+    pub(crate) fn record(&mut self, partition: RaftGroupId, tear: u64) {
         if !self.knows(partition, tear) {
             self.known.push_front((partition, tear));
             self.known.truncate(KNOWN_MAX);

@@ -8,9 +8,9 @@ use kore_control::{
     MetadataChange, MetadataProposal, NodeCapacity, NodeState, Placement, PlacementChange, Planner,
     ReplicaReport, ReplicaReports,
 };
-use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Timestamp};
+use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, RaftGroupId, Timestamp};
 
-const HOT: GroupId = GroupId::Partition(PartitionId(0));
+const HOT: GroupId = GroupId::Data(RaftGroupId(0));
 
 struct Fleet {
     map: ClusterMap,
@@ -124,11 +124,11 @@ impl Fleet {
     }
 
     fn held(&self, node: u32) -> usize {
-        self.map.partitions.iter().filter(|it| it.is_held_by(NodeId(node))).count()
+        self.map.placements.iter().filter(|it| it.is_held_by(NodeId(node))).count()
     }
 
     fn led(&self, node: NodeId) -> usize {
-        self.map.partitions.iter().filter(|it| it.replicas[0] == node).count()
+        self.map.placements.iter().filter(|it| it.replicas[0] == node).count()
     }
 
     /// Nothing moves, racks are apart, sets are few, and the nodes that hold anything are even.
@@ -136,7 +136,7 @@ impl Fleet {
     fn assert_settled(&mut self, racks: usize) {
         assert_eq!(self.run(30), 0);
         let mut sets = BTreeSet::new();
-        for placement in &self.map.partitions {
+        for placement in &self.map.placements {
             let spread = placement.replicas.iter().map(|node| &self.map.members[node].rack);
             assert_eq!(spread.collect::<BTreeSet<_>>().len(), racks, "{placement:?}");
             assert_eq!((placement.replicas.len(), placement.leaving.len()), (3, 0));
@@ -144,7 +144,7 @@ impl Fleet {
         }
         let available = self.map.nodes().filter(|(_, member)| member.is_available());
         let held: Vec<_> = available.map(|(node, _)| self.held(node.0)).collect();
-        let mean = 3 * self.map.partitions.len() / held.len();
+        let mean = 3 * self.map.placements.len() / held.len();
         assert!(sets.len() <= held.len());
         assert!(held.iter().all(|&it| 4 * it.abs_diff(mean) <= mean), "{held:?}");
     }
@@ -195,7 +195,7 @@ fn a_repair_gives_no_node_more_than_it_has_room_for() {
             for _ in 0..200 {
                 let size = Footprint { memory: 10, disk: 10 };
                 let capacity = |(&node, replicas): (&NodeId, &BTreeMap<GroupId, _>)| {
-                    let partitions = replicas.keys().filter(|it| it.partition().is_some());
+                    let partitions = replicas.keys().filter(|it| it.data_group().is_some());
                     let replicas: BTreeMap<_, _> = partitions.map(|&it| (it, size)).collect();
                     let bytes = 60 + 10 * replicas.len() as u64;
                     let used = Footprint { memory: bytes, disk: bytes };
@@ -274,7 +274,7 @@ fn a_plan_from_an_older_placement_is_ignored() {
     for change in [to([2, 3, 4], 0), to([1, 2, 5], 0), to([3, 4, 5], 1), finish] {
         fleet.apply(change).unwrap();
     }
-    assert_eq!(fleet.map.partitions[0].holders().collect::<Vec<_>>(), [3, 4, 5, 2, 1].map(NodeId));
+    assert_eq!(fleet.map.placements[0].holders().collect::<Vec<_>>(), [3, 4, 5, 2, 1].map(NodeId));
 }
 
 #[test]
@@ -294,12 +294,12 @@ fn a_hot_partition_gets_its_node_to_itself_and_noise_moves_nothing() {
     let mut fleet = Fleet::new(40, 4);
     fleet.rate = |group, second| {
         let usual = if group == HOT { 75_000 } else { 340 };
-        let noise = (second * 31 + group.partition().map_or(0, |it| u64::from(it.0) * 17)) % 61;
+        let noise = (second * 31 + group.data_group().map_or(0, |it| u64::from(it.0) * 17)) % 61;
         usual * (70 + noise) / 100
     };
-    let leader = fleet.map.partitions[0].replicas[0];
+    let leader = fleet.map.placements[0].replicas[0];
     println!("{} changes", fleet.run(120));
-    assert_eq!((fleet.map.partitions[0].replicas[0], fleet.led(leader)), (leader, 1));
+    assert_eq!((fleet.map.placements[0].replicas[0], fleet.led(leader)), (leader, 1));
     assert_eq!((fleet.run(600), fleet.copied), (0, 0));
 }
 
@@ -308,10 +308,10 @@ fn a_demoted_node_is_given_no_leaders_and_gets_them_back_a_few_at_a_time() {
     let mut fleet = Fleet::new(10, 1);
     fleet.rate = |group, _| if group == HOT { 60_000 } else { 300 };
     fleet.run(30);
-    let slow = fleet.map.partitions[0].replicas[0];
+    let slow = fleet.map.placements[0].replicas[0];
     fleet.demoted = Some(slow);
     fleet.run(15);
-    let successor = fleet.map.partitions[0].replicas[0];
+    let successor = fleet.map.placements[0].replicas[0];
     assert_eq!((fleet.led(slow), fleet.led(successor)), (0, 1));
     assert_eq!(fleet.run(60), 0);
 
@@ -322,11 +322,11 @@ fn a_demoted_node_is_given_no_leaders_and_gets_them_back_a_few_at_a_time() {
         assert!(fleet.led(slow) <= before + 16);
     }
     // Like the third replica, it follows the hot partition, and so leads less than the rest.
-    let replicas = &fleet.map.partitions[0].replicas;
+    let replicas = &fleet.map.placements[0].replicas;
     let third = *replicas.iter().find(|&&it| it != slow && it != successor).unwrap();
     let led = [slow, third].map(|node| fleet.led(node));
     assert!(led[0] >= 20 && led[0].abs_diff(led[1]) <= 10, "{led:?}");
-    assert_eq!((fleet.map.partitions[0].replicas[0], fleet.copied), (successor, 0));
+    assert_eq!((fleet.map.placements[0].replicas[0], fleet.copied), (successor, 0));
 }
 
 #[test]
@@ -334,7 +334,7 @@ fn a_demoted_node_that_follows_no_hot_partition_gets_its_whole_share_back() {
     let mut fleet = Fleet::new(10, 1);
     fleet.rate = |_, _| 300;
     fleet.run(30);
-    let slow = fleet.map.partitions[0].replicas[0];
+    let slow = fleet.map.placements[0].replicas[0];
     fleet.demoted = Some(slow);
     fleet.run(15);
     assert_eq!(fleet.led(slow), 0);
@@ -353,7 +353,7 @@ fn a_demoted_node_that_follows_no_hot_partition_gets_its_whole_share_back() {
 fn room_is_soon_made_for_a_hot_partition_on_its_replicas_and_again_after_a_failover() {
     let mut fleet = Fleet::new(40, 1);
     fleet.rate = |group, _| if group == HOT { 75_000 } else { 4_000 };
-    let replicas = fleet.map.partitions[0].replicas.clone();
+    let replicas = fleet.map.placements[0].replicas.clone();
     fleet.run(6);
     assert!(fleet.led(replicas[0]) <= 6, "{}", fleet.led(replicas[0]));
     fleet.run(30);
@@ -362,11 +362,11 @@ fn room_is_soon_made_for_a_hot_partition_on_its_replicas_and_again_after_a_failo
 
     fleet.down.insert(replicas[0]);
     fleet.run(10);
-    let successor = fleet.map.partitions[0].replicas[0];
+    let successor = fleet.map.placements[0].replicas[0];
     assert!(successor != replicas[0] && fleet.led(successor) <= 5, "{}", fleet.led(successor));
     fleet.down.clear();
     fleet.run(60);
-    assert_eq!((fleet.map.partitions[0].replicas[0], fleet.run(60)), (successor, 0));
+    assert_eq!((fleet.map.placements[0].replicas[0], fleet.run(60)), (successor, 0));
 }
 
 /// Twenty racks, of which the first is nodes 1 to 50.
@@ -375,7 +375,7 @@ fn thousand() -> Fleet {
 }
 
 fn moving(fleet: &Fleet) -> Vec<&Placement> {
-    fleet.map.partitions.iter().filter(|it| !it.leaving.is_empty()).collect()
+    fleet.map.placements.iter().filter(|it| !it.leaving.is_empty()).collect()
 }
 
 #[test]
@@ -456,10 +456,10 @@ fn the_map_bounds_the_moves_of_a_planner_that_has_not_seen_the_last_ones() {
     let mut fleet = Fleet::new(4, 1);
     for partitions in [0..200, 200..400] {
         let to_spare = |partition: u32| {
-            let from = &fleet.map.partitions[partition as usize].replicas;
+            let from = &fleet.map.placements[partition as usize].replicas;
             let spare = (1..=4).map(NodeId).find(|node| !from.contains(node)).unwrap();
             let to = vec![from[0], from[1], spare];
-            PlacementChange { group: PartitionId(partition).into(), after: 0, to }
+            PlacementChange { group: RaftGroupId(partition).into(), after: 0, to }
         };
         let moves = partitions.map(to_spare).collect();
         fleet.apply(MetadataChange::StartMoves(moves)).unwrap();

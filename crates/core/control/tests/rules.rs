@@ -8,10 +8,10 @@ use kore_control::{
     ReplicaReport, ReplicaReports, SurvivorReport,
 };
 use kore_model::{
-    Instant, Invalid, NodeId, NotAttempted, PartitionId, TableId, Term, Timestamp, TopicConfigs,
+    Instant, Invalid, NodeId, NotAttempted, RaftGroupId, TableId, Term, Timestamp, TopicConfigs,
 };
 
-const P0: GroupId = GroupId::Partition(PartitionId(0));
+const P0: GroupId = GroupId::Data(RaftGroupId(0));
 const REPLACE_AFTER: u64 = 60;
 
 /// Partition 0 is on nodes 1, 2 and 3.
@@ -32,7 +32,7 @@ fn nodes(numbers: &[u32]) -> Vec<NodeId> {
 }
 
 fn start_move(map: &mut ClusterMap, to: &[u32]) {
-    let after = map.partitions[0].moves;
+    let after = map.placements[0].moves;
     apply(
         map,
         MetadataChange::StartMoves(vec![PlacementChange { group: P0, after, to: nodes(to) }]),
@@ -157,7 +157,7 @@ fn a_partition_spans_racks_of_unequal_size() {
     let members =
         racks.map(|(n, rack)| ClusterMember::new(DiskId(n), format!("{n}:1"), rack)).collect();
     let map = ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), members);
-    for placement in &map.partitions {
+    for placement in &map.placements {
         assert!(nodes(&[5, 6]).iter().all(|it| placement.replicas.contains(it)), "{placement:?}");
     }
 }
@@ -198,14 +198,14 @@ fn no_replica_is_moved_to_a_silent_node() {
     let mut map = cluster(5);
     silence(&mut map, 4);
     start_move(&mut map, &[2, 3, 4]);
-    assert_eq!(map.partitions[0].replicas, nodes(&[1, 2, 3]));
+    assert_eq!(map.placements[0].replicas, nodes(&[1, 2, 3]));
 }
 
 #[test]
 fn a_change_of_leader_is_not_counted_as_a_move() {
     let mut map = cluster(5);
     start_move(&mut map, &[3, 2, 1]);
-    assert_eq!((map.partitions[0].moves, &map.partitions[0].replicas), (0, &nodes(&[3, 2, 1])));
+    assert_eq!((map.placements[0].moves, &map.placements[0].replicas), (0, &nodes(&[3, 2, 1])));
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn only_a_newer_map_is_restored() {
 #[test]
 fn maps_reach_the_nodes_beside_one_on_the_ring() {
     let mut map = cluster(9);
-    map.partitions.truncate(1);
+    map.placements.truncate(1);
     assert!(map.neighbours(NodeId(8)).is_superset(&nodes(&[1, 7, 9]).into_iter().collect()));
 }
 
@@ -291,7 +291,7 @@ fn a_partition_that_lost_every_replica_is_not_given_to_a_dead_member() {
         let mut map = cluster(7);
         silence(&mut map, dead);
         apply(&mut map, MetadataChange::DeclareLost(nodes(&[1, 2, 3]))).unwrap();
-        assert_ne!(map.partitions[0].replicas, nodes(&[dead]));
+        assert_ne!(map.placements[0].replicas, nodes(&[dead]));
     }
 }
 
@@ -299,10 +299,10 @@ fn a_partition_that_lost_every_replica_is_not_given_to_a_dead_member() {
 #[test]
 fn a_recovery_gives_no_partition_to_a_member_that_has_only_just_died() {
     let (mut map, lost) = (cluster(7), nodes(&[7]));
-    map.partitions[0].replicas = lost.clone();
+    map.placements[0].replicas = lost.clone();
     let mut fenced = map.clone();
     apply(&mut fenced, MetadataChange::DeclareLost(lost.clone())).unwrap();
-    let spare = fenced.partitions[0].replicas[0];
+    let spare = fenced.placements[0].replicas[0];
     let answering = (1..7).map(NodeId).filter(|&node| node != spare);
     let report = |node| {
         let held = map.groups().filter(|(_, placement)| placement.is_held_by(node));
@@ -343,13 +343,13 @@ fn a_voter_is_removed_although_the_only_spare_is_dead() {
 #[test]
 fn partitions_that_can_never_be_complete_do_not_keep_others_at_one_replica() {
     let mut map = cluster(3);
-    map.partitions = vec![map.partitions[0].clone(); 64];
-    for placement in &mut map.partitions[40..] {
+    map.placements = vec![map.placements[0].clone(); 64];
+    for placement in &mut map.placements[40..] {
         placement.replicas.truncate(1);
     }
     let mut reports = reports(&map);
     for (node, partition) in (1..=3).flat_map(|node| (0..40).map(move |it| (node, it))) {
-        report(&mut reports, node, PartitionId(partition).into()).is_complete = false;
+        report(&mut reports, node, RaftGroupId(partition).into()).is_complete = false;
     }
     assert_eq!(moves(0, &map, &reports).len(), 24);
 }

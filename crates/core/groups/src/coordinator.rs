@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use kore_model::group::GroupRequest;
-use kore_model::{Name, NotAttempted, PartitionId, Term};
+use kore_model::{Name, NotAttempted, RaftGroupId, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -23,7 +23,7 @@ pub struct GroupCoordinator {
 /// The partitions whose groups are loaded, or are being loaded.
 #[derive(Debug, Default)]
 struct LoadedPartitions {
-    loaded: BTreeMap<PartitionId, PartitionCoordinator>,
+    loaded: BTreeMap<RaftGroupId, PartitionCoordinator>,
     last_incarnation: u64,
     /// The limit on the memory of all the groups together.
     bytes_max: Option<usize>,
@@ -52,7 +52,8 @@ impl GroupCoordinator {
         match input {
             Input::Request { caller, group, request, user } => match limits::check_group(&group) {
                 Ok(()) => {
-                    let partition = view.map.catalog.partition_of_group(&group);
+                    let partition =
+                        view.map.layout().group_of(view.map.catalog.partition_of_group(&group));
                     partitions.serve(
                         view,
                         partition,
@@ -78,7 +79,8 @@ impl GroupCoordinator {
                 }
             }
             Input::CaughtUp(group) => {
-                let partition = view.map.catalog.partition_of_group(&group.name);
+                let partition =
+                    view.map.layout().group_of(view.map.catalog.partition_of_group(&group.name));
                 if let Some(coordinator) = partitions.loaded.get_mut(&partition) {
                     coordinator.on_caught_up(&group, cx);
                 }
@@ -100,7 +102,7 @@ impl LoadedPartitions {
     fn serve(
         &mut self,
         view: &CoordinatorView,
-        partition: PartitionId,
+        partition: RaftGroupId,
         caller: GroupCaller,
         operation: Operation,
         cx: &mut CoordinatorContext,
@@ -123,7 +125,7 @@ impl LoadedPartitions {
 
     fn has_room(
         &self,
-        partition: PartitionId,
+        partition: RaftGroupId,
         name: &Name,
         request: &GroupRequest,
         user: Option<&Name>,
@@ -146,21 +148,18 @@ impl LoadedPartitions {
     fn check_leadership(
         &mut self,
         view: &CoordinatorView,
-        partition: PartitionId,
+        partition: RaftGroupId,
         cx: &mut CoordinatorContext,
     ) -> Result<Term, NotAttempted> {
         let led = (view.term_led)(partition);
         if self.loaded.get(&partition).is_some_and(|coordinator| Ok(coordinator.term) != led) {
-            let reason = led
-                .clone()
-                .err()
-                .unwrap_or(NotAttempted::Unavailable { partition: Some(partition) });
+            let reason = led.clone().err().unwrap_or(NotAttempted::unavailable(partition));
             self.unload(partition, Unloaded(reason), cx);
         }
         led
     }
 
-    fn unload(&mut self, partition: PartitionId, reason: Unloaded, cx: &mut CoordinatorContext) {
+    fn unload(&mut self, partition: RaftGroupId, reason: Unloaded, cx: &mut CoordinatorContext) {
         self.loaded.remove(&partition).expect("it is loaded").unload(reason, cx.effects);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::group::{GroupRequest, GroupResult, StreamPartitionRef};
-use kore_model::{Batch, Name, NotAttempted, PartitionId, Response, Term, Timestamp};
+use kore_model::{Batch, Name, NotAttempted, RaftGroupId, Response, Term, Timestamp};
 
 /// The period of [`Input::Tick`]. The coordinator counts time in ticks, so a node that was frozen
 /// does not wake up and expire every member's session.
@@ -22,7 +22,7 @@ pub struct CoordinatorView<'a> {
     pub map: &'a ClusterMap,
     /// The term in which this node leads the partition, or else an error that names the leader. A
     /// stale answer is safe.
-    pub term_led: &'a dyn Fn(PartitionId) -> Result<Term, NotAttempted>,
+    pub term_led: &'a dyn Fn(RaftGroupId) -> Result<Term, NotAttempted>,
     /// `None` if committed offsets never expire, or the node does not yet know the time.
     pub expiry: Option<OffsetExpiry>,
 }
@@ -48,7 +48,7 @@ pub enum Input {
     /// Asks which groups have their rows on the partition.
     List {
         caller: GroupCaller,
-        partition: PartitionId,
+        partition: RaftGroupId,
     },
     /// The response to an [`Effect::RunBatch`].
     BatchDone(GroupBatchTag, Response),
@@ -78,7 +78,7 @@ pub struct UnusedGroup {
 /// Identifies one of the coordinator's own batches. The driver hands it back with the response.
 #[derive(Debug)]
 pub struct GroupBatchTag {
-    pub partition: PartitionId,
+    pub partition: RaftGroupId,
     /// Distinguishes this load of the partition from an earlier one, whose batches may still be
     /// finishing.
     pub(crate) incarnation: u64,

@@ -18,7 +18,7 @@ use std::mem::take;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::{
-    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, PartitionId,
+    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, RaftGroupId,
     Receipt, Response, Row, Term, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
@@ -36,7 +36,7 @@ pub struct PartitionCoordinator {
     pub term: Term,
     /// Distinguishes it from this node's other loads of the partition.
     pub incarnation: u64,
-    partition: PartitionId,
+    partition: RaftGroupId,
     /// The version of the epoch row that it wrote, or `None` while it is loading.
     epoch: Option<Version>,
     /// The operations that arrived while it was loading.
@@ -82,7 +82,7 @@ fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
 
 impl PartitionCoordinator {
     pub fn load(
-        partition: PartitionId,
+        partition: RaftGroupId,
         term: Term,
         incarnation: u64,
         cx: &mut CoordinatorContext,
@@ -208,7 +208,7 @@ impl PartitionCoordinator {
         response: Response,
         cx: &mut CoordinatorContext,
     ) -> Result<(), Unloaded> {
-        let unavailable = Unloaded(NotAttempted::Unavailable { partition: Some(self.partition) });
+        let unavailable = Unloaded(NotAttempted::unavailable(self.partition));
         match (purpose, response) {
             (BatchPurpose::Load, Response::Final(Ok(receipt))) => self.on_loaded(receipt, cx),
             (BatchPurpose::Load, Response::NotAttempted(reason))

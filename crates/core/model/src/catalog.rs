@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::forgetting::{FORGETTING, FORGETTING_ID};
 use crate::group::{GROUP_SETTINGS, GROUP_SETTINGS_ID};
 use crate::start_offsets::{START_OFFSETS, START_OFFSETS_ID};
-use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId, limits};
+use crate::{EventLogId, Invalid, Layout, PartitionId, StreamId, StreamPartition, TableId, limits};
 
 /// The name of a table, stream, group, member or user. It is cheap to clone.
 pub type Name = smol_str::SmolStr;
@@ -106,6 +106,10 @@ impl Catalog {
         Self { partitions, tables, streams, topic_configs }
     }
 
+    pub fn layout(&self) -> Layout {
+        Layout::new(self.partitions, None)
+    }
+
     pub fn table(&self, name: &Name) -> Result<TableId, Invalid> {
         let built_in = || match name.as_str() {
             GROUP_SETTINGS => Some(GROUP_SETTINGS_ID),
@@ -139,7 +143,15 @@ impl Catalog {
         self.streams.values().map(|it| (it.id, it.retention)).collect()
     }
 
-    /// Returns the cluster's partition whose Raft log holds this stream partition.
+    pub fn event_log(
+        &self,
+        stream: &StreamInfo,
+        partition: StreamPartition,
+    ) -> Result<EventLogId, Invalid> {
+        Ok(EventLogId { stream: stream.id, partition: self.raft_partition(stream, partition)? })
+    }
+
+    /// Returns the cluster's partition that holds this stream partition.
     pub fn raft_partition(
         &self,
         stream: &StreamInfo,

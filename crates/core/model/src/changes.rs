@@ -31,7 +31,7 @@ pub const EXPIRED_VALUE_BYTES: usize = 4 << 10;
 pub const FIRST_ID: u32 = 1 << 29;
 
 /// One change to one row, as a change stream reports it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Change {
     pub key: Bytes,
     pub routing_key: Option<Bytes>,
@@ -41,7 +41,7 @@ pub struct Change {
 }
 
 /// What happened to a row.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ChangeKind {
     /// A put or an add left this value.
     Put { value: Bytes, expires: Option<Timestamp> },

@@ -1,6 +1,6 @@
-//! The steps by which a backup takes a *cut*, and reads each partition's state as of that cut.
+//! The steps by which a backup takes a *cut*, and reads each Raft group's state as of that cut.
 //!
-//! A cut is one position in each partition's log. It is taken in two rounds. The first asks every
+//! A cut is one position in each Raft group's log. It is taken in two rounds. The first asks every
 //! leader where its log ends. The second, which begins only when all have answered, has each leader
 //! append a Cut command, and a leader refuses if its log no longer ends there. So at some instant
 //! between the rounds, every log held exactly the entries before its Cut. See `docs/backup.md`.
@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, Offset, StreamId, Term};
+use crate::{EndOffsets, LogIndex, Term};
 
 /// Identifies one try at taking a cut. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct LogEnd {
     pub index: LogIndex,
 }
 
-/// A backup's request to one replica of a partition.
+/// A backup's request to one replica of a Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutRequest {
     /// Write a checkpoint that reaches this index, or else the last one applied, so that little is
@@ -68,7 +68,7 @@ pub struct CutState {
     /// The size of the blocks that count, from the start of the file.
     pub file_bytes: u64,
     pub delta_bytes: u64,
-    pub next_offsets: Vec<(StreamId, Offset)>,
+    pub next_offsets: EndOffsets,
     /// The term at which the log entered the cut's epoch, or 0 for epoch 0.
     pub first_term: Term,
 }

@@ -20,12 +20,16 @@ number! {
 }
 
 number! {
-    /// One of the cluster's partitions, counted from 0. Each is a Raft group.
+    /// One of the cluster's partitions, counted from 0. [`crate::Layout`] gives its Raft group.
     PartitionId(u32)
+}
+number! {
+    /// One of the Raft groups that hold the partitions, counted from 0.
+    RaftGroupId(u32)
 }
 
 number! {
-    /// A Raft term. A partition has at most one leader in each term.
+    /// A Raft term. A group has at most one leader in each term.
     Term(u64)
 }
 

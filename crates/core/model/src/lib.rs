@@ -14,6 +14,7 @@ pub mod forgetting;
 pub mod group;
 mod ids;
 mod key_placement;
+mod layout;
 pub mod limits;
 mod offset_commit;
 mod outcome;
@@ -40,10 +41,11 @@ pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd};
 pub use event_ages::EventAges;
 pub use events_change::EventsChange;
 pub use ids::{
-    Generation, LogIndex, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Term,
-    Version,
+    Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
+    TableId, Term, Version,
 };
 pub use key_placement::KeyPlacement;
+pub use layout::{EndOffsets, EventLogId, Layout};
 pub use offset_commit::{CommittedOffset, GroupTable, OffsetCommit, PartitionCommit};
 pub use outcome::{
     AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::{
-    Batch, Condition, Key, Name, NodeId, Offset, PartitionId, StreamPartition, Timestamp, Version,
+    Batch, Condition, Key, Layout, Name, NodeId, Offset, PartitionId, RaftGroupId, StreamPartition,
+    Timestamp, Version,
 };
 
 /// What happened to a batch.
@@ -203,6 +204,25 @@ pub enum Resource {
 }
 
 impl NotAttempted {
+    pub fn not_leader(group: RaftGroupId, leader: Option<NodeId>) -> Self {
+        Self::NotLeader { partition: Some(group.first_partition()), leader }
+    }
+
+    pub fn unavailable(group: RaftGroupId) -> Self {
+        Self::Unavailable { partition: Some(group.first_partition()) }
+    }
+
+    /// Makes a refusal that is about the Raft group of `asked` name that partition. A client knows
+    /// nothing of groups, and corrects its route for the partition that is named.
+    pub fn name_partition(&mut self, asked: PartitionId, layout: Layout) {
+        if let Self::NotLeader { partition: Some(partition), .. }
+        | Self::Unavailable { partition: Some(partition) }
+        | Self::ClocksInDoubt { partition } = self
+            && layout.group_of(*partition) == layout.group_of(asked)
+        {
+            *partition = asked;
+        }
+    }
     /// Whether the same request could succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
         !matches!(self, Self::Invalid(_))

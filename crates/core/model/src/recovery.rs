@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::{LogIndex, NodeId, PartitionId, StreamId, StreamPartition, TableId, Term};
+use crate::{LogIndex, NodeId, RaftGroupId, StreamId, StreamPartition, TableId, Term};
 
 /// In place of an epoch, it marks the stored events of a replica that has diverged and is starting over.
 /// No peer reads them, and no peer fills their holes.
@@ -32,7 +32,7 @@ pub struct RecoveryStatus {
 pub struct UnsettledPart {
     /// Names the batch's attempt, as the nodes' logs do.
     pub batch: String,
-    pub partition: PartitionId,
+    pub group: RaftGroupId,
     pub state: UnsettledState,
 }
 
@@ -40,7 +40,7 @@ pub struct UnsettledPart {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum UnsettledState {
     Intent { writes: Vec<(TableId, Bytes)>, events: Vec<(StreamId, StreamPartition)> },
-    Committed { participants: Vec<PartitionId> },
+    Committed { participants: Vec<RaftGroupId> },
 }
 
 /// A batch that was under way on a rebuilt partition, and how two-phase commit settles it.
@@ -50,7 +50,7 @@ pub struct UnsettledBatch {
     pub is_committed: bool,
     /// The rebuilt participants that had no intent for a committed batch. Each had either applied
     /// its part or lost it.
-    pub unconfirmed: Vec<PartitionId>,
+    pub unconfirmed: Vec<RaftGroupId>,
     /// What its intents would write.
     pub writes: BTreeSet<(TableId, Bytes)>,
     pub events: BTreeSet<(StreamId, StreamPartition)>,
@@ -60,10 +60,10 @@ impl UnsettledBatch {
     /// Gathers the parts by batch. A part may be listed by several replicas.
     pub fn gather(
         parts: &[UnsettledPart],
-        rebuilt: &BTreeSet<PartitionId>,
+        rebuilt: &BTreeSet<RaftGroupId>,
     ) -> BTreeMap<String, Self> {
         let intents = parts.iter().filter(|it| matches!(it.state, UnsettledState::Intent { .. }));
-        let intents: BTreeSet<_> = intents.map(|it| (&it.batch, it.partition)).collect();
+        let intents: BTreeSet<_> = intents.map(|it| (&it.batch, it.group)).collect();
         let mut batches = BTreeMap::<_, Self>::new();
         for part in parts {
             let batch = batches.entry(part.batch.clone()).or_default();
@@ -73,7 +73,7 @@ impl UnsettledBatch {
                     batch.events.extend(events);
                 }
                 UnsettledState::Committed { participants } => {
-                    let is_unconfirmed = |it: &PartitionId| {
+                    let is_unconfirmed = |it: &RaftGroupId| {
                         rebuilt.contains(it) && !intents.contains(&(&part.batch, *it))
                     };
                     batch.is_committed = true;

@@ -14,7 +14,7 @@ use crate::{
 const ESCAPE: u8 = 0xff;
 
 /// The default partitioner of Kafka's Java client. No byte of a key is special.
-fn hash_to_partition(key: &[u8], partitions: u32) -> u32 {
+pub(crate) fn hash_to_partition(key: &[u8], partitions: u32) -> u32 {
     (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
 }
 
@@ -62,7 +62,7 @@ impl StreamInfo {
 
 impl Catalog {
     pub fn partition_of_key(&self, key: &[u8]) -> PartitionId {
-        PartitionId(hash_to_partition(key, self.partitions))
+        self.layout().partition_of_key(key)
     }
 
     /// Returns a table key's partition, from its routing key if it has one, and otherwise from its
@@ -142,14 +142,15 @@ impl Catalog {
             Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::Inspect(id) | Request::Cancel(id) => self.partition_of_id(id),
             Request::Scan(scan) => self.existing(scan.partition),
-            Request::Snapshot(request) => self.existing(request.partition),
+            Request::Snapshot(request) => self.existing(request.group.first_partition()),
             Request::EndOffset { stream, partition } => {
                 self.raft_partition(self.stream(stream)?, *partition)
             }
         }
     }
 
-    fn existing(&self, partition: PartitionId) -> Result<PartitionId, Invalid> {
+    /// Returns the partition if the cluster has it.
+    pub fn existing(&self, partition: PartitionId) -> Result<PartitionId, Invalid> {
         if partition.0 < self.partitions {
             return Ok(partition);
         }

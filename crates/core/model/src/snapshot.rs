@@ -1,20 +1,20 @@
 //! A table snapshot is a table's rows as of one instant, which a scan reads page by page. These are
-//! the steps by which a node has every partition take one. See `journal/table-snapshots.md`.
+//! the steps by which a node has every Raft group take one. See `journal/table-snapshots.md`.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogEnd, Name, PartitionId};
+use crate::{LogEnd, Name, RaftGroupId};
 
 /// Identifies one try at taking snapshots. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
-/// One step of taking or keeping a snapshot, for one partition's leader.
+/// One step of taking or keeping a snapshot, for one Raft group's leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotRequest {
-    pub partition: PartitionId,
+    pub group: RaftGroupId,
     pub id: SnapshotId,
     pub step: SnapshotStep,
 }
@@ -30,7 +30,7 @@ pub enum SnapshotStep {
     Take { after: LogEnd, tables: Vec<(Name, Duration)> },
     /// Of the intents that [`SnapshotReport::undecided`] listed, these belong to the snapshot.
     Settle { committed: Vec<u64> },
-    /// Start the table's lease again, because a scan is still reading some partition.
+    /// Start the table's lease again, because a scan is still reading some Raft group.
     Renew(Name),
 }
 
@@ -46,14 +46,14 @@ pub enum SnapshotAnswer {
     },
 }
 
-/// What a partition knew of unfinished batches when it took a snapshot. An intent is named by its
-/// position on its partition.
+/// What a Raft group knew of unfinished batches when it took a snapshot. An intent is named by its
+/// position on its Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotReport {
     /// Its intents that had voted to write one of the tables, and were not applied.
     pub undecided: Vec<u64>,
-    /// The intents, on any partition, of the batches that it had committed as their home.
-    pub committed: Vec<(PartitionId, u64)>,
+    /// The intents, on any Raft group, of the batches that it had committed as their home.
+    pub committed: Vec<(RaftGroupId, u64)>,
     /// How long the leader will refuse another pause.
     pub rest: Duration,
 }

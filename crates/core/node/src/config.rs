@@ -110,7 +110,7 @@ impl WorkerId {
 
     /// The worker that holds the group's replica when the node starts.
     pub fn of(group: GroupId, shards: usize) -> Self {
-        let Some(partition) = group.partition() else { return Self::SYSTEM };
+        let Some(partition) = group.data_group() else { return Self::SYSTEM };
         // Leaders are assigned to nodes round-robin, so `partition % shards` could put all of a
         // node's leaders on one shard. Fibonacci hashing spreads them evenly for any stride.
         let fraction = partition.0.wrapping_mul(0x9e37_79b9);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, ReadBudget};
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Resource, Response};
+use kore_model::{Instant, NodeId, NotAttempted, RaftGroupId, Resource, Response};
 use kore_partition::TimeBounds;
 use kore_time::NodeTime;
 use rand::SeedableRng;
@@ -276,7 +276,7 @@ impl Context<'_> {
         }
         let is_full = |node: &NodeId| {
             let full = self.state.limits.near_limit.get(node).map(|it| &it.full_partitions);
-            full.zip(group.partition()).is_some_and(|(full, partition)| full.contains(&partition))
+            full.zip(group.data_group()).is_some_and(|(full, partition)| full.contains(&partition))
         };
         if let Some(node) = self.holders(group).find(|it| is_short(it) && is_full(it)) {
             return Some((node, Resource::Disk));
@@ -300,7 +300,7 @@ impl Context<'_> {
 impl Interval {
     /// A timer whose phase depends on the partition, so that the periodic work of many partitions
     /// does not fall in one long iteration.
-    pub fn staggered(partition: PartitionId, now: Instant, period: Duration) -> Self {
+    pub fn staggered(partition: RaftGroupId, now: Instant, period: Duration) -> Self {
         let ticks = (period.as_micros() / TICK.as_micros()) as u32;
         Self { next: now + TICK * (partition.0 % ticks) }
     }

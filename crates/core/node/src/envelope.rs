@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, CompactionProgress, Instant, NodeId, PartitionId, Term};
+use kore_model::{Collection, CompactionProgress, Instant, NodeId, RaftGroupId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
@@ -35,7 +35,7 @@ pub(crate) enum PeerMessage {
     Map(Arc<ClusterMap>),
     /// Tells the control group that the partition's log has the drops of these tables and streams,
     /// and the highest number of any that the partition knows.
-    Dropped(PartitionId, Vec<Collection>, u32),
+    Dropped(RaftGroupId, Vec<Collection>, u32),
     /// Tells every other node that the sender is near this limit, or is no longer near any.
     PressureReport(Pressure),
     /// The failure detector's probe of a peer whose heartbeat is late.
@@ -60,17 +60,17 @@ pub(crate) enum PeerMessage {
     Stamp(Box<(Stamp, Option<Stamp>)>),
     /// Asks the control group's leader for its last reservation, because the partition has one that
     /// its leader's map lacks. It gives the highest number that the partition knows.
-    NumberingQuestion(PartitionId, u32),
+    NumberingQuestion(RaftGroupId, u32),
     /// The version of that reservation, or 0.
     NumberingAnswer(u64),
     /// Tells the control group's leader of a torn batch that the map does not know of.
-    Tear(PartitionId, u64),
+    Tear(RaftGroupId, u64),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TxnMessage {
-    pub from: PartitionId,
+    pub from: RaftGroupId,
     /// The node that first sent the message, which leads `from`.
     pub origin: NodeId,
     /// Whether a follower has passed the message on to its leader. That happens at most once.

@@ -1,14 +1,14 @@
 //! Everything that enters and leaves a worker, and the contract that its driver must keep. The
 //! server and the simulator are the two drivers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CopyDate, EventsChange, Instant, NodeId, Offset, PartitionId,
-    Resource, Response, StreamId, Term, TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, CopyDate, EndOffsets, EventsChange, Instant, Layout, NodeId,
+    PartitionId, RaftGroupId, Resource, Response, Term, TimeOrigin, Timestamp,
 };
 
 use crate::{
@@ -53,7 +53,7 @@ pub enum CheckpointTask {
     ///
     /// A full disk only delays a write to the old file, but ends a new one with
     /// [`Input::CheckpointRefused`].
-    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<BTreeMap<StreamId, Offset>> },
+    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<EndOffsets> },
     /// Read the file for the node `to`, which may be this one, from the cursor or else from the
     /// start. Read at least one block if there is one.
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
@@ -103,20 +103,20 @@ pub enum Input {
     /// then old, and is checkpointed or written again from memory.
     LogGrew { bytes: u64, end: WalPosition },
     /// The partition's [`CheckpointTask::Reserve`] or [`CheckpointTask::Write`] is done.
-    CheckpointWritten { partition: PartitionId },
+    CheckpointWritten { partition: RaftGroupId },
     /// Answers either of those instead, if the disk has no room for the new file. What there was of
     /// it has been deleted, and the old file is as it was.
-    CheckpointRefused { partition: PartitionId },
+    CheckpointRefused { partition: RaftGroupId },
     /// Answers a [`CheckpointTask::Read`]. `None` if that file is gone or damaged.
     CheckpointRead {
-        partition: PartitionId,
+        partition: RaftGroupId,
         to: NodeId,
         from: Option<CheckpointCursor>,
         chunk: Option<SnapshotChunk>,
     },
     /// The partition's checkpoint file has been found damaged. If a write found the damage, this
     /// comes before that write's [`Input::CheckpointWritten`].
-    CheckpointLost { partition: PartitionId },
+    CheckpointLost { partition: RaftGroupId },
     /// Tells every worker that the disk has filled up, or has room again.
     DiskFull(bool),
     /// Tells every worker that the data directory has reached its limit, or is below it again.
@@ -149,7 +149,7 @@ pub enum Input {
     Rebuild(RebuildOrder),
     /// Asks a shard for the batches that depend on these partitions, which are to be rebuilt or have
     /// just been. Gets one [`Effect::Status`] at once.
-    ListUnsettled { caller: Caller, rebuilt: Arc<BTreeSet<PartitionId>> },
+    ListUnsettled { caller: Caller, rebuilt: Arc<BTreeSet<RaftGroupId>> },
     /// Tells the system worker that an operator declares the wall clocks to be right. It gets an
     /// [`Effect::ClocksJudged`].
     AcceptClocks {
@@ -173,12 +173,12 @@ pub enum Input {
 
 impl Input {
     /// The partition whose shard must handle this input, if it is for one partition.
-    pub(crate) fn partition(&self) -> Option<PartitionId> {
+    pub(crate) fn partition(&self) -> Option<RaftGroupId> {
         match *self {
-            Self::Job { ref job, .. } => job.group().partition(),
-            Self::Peer { ref envelope, .. } => envelope.group().partition(),
+            Self::Job { ref job, .. } => job.group().data_group(),
+            Self::Peer { ref envelope, .. } => envelope.group().data_group(),
             Self::Read { group, .. } | Self::Rebuild(RebuildOrder { group, .. }) => {
-                group.partition()
+                group.data_group()
             }
             Self::CheckpointWritten { partition }
             | Self::CheckpointRefused { partition }
@@ -229,7 +229,7 @@ pub enum Effect {
     /// The partition now belongs to the shard `to`, which must get [`Input::MigrateIn`]. This is
     /// never lost, and keeps its order with [`Effect::SendLocal`] and [`Effect::Forward`].
     Migrate {
-        partition: PartitionId,
+        partition: RaftGroupId,
         to: WorkerId,
         migration: Migration,
     },
@@ -265,11 +265,11 @@ pub enum Effect {
     /// Start the node again, as after a crash. This partition's checkpoint is damaged, and its state
     /// is not in memory either.
     Restart {
-        lost: PartitionId,
+        lost: RaftGroupId,
     },
     /// Queue a task for the partition's checkpoint file. A partition's tasks run in order.
     Checkpoint {
-        partition: PartitionId,
+        partition: RaftGroupId,
         task: CheckpointTask,
     },
     /// Apply this to the node's stored events.
@@ -314,7 +314,7 @@ pub enum Effect {
     /// A partition that has no replica here has a new leader, which clients should hear of. These
     /// may come out of order, or not at all.
     LeaderElsewhere {
-        partition: PartitionId,
+        partition: RaftGroupId,
         leader: NodeId,
         term: Term,
     },
@@ -344,10 +344,13 @@ pub enum Effect {
 }
 
 impl Effect {
-    /// Deletes the partition's events and its checkpoint, because it has moved to other nodes or its
+    /// Deletes the group's events and its checkpoint, because it has moved to other nodes or its
     /// replica has diverged.
-    pub(crate) fn discard(partition: PartitionId) -> [Self; 2] {
-        let events = Self::Events(EventsChange::Discard { partition });
-        [events, Self::Checkpoint { partition, task: CheckpointTask::Remove }]
+    pub(crate) fn discard(group: RaftGroupId, layout: Layout) -> impl Iterator<Item = Self> {
+        let events =
+            layout.partitions_of(group).map(|partition| EventsChange::Discard { partition });
+        events
+            .map(Self::Events)
+            .chain([Self::Checkpoint { partition: group, task: CheckpointTask::Remove }])
     }
 }

@@ -4,8 +4,8 @@ use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::{
-    Batch, CopyDate, CutRequest, Invalid, NotAttempted, PartitionId, Request, RequestId, Scan,
-    StreamId, TableId, limits,
+    Batch, CopyDate, CutRequest, EventLogId, Invalid, Layout, NotAttempted, PartitionId,
+    RaftGroupId, Request, RequestId, Scan, TableId, limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
@@ -15,6 +15,8 @@ use crate::snapshot_job::SnapshotJob;
 #[derive(Debug)]
 pub struct Job {
     pub(crate) group: GroupId,
+    /// The partition by which its client routed it to that group.
+    pub(crate) partition: PartitionId,
     pub(crate) body: JobBody,
     /// Whether a consumer-group coordinator sent it. Only metrics read this, when the job first
     /// reaches a worker.
@@ -56,11 +58,11 @@ pub(crate) enum JobBody {
 #[derive(Debug)]
 pub(crate) enum ReadQuery {
     Row(RowKey),
-    EndOffset(StreamId),
+    EndOffset(EventLogId),
     /// The end of the events that have been published. It does not wait for undecided batches.
-    PublishedEnd(StreamId),
+    PublishedEnd(EventLogId),
     /// The offset before which events have been deleted on request.
-    StartOffset(StreamId),
+    StartOffset(EventLogId),
     Outcome(RequestIdPart),
     Scan(TableId, Box<Scan>),
 }
@@ -103,7 +105,7 @@ impl Job {
             Request::Batch(batch) => {
                 ForgetOrder::of(request)?;
                 let plan = BatchPlan::with_options(catalog, batch, AddLocking::Shared, date)?;
-                (plan.home(), JobBody::Batch(plan))
+                (plan.home_partition(), JobBody::Batch(plan))
             }
             Request::Get(key) => {
                 limits::check_key(key)?;
@@ -111,9 +113,9 @@ impl Job {
                 let row = RowKey { table: catalog.table(&key.table)?, bytes };
                 (catalog.route(request)?, JobBody::Read(ReadQuery::Row(row)))
             }
-            Request::EndOffset { stream, .. } => {
-                let query = ReadQuery::EndOffset(catalog.stream(stream)?.id);
-                (catalog.route(request)?, JobBody::Read(query))
+            Request::EndOffset { stream, partition } => {
+                let log = catalog.event_log(catalog.stream(stream)?, *partition)?;
+                (log.partition, JobBody::Read(ReadQuery::EndOffset(log)))
             }
             Request::Inspect(id) => {
                 limits::check_id_name(id)?;
@@ -122,7 +124,7 @@ impl Job {
             }
             Request::Cancel(id) => {
                 let plan = BatchPlan::cancel(catalog, id)?;
-                (plan.home(), JobBody::Batch(plan))
+                (plan.home_partition(), JobBody::Batch(plan))
             }
             Request::Scan(scan) => {
                 limits::check_scan(scan)?;
@@ -133,7 +135,7 @@ impl Job {
                 (catalog.route(request)?, JobBody::Snapshot(SnapshotJob::new(map, step).into()))
             }
         };
-        Ok(Self { group: partition.into(), body, is_from_coordinator: false })
+        Ok(Self::for_partition(map.layout(), partition, body))
     }
 
     /// Fetches the outcome that is known to be stored under `id`, for a batch that cannot run any
@@ -149,28 +151,27 @@ impl Job {
         let absent = NotAttempted::Unavailable { partition };
         let sent_to = map.catalog.partition_of_id(given)?;
         let plan = BatchPlan::unresolved(&map.catalog, batch, id, sent_to, absent)?;
-        Ok(Self {
-            group: plan.home().into(),
-            body: JobBody::Batch(plan),
-            is_from_coordinator: false,
-        })
+        Ok(Self::for_partition(map.layout(), plan.home_partition(), JobBody::Batch(plan)))
     }
 
     /// Has the leader of `partition` coordinate a batch in place of its home's, if the batch suits
     /// that. Any other job stays as it is.
-    pub fn coordinated_by(mut self, partition: Option<PartitionId>) -> Self {
-        if let (JobBody::Batch(plan), Some(partition)) = (&self.body, partition)
-            && plan.can_be_coordinated_by(partition)
-        {
-            self.group = partition.into();
+    pub fn coordinated_by(mut self, partition: Option<PartitionId>, layout: Layout) -> Self {
+        let partition = partition.filter(|it| it.0 < layout.partition_count());
+        if let (JobBody::Batch(plan), Some(partition)) = (&self.body, partition) {
+            let group = layout.group_of(partition);
+            if group == plan.home() || plan.can_be_coordinated_by(group) {
+                (self.group, self.partition) = (group.into(), partition);
+            }
         }
         self
     }
 
     /// Makes a consumer-group coordinator's batch. No other batch may name the groups' tables.
-    pub fn for_group_coordinator(partition: PartitionId, batch: &Batch) -> Self {
-        let body = JobBody::Batch(BatchPlan::of_groups(partition, batch));
-        Self { group: partition.into(), body, is_from_coordinator: true }
+    pub fn for_group_coordinator(group: RaftGroupId, batch: &Batch) -> Self {
+        let body = JobBody::Batch(BatchPlan::of_groups(group, batch));
+        let partition = group.first_partition();
+        Self { group: group.into(), partition, body, is_from_coordinator: true }
     }
 
     /// If `is_wanted` and the job is a get, the leader skips ReadIndex, and the client confirms the
@@ -187,15 +188,13 @@ impl Job {
 
     /// Asks the leader how far a replica must have come to serve readers. The read is linearizable,
     /// and fails if the stream with this ID has been dropped.
-    pub fn published_end(partition: PartitionId, stream: StreamId) -> Self {
-        let body = JobBody::Read(ReadQuery::PublishedEnd(stream));
-        Self { group: partition.into(), body, is_from_coordinator: false }
+    pub fn published_end(layout: Layout, log: EventLogId) -> Self {
+        Self::for_partition(layout, log.partition, JobBody::Read(ReadQuery::PublishedEnd(log)))
     }
 
     /// Asks the leader, linearizably, before which offset events have been deleted on request.
-    pub fn start_offset(partition: PartitionId, stream: StreamId) -> Self {
-        let body = JobBody::Read(ReadQuery::StartOffset(stream));
-        Self { group: partition.into(), body, is_from_coordinator: false }
+    pub fn start_offset(layout: Layout, log: EventLogId) -> Self {
+        Self::for_partition(layout, log.partition, JobBody::Read(ReadQuery::StartOffset(log)))
     }
 
     /// Asks for the term of this node's replica.
@@ -204,12 +203,8 @@ impl Job {
     }
 
     /// Asks this node's replica for one step of a backup.
-    pub fn cut(
-        map: &ClusterMap,
-        partition: PartitionId,
-        step: CutRequest,
-    ) -> Result<Self, Invalid> {
-        Self::for_replica(map, partition, JobBody::Cut(step))
+    pub fn cut(map: &ClusterMap, group: RaftGroupId, step: CutRequest) -> Result<Self, Invalid> {
+        Self::for_replica(map, group.first_partition(), JobBody::Cut(step))
     }
 
     fn for_replica(
@@ -220,13 +215,19 @@ impl Job {
         if partition.0 >= map.settings.partitions {
             return Err(Invalid::Malformed(format!("there is no partition {}", partition.0)));
         }
-        Ok(Self { group: partition.into(), body, is_from_coordinator: false })
+        Ok(Self::for_partition(map.layout(), partition, body))
+    }
+
+    pub(crate) fn for_partition(layout: Layout, partition: PartitionId, body: JobBody) -> Self {
+        let group = layout.group_of(partition).into();
+        Self { group, partition, body, is_from_coordinator: false }
     }
 
     /// Proposes a change of cluster metadata to the control group.
     pub fn alter_cluster(proposal: MetadataProposal) -> Self {
         Self {
             group: GroupId::Control,
+            partition: PartitionId::default(),
             body: JobBody::AlterCluster(proposal),
             is_from_coordinator: false,
         }
@@ -245,6 +246,11 @@ impl Job {
             JobBody::Read(ReadQuery::Scan(..)) => JobKind::Scan,
             JobBody::AlterCluster(_) | JobBody::Cut(_) | JobBody::Snapshot(_) => JobKind::Admin,
         }
+    }
+
+    /// The partition that a refusal must [name](NotAttempted::name_partition).
+    pub fn partition(&self) -> PartitionId {
+        self.partition
     }
 
     /// The Raft group whose leader must do the job. Any other node refuses it.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId};
+use kore_model::{Instant, NodeId, RaftGroupId};
 use kore_time::{LoggedTime, NodeTime};
 
 use crate::message::Pressure;
@@ -70,18 +70,18 @@ pub(crate) enum LocalMessage {
     /// Tells all shards that this one has begun to fetch snapshots, or has ceased to.
     Fetching(WorkerId, bool),
     /// Tells all shards that the partition has a new leader.
-    Elected(PartitionId, NodeId),
+    Elected(RaftGroupId, NodeId),
     /// Tells all shards that the sender's replica of the partition knows of no leader, or is gone.
-    Leaderless(PartitionId),
+    Leaderless(RaftGroupId),
     /// Tells the shard from which the partition migrated that the sender has taken it over.
-    MigrationDone(PartitionId),
+    MigrationDone(RaftGroupId),
     /// Tells the system worker that these replicas are past probation, each with its group's count
     /// of moves.
     ProbationEnded(Vec<(GroupId, u32)>),
     /// Answers `TrustDisk`, after the `ProbationEnded` of each replica that needed nothing more.
     TrustApplied,
     /// Tells the system worker to list the partition in [`Pressure::full_partitions`] until then.
-    NoRoomFor(PartitionId, Instant),
+    NoRoomFor(RaftGroupId, Instant),
     /// Tells the system worker that a log is ahead of the node's time.
     LoggedTime(LoggedTime),
     /// Answers `Halt`.

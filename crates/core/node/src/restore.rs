@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, LogIndex, NodeId, PartitionId, Term, TimeOrigin};
+use kore_model::{Instant, LogIndex, NodeId, RaftGroupId, Term, TimeOrigin};
 use kore_partition::RESTORED_INDEX;
 use kore_time::SavedClock;
 
@@ -22,7 +22,7 @@ pub fn restored_log(
     map: &ClusterMap,
     node: NodeId,
     time: Option<(TimeOrigin, ClusterVersion)>,
-    term_of: impl Fn(PartitionId) -> Term,
+    term_of: impl Fn(RaftGroupId) -> Term,
 ) -> Option<Bytes> {
     let (mut wal, LogIndex(commit)) = (WorkerWal::default(), RESTORED_INDEX);
     if let Some((origin, version)) = time {
@@ -35,7 +35,7 @@ pub fn restored_log(
     for (group, placement) in map.groups().filter(|(_, placement)| placement.is_held_by(node)) {
         let (term, state) = match group {
             GroupId::Control => (Term(1), encode_control_state(RESTORED_INDEX, map)),
-            GroupId::Partition(partition) => (term_of(partition), Bytes::new()),
+            GroupId::Data(partition) => (term_of(partition), Bytes::new()),
         };
         let base = LogId::new(term, RESTORED_INDEX);
         let truncation = TruncationPoint::of_new_log(base, &placement.founders, state);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_model::{
-    Name, PartitionId, Scan, ScanDetail, SnapshotAnswer, SnapshotId, SnapshotReport,
+    Layout, Name, RaftGroupId, Scan, ScanDetail, SnapshotAnswer, SnapshotId, SnapshotReport,
     SnapshotRequest, SnapshotStep,
 };
 
@@ -62,7 +62,8 @@ impl SnapshotCut {
     /// A reader sends this to every partition first, and asks for a cut only once all have
     /// answered. So no writer is paused for a cut that a dead partition would spoil. It also waits
     /// until the rows that had expired are deleted, so that the snapshot has none of those.
-    pub fn probe(table: Name, partition: PartitionId) -> Scan {
+    pub fn probe(table: Name, group: RaftGroupId) -> Scan {
+        let partition = group.first_partition();
         Scan { partition, ..Scan::new(table).with_detail(ScanDetail::Count).live() }
     }
 
@@ -71,13 +72,13 @@ impl SnapshotCut {
     pub fn new(
         id: SnapshotId,
         tables: Vec<(Name, Duration)>,
-        partitions: u32,
+        layout: Layout,
         round_trip: Duration,
     ) -> Self {
         let pause = (4 * round_trip).clamp(PAUSE_MIN, PAUSE_MAX);
         let stage = Stage::Pausing(pause);
         let cut = Self { id, tables, stage, round: Vec::new(), rest: Duration::ZERO };
-        cut.then(stage, (0..partitions).map(|it| (PartitionId(it), SnapshotStep::Pause(pause))))
+        cut.then(stage, layout.groups().map(|it| (it, SnapshotStep::Pause(pause))))
     }
 
     /// The steps to send now, all at once.
@@ -103,7 +104,7 @@ impl SnapshotCut {
                 self.rest = self.rest.max(*rest);
             }
         }
-        let partitions: Vec<_> = self.round.iter().map(|request| request.partition).collect();
+        let partitions: Vec<_> = self.round.iter().map(|request| request.group).collect();
         match self.stage {
             Stage::Pausing(_) => {
                 let takes = answers.iter().map(|answer| match answer {
@@ -138,9 +139,9 @@ impl SnapshotCut {
     fn then(
         self,
         stage: Stage,
-        steps: impl IntoIterator<Item = (PartitionId, SnapshotStep)>,
+        steps: impl IntoIterator<Item = (RaftGroupId, SnapshotStep)>,
     ) -> Self {
-        let request = |(partition, step)| SnapshotRequest { partition, id: self.id, step };
+        let request = |(group, step)| SnapshotRequest { group, id: self.id, step };
         Self { stage, round: steps.into_iter().map(request).collect(), ..self }
     }
 
@@ -152,9 +153,9 @@ impl SnapshotCut {
 /// Home keeps a batch's record until every participant has applied it. So an intent that was
 /// undecided at the cut, and that no record then named, had not committed.
 fn settle(
-    partitions: Vec<PartitionId>,
+    partitions: Vec<RaftGroupId>,
     reports: &[&SnapshotReport],
-) -> Vec<(PartitionId, SnapshotStep)> {
+) -> Vec<(RaftGroupId, SnapshotStep)> {
     let recorded: BTreeSet<_> = reports.iter().flat_map(|report| &report.committed).collect();
     let unsettled = partitions.into_iter().zip(reports).filter(|(_, it)| !it.undecided.is_empty());
     let steps = unsettled.map(|(partition, report)| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 
 use crate::context::{Context, WorkerState};
 use crate::memory::MemoryBudget;
@@ -37,7 +37,7 @@ impl Worker {
         let worker = |id| {
             let role = match id {
                 WorkerId::SYSTEM => Role::System(Box::new(SystemWorker::new(config, &map))),
-                _ => Role::Shard(Shard::new(map.settings.partitions, id, config.shards).into()),
+                _ => Role::Shard(Shard::new(map.layout().group_count(), id, config.shards).into()),
             };
             Self { state: WorkerState::new(config, id, Arc::clone(&map)), role, holes: 0 }
         };
@@ -49,7 +49,7 @@ impl Worker {
     /// there.
     pub fn load(
         &mut self,
-        partition: PartitionId,
+        partition: RaftGroupId,
         blocks: impl Iterator<Item = Bytes>,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {

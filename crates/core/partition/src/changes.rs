@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use kore_model::changes::{Change, ChangeKind, EXPIRED_VALUE_BYTES};
-use kore_model::{Event, StreamId, TableId, Version, unqualify};
+use kore_model::{EventLogId, StreamId, TableId, Version, unqualify};
 
 use crate::output::Outputs;
 use crate::table::RowRef;
@@ -18,7 +18,7 @@ use crate::{Collection, KeyRef, Partition};
 
 /// The changes that the current command has made. It is empty between commands.
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct PendingChanges(Vec<(StreamId, Event)>);
+pub(crate) struct PendingChanges(Vec<(StreamId, Change)>);
 
 impl PendingChanges {
     pub fn put(&mut self, table: TableId, row: RowRef) {
@@ -45,7 +45,7 @@ impl PendingChanges {
         let (key, routing_key) = unqualify(key.bytes);
         let (key, routing_key) =
             (Bytes::copy_from_slice(key), routing_key.map(Bytes::copy_from_slice));
-        self.0.push((stream, Change { key, routing_key, version, kind: kind() }.into()));
+        self.0.push((stream, Change { key, routing_key, version, kind: kind() }));
     }
 }
 
@@ -55,11 +55,13 @@ impl Partition {
         if self.changes.0.is_empty() {
             return;
         }
-        for (stream, event) in std::mem::take(&mut self.changes.0) {
+        for (stream, change) in std::mem::take(&mut self.changes.0) {
             // The stream is dropped only after its table, but the table's last intents may still
             // be resolved after that.
             if !self.dropped.contains(&Collection::Stream(stream)) {
-                self.publish(stream, event, out);
+                let key = change.routing_key.as_ref().unwrap_or(&change.key);
+                let log = EventLogId { stream, partition: self.layout.partition_of_key(key) };
+                self.publish(log, change.into(), out);
             }
         }
     }

@@ -13,7 +13,10 @@ use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{LogIndex, Offset, PartitionId, Reservations, StreamId, TableId, Term};
+use kore_model::{
+    EndOffsets, EventLogId, Layout, LogIndex, Offset, RaftGroupId, Reservations, StreamId, TableId,
+    Term,
+};
 use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
 
@@ -49,8 +52,8 @@ pub(crate) enum Item<'a> {
     Membership(#[serde(with = "serde_bytes")] &'a [u8]),
     Timeline(Timeline),
     TermHistory(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// It goes only with a term history, which is written from a later cluster version on.
-    EpochStarts(Vec<EpochStart>),
+    /// What [`Self::EpochStarts`] was while each group had one partition. It is only read.
+    FirstPartitionEpochStarts(Vec<((Term, LogIndex), BTreeMap<StreamId, Offset>)>),
     FormerHistory(#[serde(with = "serde_bytes")] &'a [u8]),
     Reservations(Reservations),
     /// An operator has given up the chosen IDs that had more than this left.
@@ -58,6 +61,10 @@ pub(crate) enum Item<'a> {
     EventAging(EventAging),
     Starts(Starts),
     Delays(DeletionDelays),
+    /// It goes only with a term history.
+    EpochStarts(Vec<EpochStart>),
+    /// The next offsets of all partitions but the first, whose own are in the [`CheckpointEnd`].
+    NextOffsets(EndOffsets),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -82,6 +89,7 @@ pub(crate) struct CheckpointEnd {
     time_bounds: TimeBounds,
     position: ApplyPosition,
     tables: BTreeSet<TableId>,
+    /// Those of the group's first partition.
     next_offsets: BTreeMap<StreamId, Offset>,
     dropped: BTreeSet<Collection>,
 }
@@ -103,6 +111,7 @@ pub struct CheckpointLoader {
     intents: Intents,
     locks: Locks,
     records: Unordered<HashMap<Attempt, TxnRecord>>,
+    next_offsets: EndOffsets,
     reservations: Reservations,
     delays: DeletionDelays,
     is_complete: bool,
@@ -193,13 +202,19 @@ impl Partition {
         });
         let records =
             self.records.sorted().map(|(attempt, it)| Item::TxnRecord(attempt, it.clone()));
+        let is_first = |(log, _): &(EventLogId, _)| log.partition == self.id.first_partition();
+        let (first, others): (EndOffsets, _) =
+            self.next_offsets.clone().into_iter().partition(is_first);
+        if !others.is_empty() {
+            slice.push(&Item::NextOffsets(others));
+        }
         let end = Item::End(CheckpointEnd {
             index: self.index,
             term: self.term,
             time_bounds: self.time_bounds,
             position: self.position,
             tables: self.tables.keys().copied().collect(),
-            next_offsets: self.next_offsets.clone(),
+            next_offsets: first.into_iter().map(|(log, next)| (log.stream, next)).collect(),
             dropped: self.dropped.clone(),
         });
         if !self.membership.is_empty() {
@@ -234,9 +249,10 @@ impl Partition {
 }
 
 impl CheckpointLoader {
-    pub fn new(id: PartitionId, id_window: Duration) -> Self {
+    pub fn new(id: RaftGroupId, layout: Layout, id_window: Duration) -> Self {
         Self {
-            partition: Partition::new(id, id_window),
+            partition: Partition::new(id, layout, id_window),
+            next_offsets: EndOffsets::new(),
             intents: Intents::default(),
             locks: Locks::default(),
             records: Unordered::default(),
@@ -252,11 +268,11 @@ impl CheckpointLoader {
             let item;
             (item, block) = postcard::take_from_bytes(block)?;
             self.is_complete = matches!(item, Item::End(_));
-            let tables = &mut self.partition.tables;
+            let state = &mut self.partition;
             match item {
-                Item::Row(table, row) => tables.entry(table).or_default().load(row),
-                Item::Tombstone(table, key) => tables.entry(table).or_default().load_tombstone(key),
-                Item::Expired(table, last) => tables.entry(table).or_default().load_expired(last),
+                Item::Row(table, row) => state.table_mut(table).load(row),
+                Item::Tombstone(table, key) => state.table_mut(table).load_tombstone(key),
+                Item::Expired(table, last) => state.table_mut(table).load_expired(last),
                 Item::RequestId(change) => self.partition.request_ids.load(change),
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(postcard::Error::DeserializeBadEncoding);
@@ -268,7 +284,15 @@ impl CheckpointLoader {
                 Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
                 Item::Membership(entry) => self.partition.set_membership(entry),
                 Item::TermHistory(history) => self.partition.set_term_history(history.into()),
+                Item::FirstPartitionEpochStarts(starts) => {
+                    let start = |(after, offsets)| EpochStart {
+                        after,
+                        next_offsets: of_first_partition(state.id, offsets).collect(),
+                    };
+                    state.epoch_starts = starts.into_iter().map(start).collect();
+                }
                 Item::EpochStarts(starts) => self.partition.epoch_starts = starts,
+                Item::NextOffsets(offsets) => self.next_offsets = offsets,
                 Item::FormerHistory(history) => self.partition.set_former_history(history.into()),
                 Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
@@ -300,18 +324,27 @@ impl CheckpointLoader {
     fn load_end(&mut self, end: CheckpointEnd) {
         let partition = &mut self.partition;
         let mut tables = take(&mut partition.tables);
-        let kept = end.tables.into_iter().map(|id| (id, tables.remove(&id).unwrap_or_default()));
-        partition.tables = kept.collect();
+        let rows = |id| (id, tables.remove(&id).unwrap_or_else(|| Table::new(partition.layout)));
+        partition.tables = end.tables.into_iter().map(rows).collect();
         if end.index > LogIndex(0) {
             partition.former_history.clear();
         }
         (partition.index, partition.term) = (end.index, end.term);
         (partition.time_bounds, partition.position) = (end.time_bounds, end.position);
-        (partition.next_offsets, partition.dropped) = (end.next_offsets, end.dropped);
+        self.next_offsets.extend(of_first_partition(partition.id, end.next_offsets));
+        (partition.next_offsets, partition.dropped) = (take(&mut self.next_offsets), end.dropped);
         partition.intents = take(&mut self.intents);
         partition.locks = take(&mut self.locks);
         partition.records = take(&mut self.records);
         partition.reservations = take(&mut self.reservations);
         partition.delays = take(&mut self.delays);
     }
+}
+
+fn of_first_partition(
+    group: RaftGroupId,
+    offsets: BTreeMap<StreamId, Offset>,
+) -> impl Iterator<Item = (EventLogId, Offset)> {
+    let partition = group.first_partition();
+    offsets.into_iter().map(move |(stream, next)| (EventLogId { stream, partition }, next))
 }

@@ -5,7 +5,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{AbortReason, CutId, PartitionId, Receipt, Reservations, Term, Timestamp};
+use kore_model::{AbortReason, CutId, RaftGroupId, Receipt, Reservations, Term, Timestamp};
 use kore_time::legacy::Retime;
 use kore_time::{Confirm, Leap};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use crate::{Collection, PartResults, Participants, SnapshotCommand, SubBatch};
 )]
 #[display("{home}.{term}.{session}{sequence}")]
 pub struct Attempt {
-    pub home: PartitionId,
+    pub home: RaftGroupId,
     pub term: Term,
     pub session: SessionId,
     /// The coordinator numbers its attempts from 1.
@@ -39,8 +39,8 @@ impl Attempt {
     }
 
     /// The partition whose leader coordinates the attempt.
-    pub fn coordinator(self) -> PartitionId {
-        if self.is_remote() { PartitionId(self.session.0 % SessionId::STEP) } else { self.home }
+    pub fn coordinator(self) -> RaftGroupId {
+        if self.is_remote() { RaftGroupId(self.session.0 % SessionId::STEP) } else { self.home }
     }
 }
 
@@ -50,7 +50,7 @@ impl SessionId {
     const STEP: u32 = 1 << 16;
 
     /// The first session that a home gives to a leader of `coordinator`.
-    pub fn first(coordinator: PartitionId) -> Self {
+    pub fn first(coordinator: RaftGroupId) -> Self {
         Self(Self::STEP + coordinator.0 % Self::STEP)
     }
 

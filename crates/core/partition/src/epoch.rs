@@ -4,9 +4,7 @@
 //! (`kore cluster trust-disk`). Committed entries may be missing just before that point. See
 //! `journal/trust-disk.md`.
 
-use std::collections::BTreeMap;
-
-use kore_model::{LogIndex, Offset, StreamId, Term};
+use kore_model::{EndOffsets, LogIndex, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::Partition;
@@ -23,7 +21,7 @@ const STARTS_MAX: usize = 4;
 pub struct EpochStart {
     /// The term and the index of the last entry before the epoch.
     pub after: (Term, LogIndex),
-    pub next_offsets: BTreeMap<StreamId, Offset>,
+    pub next_offsets: EndOffsets,
 }
 
 impl Partition {

@@ -69,8 +69,11 @@ impl Partition {
             let failed = |found| AbortReason::ConditionFailed { condition: number, found };
             match part {
                 BatchPart::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
-                BatchPart::NextOffset(stream, expected) if self.next_offset(stream) != expected => {
-                    return Err(failed(FoundState::NextOffset(self.next_offset(stream))).into());
+                BatchPart::NextOffset(_, expected) | BatchPart::NextOffsetIn(_, expected) => {
+                    let next = self.next_offset(part.event_log(self.id).expect("it names a log"));
+                    if next != expected {
+                        return Err(failed(FoundState::NextOffset(next)).into());
+                    }
                 }
                 BatchPart::Read(key) => {
                     let row = self.read(key);
@@ -111,8 +114,8 @@ impl Partition {
                     }
                     .into());
                 }
-                BatchPart::NextOffset(..)
-                | BatchPart::Event(..)
+                BatchPart::Event(..)
+                | BatchPart::EventIn(..)
                 | BatchPart::CheckOwner(..)
                 | BatchPart::CommitOffset(..) => {}
             }
@@ -176,8 +179,10 @@ impl Partition {
                         self.write(key, change, version);
                     }
                 }
-                BatchPart::Event(stream, partition, event) => {
-                    let offset = self.publish(stream, event.to_shared(sub_batch.buffer), out);
+                BatchPart::Event(_, partition, ref event)
+                | BatchPart::EventIn(_, partition, ref event) => {
+                    let log = part.event_log(self.id).expect("it names a log");
+                    let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
                     first_offset.get_or_insert(offset);
                     offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
                 }
@@ -188,6 +193,7 @@ impl Partition {
                 }
                 BatchPart::Expect(..)
                 | BatchPart::NextOffset(..)
+                | BatchPart::NextOffsetIn(..)
                 | BatchPart::Read(_)
                 | BatchPart::CheckOwner(..) => {}
             }
@@ -228,7 +234,7 @@ impl Partition {
                 (sum.as_bytes(), expiry.map(|(expires, _)| expires))
             }
             ChangeRef::Delete => {
-                if self.tables.entry(key.table).or_default().delete(key.bytes) {
+                if self.table_mut(key.table).delete(key.bytes) {
                     self.changes.deleted(key, version);
                 }
                 return;
@@ -236,6 +242,6 @@ impl Partition {
         };
         let row = RowRef { key: key.bytes, value, version, expires };
         self.changes.put(key.table, row);
-        self.tables.entry(key.table).or_default().put(row);
+        self.table_mut(key.table).put(row);
     }
 }

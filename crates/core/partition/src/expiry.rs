@@ -140,7 +140,9 @@ fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
         ) => Some(key),
         BatchPart::Write(_, ChangeRef::Put { .. } | ChangeRef::Delete)
         | BatchPart::NextOffset(..)
-        | BatchPart::Event(..) => None,
+        | BatchPart::NextOffsetIn(..)
+        | BatchPart::Event(..)
+        | BatchPart::EventIn(..) => None,
     }
 }
 
@@ -148,7 +150,7 @@ fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
 mod tests {
     use std::time::Duration;
 
-    use kore_model::{PartitionId, Term, Version};
+    use kore_model::{Layout, RaftGroupId, Term, Version};
 
     use super::*;
     use crate::{Attempt, Priority, SessionId, SubBatch, SubBatchHeader, Vote};
@@ -157,9 +159,9 @@ mod tests {
 
     /// A partition whose tables have this many rows each, which all expire together.
     fn with_rows(counts: &[u64]) -> Partition {
-        let mut partition = Partition::new(PartitionId(1), Duration::ZERO);
+        let mut partition = Partition::new(RaftGroupId(1), Layout::new(512, None), Duration::ZERO);
         for (table, &count) in (0..).zip(counts) {
-            let rows = partition.tables.entry(TableId(table)).or_default();
+            let rows = partition.table_mut(TableId(table));
             for number in 0..count {
                 let (key, version) = (&number.to_be_bytes(), Version(number));
                 rows.put(RowRef { key, version, expires: Some(EXPIRES), value: b"" });
@@ -176,7 +178,7 @@ mod tests {
             let key = KeyRef { table: TableId(0), bytes: &[0; 8] };
             let put = BatchPart::Write(key, ChangeRef::Put { value: b"", ttl: None });
             let put = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, put)]);
-            let (home, session) = (PartitionId(0), SessionId::HOME);
+            let (home, session) = (RaftGroupId(0), SessionId::HOME);
             let first = Attempt { home, term: Term(1), session, sequence: 1 };
             let vote = partition.prepare(first, Priority { arrived: voted, first }, &put.open());
             assert!(matches!(vote, Some(Vote::Yes { .. })));

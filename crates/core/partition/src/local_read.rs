@@ -7,7 +7,7 @@
 //! A read never shows a row whose TTL has passed. Nor does it hide one, because a batch that has
 //! voted on the row may still commit. It waits until a command has deleted the row.
 
-use kore_model::{Offset, Row, StreamId, TableId, Timestamp};
+use kore_model::{EventLogId, Offset, Row, TableId, Timestamp};
 
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::table::RowRef;
@@ -105,27 +105,27 @@ impl Partition {
     }
 
     /// Reads the offset that the stream's next event will get. `began` is as for [`Self::get`].
-    pub fn end_offset(&self, stream: StreamId, began: ApplyPosition) -> LocalRead<Offset> {
+    pub fn end_offset(&self, log: EventLogId, began: ApplyPosition) -> LocalRead<Offset> {
+        let (stream, lock) = (log.stream, LockTarget::event_log(log, self.layout));
         if self.dropped.contains(&Collection::Stream(stream)) {
             LocalRead::Dropped
-        } else if self.pending_writes(LockTarget::stream(stream)).any(|(staged, _)| staged <= began)
-        {
+        } else if self.pending_writes(lock).any(|(staged, _)| staged <= began) {
             LocalRead::Wait
         } else if stream.changed_table().is_some_and(|it| self.is_writing(it, began, |_| true)) {
             // A change is published when its write is applied, which may be after the batch has
             // been acknowledged.
             LocalRead::Wait
         } else {
-            LocalRead::Found(self.next_offset(stream))
+            LocalRead::Found(self.next_offset(log))
         }
     }
 
     /// Like [`Self::end_offset`], but it leaves out the events of batches that are not yet resolved.
-    pub fn published_end(&self, stream: StreamId) -> LocalRead<Offset> {
-        if self.dropped.contains(&Collection::Stream(stream)) {
+    pub fn published_end(&self, log: EventLogId) -> LocalRead<Offset> {
+        if self.dropped.contains(&Collection::Stream(log.stream)) {
             return LocalRead::Dropped;
         }
-        LocalRead::Found(self.next_offset(stream))
+        LocalRead::Found(self.next_offset(log))
     }
 
     /// Looks up what is stored under a request ID. `began` is as for [`Self::get`].

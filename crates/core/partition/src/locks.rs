@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use kore_model::StreamId;
+use kore_model::{EventLogId, Layout, StreamId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -78,8 +78,21 @@ impl LockTarget {
         Self(xxh3_64_with_seed(key.bytes, key.table.0.into()))
     }
 
-    pub fn stream(stream: StreamId) -> Self {
+    pub fn event_log(log: EventLogId, layout: Layout) -> Self {
+        match layout.rank(log.partition) {
+            0 => Self::first_log(log.stream),
+            _ => Self::later_log(log),
+        }
+    }
+
+    /// A stream on the group's first partition. Intents from before groups had others hold this lock.
+    fn first_log(stream: StreamId) -> Self {
         Self(xxh3_64_with_seed(&stream.0.to_le_bytes(), u64::MAX))
+    }
+
+    fn later_log(log: EventLogId) -> Self {
+        let both = u64::from(log.partition.0) << 32 | u64::from(log.stream.0);
+        Self(xxh3_64_with_seed(&both.to_le_bytes(), u64::MAX))
     }
 }
 
@@ -133,10 +146,12 @@ impl Lock {
             BatchPart::Expect(key, _) | BatchPart::Read(key) | BatchPart::CheckOwner(key, _) => {
                 (LockTarget::row(key), LockMode::Read)
             }
-            BatchPart::NextOffset(stream, _) => (LockTarget::stream(stream), LockMode::Read),
+            BatchPart::NextOffset(stream, _) => (LockTarget::first_log(stream), LockMode::Read),
+            BatchPart::NextOffsetIn(log, _) => (LockTarget::later_log(log), LockMode::Read),
             BatchPart::Write(key, change) => (LockTarget::row(key), LockMode::of(change)),
             BatchPart::CommitOffset(key, ..) => (LockTarget::row(key), LockMode::Replace),
-            BatchPart::Event(stream, ..) => (LockTarget::stream(stream), LockMode::Add(0)),
+            BatchPart::Event(stream, ..) => (LockTarget::first_log(stream), LockMode::Add(0)),
+            BatchPart::EventIn(log, ..) => (LockTarget::later_log(log), LockMode::Add(0)),
         };
         Self { target, mode }
     }

@@ -1,7 +1,9 @@
 //! The outputs of applying a command. Every replica publishes the events, and only the leader acts
 //! on the rest.
 
-use kore_model::{AbortReason, CutId, Event, EventAges, FinalOutcome, Offset, StreamId, Timestamp};
+use kore_model::{
+    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,13 +23,13 @@ pub enum ApplyOutput {
     /// A Resolve was applied. [`crate::Decision::Abort`] is not acknowledged.
     Resolved { attempt: Attempt, ack: Option<Ack> },
     /// An event got its offset, and is to be appended to the event store.
-    Published { stream: StreamId, offset: Offset, time: Timestamp, event: Event },
+    Published { log: EventLogId, offset: Offset, time: Timestamp, event: Event },
     /// A dropped stream was freed, and its events are to be deleted.
-    Unpublished { stream: StreamId },
+    Unpublished { log: EventLogId },
     /// A Cut was applied. Every replica keeps the state as it is now.
     Cut(CutId),
     /// The stream's events before `offset` are to be deleted.
-    DeletedBefore { stream: StreamId, offset: Offset },
+    DeletedBefore { log: EventLogId, offset: Offset },
     /// More of the events have begun to age.
     EventsAged(EventAges),
     /// A Leap was applied.

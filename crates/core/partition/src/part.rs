@@ -7,8 +7,8 @@ use bytes::Bytes;
 use kore_model::forgetting::FORGETTING_ID;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
-    Add, Collection, Event, Expect, Header, Mutation, Offset, StreamId, StreamPartition, TableId,
-    Timestamp, Version,
+    Add, Collection, Event, EventLogId, Expect, Header, Layout, Mutation, Offset, RaftGroupId,
+    StreamId, StreamPartition, TableId, Timestamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 #[serde(bound(deserialize = "'de: 'a"))]
 pub enum BatchPart<'a> {
     Expect(KeyRef<'a>, ExpectRef<'a>),
-    /// The stream's next event must get this offset.
+    /// The stream's next event on the group's first partition must get this offset.
     NextOffset(StreamId, Offset),
     Read(KeyRef<'a>),
     Write(KeyRef<'a>, ChangeRef<'a>),
+    /// An event for the group's first partition.
     Event(StreamId, StreamPartition, EventRef<'a>),
     /// The row must name this member and generation as the owner of a stream partition. This fences
     /// a replaced member of a consumer group.
@@ -28,6 +29,10 @@ pub enum BatchPart<'a> {
     /// Sets the committed offset in the row to the second offset. If the first is given, the row
     /// must have that offset now.
     CommitOffset(KeyRef<'a>, Option<Offset>, Offset),
+    /// [`Self::NextOffset`] for any other partition.
+    NextOffsetIn(EventLogId, Offset),
+    /// [`Self::Event`] for any other partition.
+    EventIn(EventLogId, StreamPartition, EventRef<'a>),
 }
 
 /// A row's table and key.
@@ -83,9 +88,41 @@ pub struct EventRef<'a> {
 
 type Field<'a> = Option<&'a serde_bytes::Bytes>;
 
-impl BatchPart<'_> {
+impl<'a> BatchPart<'a> {
+    /// The condition that the log's next event gets this offset.
+    pub fn next_offset(log: EventLogId, offset: Offset, layout: Layout) -> Self {
+        match layout.rank(log.partition) {
+            0 => Self::NextOffset(log.stream, offset),
+            _ => Self::NextOffsetIn(log, offset),
+        }
+    }
+
+    /// An event for the log, which its stream numbers as `partition`.
+    pub fn event(
+        log: EventLogId,
+        partition: StreamPartition,
+        event: EventRef<'a>,
+        layout: Layout,
+    ) -> Self {
+        match layout.rank(log.partition) {
+            0 => Self::Event(log.stream, partition, event),
+            _ => Self::EventIn(log, partition, event),
+        }
+    }
+
+    /// The log that it appends to or checks, if it is a part for this group.
+    pub(crate) fn event_log(&self, group: RaftGroupId) -> Option<EventLogId> {
+        match *self {
+            Self::NextOffset(stream, _) | Self::Event(stream, ..) => {
+                Some(EventLogId { stream, partition: group.first_partition() })
+            }
+            Self::NextOffsetIn(log, _) | Self::EventIn(log, ..) => Some(log),
+            _ => None,
+        }
+    }
+
     pub fn is_event(&self) -> bool {
-        matches!(self, Self::Event(..))
+        matches!(self, Self::Event(..) | Self::EventIn(..))
     }
 
     /// Whether it adds to a counter.
@@ -98,7 +135,7 @@ impl BatchPart<'_> {
     pub fn adds(&self) -> bool {
         match self {
             Self::Write(key, _) if [START_OFFSETS_ID, FORGETTING_ID].contains(&key.table) => false,
-            Self::Event(..) | Self::Write(_, ChangeRef::Put { .. }) => true,
+            Self::Event(..) | Self::EventIn(..) | Self::Write(_, ChangeRef::Put { .. }) => true,
             _ => self.is_add(),
         }
     }
@@ -111,6 +148,7 @@ impl BatchPart<'_> {
             | Self::CheckOwner(key, _)
             | Self::CommitOffset(key, ..) => Collection::Table(key.table),
             Self::NextOffset(stream, _) | Self::Event(stream, ..) => Collection::Stream(stream),
+            Self::NextOffsetIn(log, _) | Self::EventIn(log, ..) => Collection::Stream(log.stream),
         }
     }
 }

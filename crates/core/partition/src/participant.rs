@@ -210,8 +210,8 @@ impl Partition {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::Term;
-    use kore_model::{PartitionId, TableId, Timestamp};
+    use kore_model::{Layout, Term};
+    use kore_model::{RaftGroupId, TableId, Timestamp};
 
     use super::*;
     use crate::locks::LockTarget;
@@ -228,9 +228,10 @@ mod tests {
         let header = SubBatchHeader { id: Some(id), read_limit: None };
         let sub_batch = SubBatch::new(header, &[(0, BatchPart::Expect(key, ExpectRef::Present))]);
 
-        let mut partition = Partition::new(PartitionId(1), Default::default());
+        let mut partition =
+            Partition::new(RaftGroupId(1), Layout::new(512, None), Default::default());
         let attempt = Attempt {
-            home: PartitionId(0),
+            home: RaftGroupId(0),
             term: Term(1),
             session: crate::SessionId::HOME,
             sequence: 1,
@@ -252,8 +253,12 @@ mod tests {
             let key = KeyRef { table: TableId(1), bytes: b"order" };
             let header = SubBatchHeader { id: Some(id), read_limit: None };
             let parts = [(0, BatchPart::Expect(key, ExpectRef::Present))];
-            let mut partition = Partition::new(PartitionId(1), std::time::Duration::from_secs(60));
-            let (home, session) = (PartitionId(0), crate::SessionId::HOME);
+            let mut partition = Partition::new(
+                RaftGroupId(1),
+                Layout::new(512, None),
+                std::time::Duration::from_secs(60),
+            );
+            let (home, session) = (RaftGroupId(0), crate::SessionId::HOME);
             let attempt = Attempt { home, term: Term(1), session, sequence: 1 };
             let priority = Priority { arrived: Timestamp(0), first: attempt };
             let vote = partition.prepare(attempt, priority, &SubBatch::new(header, &parts).open());

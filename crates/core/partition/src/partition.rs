@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use itertools::Itertools;
 use kore_model::{
-    Event, FinalOutcome, GroupTable, LogIndex, Offset, PartitionId, Reservations, Row, StreamId,
-    TableId, Term, Timestamp,
+    EndOffsets, Event, EventLogId, FinalOutcome, GroupTable, Layout, LogIndex, Offset, PartitionId,
+    RaftGroupId, Reservations, Row, StreamId, TableId, Term, Timestamp,
 };
 use kore_time::{DeletionDelays, Starts};
 
@@ -26,10 +27,11 @@ use crate::{
     KeyRef, RequestIdPart, SubBatch, TimeBounds, TxnRecord, Unordered, Vote, rare,
 };
 
-/// The replicated state of one partition. It changes only by applying committed entries.
+/// The replicated state of one Raft group, with the data of all its partitions. It changes only by applying committed entries.
 #[derive(Clone, Debug, Hash)]
 pub struct Partition {
-    pub(crate) id: PartitionId,
+    pub(crate) id: RaftGroupId,
+    pub(crate) layout: Layout,
     /// The index and term of the entry being applied, or of the last one.
     pub(crate) index: LogIndex,
     pub(crate) term: Term,
@@ -41,7 +43,7 @@ pub struct Partition {
     /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
-    pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
+    pub(crate) next_offsets: EndOffsets,
     pub(crate) event_aging: EventAging,
     pub(crate) dropped: BTreeSet<Collection>,
     pub(crate) reservations: Reservations,
@@ -82,9 +84,10 @@ pub struct PartitionStats {
 
 impl Partition {
     /// An empty partition that remembers generated request IDs for `id_window`.
-    pub fn new(id: PartitionId, id_window: Duration) -> Self {
+    pub fn new(id: RaftGroupId, layout: Layout, id_window: Duration) -> Self {
         Self {
             id,
+            layout,
             index: LogIndex(0),
             term: Term(0),
             time_bounds: TimeBounds::default(),
@@ -113,8 +116,17 @@ impl Partition {
         }
     }
 
-    pub fn id(&self) -> PartitionId {
+    pub fn id(&self) -> RaftGroupId {
         self.id
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// The group's partitions, in order.
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        self.layout.partitions_of(self.id)
     }
 
     /// The index of the last entry applied.
@@ -166,7 +178,7 @@ impl Partition {
         self.records.keys().copied()
     }
 
-    pub fn next_offsets(&self) -> &BTreeMap<StreamId, Offset> {
+    pub fn next_offsets(&self) -> &EndOffsets {
         &self.next_offsets
     }
 
@@ -203,7 +215,7 @@ impl Partition {
     /// The tables and streams that hold something here.
     pub fn collections(&self) -> impl Iterator<Item = Collection> {
         let tables = self.tables.keys().copied().map(Collection::Table);
-        tables.chain(self.next_offsets.keys().copied().map(Collection::Stream))
+        tables.chain(self.next_offsets.keys().map(|log| log.stream).dedup().map(Collection::Stream))
     }
 
     /// Names the last torn batch that this replica has found since it was loaded.
@@ -291,17 +303,22 @@ impl Partition {
         self.tables.get(&key.table)?.read(key.bytes)
     }
 
-    pub fn next_offset(&self, stream: StreamId) -> Offset {
-        self.next_offsets.get(&stream).copied().unwrap_or_default()
+    /// The table's rows. It is created if the group has never had any.
+    pub(crate) fn table_mut(&mut self, table: TableId) -> &mut Table {
+        self.tables.entry(table).or_insert_with(|| Table::new(self.layout))
     }
 
-    pub(crate) fn publish(&mut self, to: StreamId, event: Event, out: &mut Outputs) -> Offset {
+    pub fn next_offset(&self, log: EventLogId) -> Offset {
+        self.next_offsets.get(&log).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn publish(&mut self, to: EventLogId, event: Event, out: &mut Outputs) -> Offset {
         self.note_start();
         let time = self.highest_time();
         self.event_aging.on_event(time);
         let next = self.next_offsets.entry(to).or_default();
         let offset = std::mem::replace(next, Offset(next.0 + 1));
-        out.push(ApplyOutput::Published { stream: to, offset, time, event });
+        out.push(ApplyOutput::Published { log: to, offset, time, event });
         offset
     }
 
@@ -319,9 +336,11 @@ impl Partition {
         match collection {
             Collection::Table(table) => drop(self.tables.remove(&table)),
             Collection::Stream(stream) => {
-                self.next_offsets.remove(&stream);
-                self.forget_start_offset(stream);
-                out.push(ApplyOutput::Unpublished { stream });
+                for log in self.partitions().map(|partition| EventLogId { stream, partition }) {
+                    self.next_offsets.remove(&log);
+                    self.forget_start_offset(log);
+                    out.push(ApplyOutput::Unpublished { log });
+                }
             }
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use kore_model::{LogIndex, PartitionId};
+use kore_model::{LogIndex, RaftGroupId};
 
 use crate::intent::IntentState;
 use crate::{ApplyPosition, Attempt, Partition};
@@ -20,7 +20,7 @@ pub struct CutSummary {
     position: ApplyPosition,
     recorded: BTreeSet<Attempt>,
     /// The intents that voted for the attempts in `recorded`.
-    voters: Vec<(Attempt, PartitionId, ApplyPosition)>,
+    voters: Vec<(Attempt, RaftGroupId, ApplyPosition)>,
     /// The attempts that have been applied here, and whose home must still have a record.
     applied: Vec<Attempt>,
 }
@@ -29,7 +29,7 @@ pub struct CutSummary {
 #[derive(Debug, PartialEq, Eq)]
 pub struct TornBatch {
     pub attempt: Attempt,
-    pub missing_from: PartitionId,
+    pub missing_from: RaftGroupId,
 }
 
 impl Partition {
@@ -66,7 +66,7 @@ impl CutSummary {
     /// Looks for proof that these states, one for each partition in order, are not of one cut. A
     /// batch leaves such proof only until it is resolved, so finding none proves nothing.
     pub fn find_torn_batch(all: &[Self]) -> Option<TornBatch> {
-        let of = |partition: PartitionId| all.get(partition.0 as usize);
+        let of = |partition: RaftGroupId| all.get(partition.0 as usize);
         let unprepared = (all.iter().flat_map(|it| &it.voters))
             .filter(|&&(_, voter, position)| of(voter).is_none_or(|it| it.position < position))
             .map(|&(attempt, voter, _)| TornBatch { attempt, missing_from: voter });

@@ -13,7 +13,7 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
-use kore_model::{Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId};
+use kore_model::{Layout, Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId};
 use kore_model::{limits, unqualify};
 
 use crate::snapshots::{Snapshot, writes_to};
@@ -94,13 +94,17 @@ impl Partition {
             };
         }
         let is_live = scan.view == ScanView::Live;
-        match self.writers_of(id, |key| is_wanted(scan, key)).min() {
+        match self.writers_of(id, |key| is_wanted(scan, key, self.layout)).min() {
             Some(oldest) if oldest <= began => return Some(PageRead::Wait),
             Some(_) if !is_live => return Some(PageRead::Unquiet),
             _ => {}
         }
-        // A live page looks at its own rows as it reads them.
-        let is_overdue = |row: RowRef| time.is_overdue(row) && is_wanted(scan, row.key);
+        // A live page looks at its own rows as it reads them. A count waits for those of the whole group,
+        // so that one count clears the way for a snapshot.
+        let is_overdue = |row: RowRef| {
+            time.is_overdue(row)
+                && (scan.counts_whole_table() || is_wanted(scan, row.key, self.layout))
+        };
         let table = self.tables.get(&id).filter(|_| !is_live || scan.counts_whole_table())?;
         table.has_expired(time.latest(), is_overdue).then_some(PageRead::Overdue(0))
     }
@@ -108,14 +112,16 @@ impl Partition {
 
 impl SubBatch {
     /// Whether it writes a key of the table that the scan has yet to pass.
-    pub fn writes_into(&self, table: TableId, scan: &Scan) -> bool {
-        writes_to(self, table, |key| is_wanted(scan, key))
+    pub fn writes_into(&self, table: TableId, scan: &Scan, layout: Layout) -> bool {
+        writes_to(self, table, |key| is_wanted(scan, key, layout))
     }
 }
 
-fn is_wanted(scan: &Scan, stored: &[u8]) -> bool {
+fn is_wanted(scan: &Scan, stored: &[u8], layout: Layout) -> bool {
     let key @ (bytes, routing_key) = unqualify(stored);
-    scan.matches(bytes, routing_key) && key > unqualify(&scan.cursor)
+    scan.matches(bytes, routing_key)
+        && key > unqualify(&scan.cursor)
+        && layout.rank_of_stored_key(stored) == layout.rank(scan.partition)
 }
 
 /// Reads the snapshot's rows, or else the table's present ones. `steps` have been taken already.
@@ -128,12 +134,11 @@ fn read_page(
 ) -> PageRead {
     let mut page = ScanPage { cursor: scan.cursor.clone(), ..ScanPage::default() };
     if scan.counts_whole_table() {
-        let present = (table.len(), table.bytes());
-        let (rows, bytes) = snapshot.map_or(present, |it| (it.rows, it.stored_bytes));
+        let (rows, bytes) = snapshot.map_or(table.sizes(), |it| &it.sizes).of(scan.partition);
         (page.count, page.stored_bytes, page.is_done) = (rows as u64, bytes as u64, true);
         return PageRead::Found(page, steps);
     }
-    let range = KeyRange::new(&scan.prefix, &scan.cursor);
+    let range = KeyRange::new(scan, table.layout());
     let Some(present) = table.keys_in(&range) else { return PageRead::Found(page, steps) };
     let changed = snapshot.into_iter().flat_map(|_| Snapshot::changed_keys(table, &range));
     let (mut last, mut page_bytes) = (None::<&OrderedKey>, 0);

@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::intent::IntentState;
 use crate::sub_batch::SubBatchRef;
-use crate::table::{KeyRange, Mark, OrderedKey, RowRef, SavedRow, Table, saved_bytes};
+use crate::table::{
+    KeyRange, Mark, OrderedKey, PartitionSizes, RowRef, SavedRow, Table, saved_bytes,
+};
 use crate::{ApplyPosition, BatchPart, ChangeRef, Collection, Decision, Partition, SubBatch, Vote};
 
 /// A log entry's order to every replica about its snapshots. It has an entry to itself.
@@ -46,8 +48,7 @@ pub(crate) struct Snapshots {
 #[derive(Clone, Debug)]
 pub(crate) struct Snapshot {
     mark: Mark,
-    pub rows: usize,
-    pub stored_bytes: usize,
+    pub sizes: PartitionSizes,
     /// The rows that its batches wrote only after it was taken.
     late_rows: BTreeMap<OrderedKey, Option<SavedRow>>,
     late_bytes: usize,
@@ -127,9 +128,7 @@ impl Snapshot {
             }
         }
         let size_before = before.map(|(_, size)| size);
-        self.rows = self.rows + usize::from(row.is_some()) - usize::from(size_before.is_some());
-        self.stored_bytes += row.as_ref().map_or(0, |row| row.stored_bytes);
-        self.stored_bytes -= size_before.unwrap_or(0);
+        self.sizes.note_change(key.stored(), size_before, row.as_ref().map(|row| row.stored_bytes));
         self.late_rows.insert(key, row);
     }
 }
@@ -229,7 +228,7 @@ impl Partition {
         let SnapshotCommand::Take(_, tables) = command else { return };
         for &(table, _) in tables {
             if !self.has_dropped(Collection::Table(table)) {
-                self.tables.entry(table).or_default();
+                self.table_mut(table);
             }
         }
     }
@@ -252,7 +251,8 @@ impl Partition {
                     let bytes = saved_bytes(key.bytes, row.as_ref());
                     snapshot.late_bytes += bytes;
                     self.snapshots.late_bytes += bytes;
-                    writes.push(LateWrite { key: key.bytes.into(), row, delta: delta_of(change) });
+                    let key = OrderedKey::new(key.bytes, self.layout);
+                    writes.push(LateWrite { key, row, delta: delta_of(change) });
                 }
             }
         }
@@ -263,9 +263,9 @@ impl Partition {
         self.drop_snapshot(key);
         let table = self.tables.get_mut(&table)?;
         self.snapshots.last_mark.0 += 1;
-        let (mark, rows, stored_bytes) = (self.snapshots.last_mark, table.len(), table.bytes());
+        let (mark, sizes) = (self.snapshots.last_mark, table.sizes().clone());
         table.mark(mark);
-        Some(Snapshot { mark, rows, stored_bytes, late_rows: BTreeMap::new(), late_bytes: 0 })
+        Some(Snapshot { mark, sizes, late_rows: BTreeMap::new(), late_bytes: 0 })
     }
 
     /// The intents that have voted to write a wanted key of the table, and are not yet applied.
@@ -324,7 +324,7 @@ fn delta_of(change: ChangeRef) -> Option<i64> {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::PartitionId;
+    use kore_model::{Layout, RaftGroupId};
 
     use super::*;
 
@@ -332,16 +332,17 @@ mod tests {
     /// more memory as an old row than in its table.
     #[test]
     fn one_snapshot_stays_within_its_allowance_while_every_row_is_replaced() {
-        let (mut partition, id) = (Partition::new(PartitionId(0), Duration::ZERO), TableId(1));
+        let (mut partition, id) =
+            (Partition::new(RaftGroupId(0), Layout::new(512, None), Duration::ZERO), TableId(1));
         let put = |partition: &mut Partition, number: u64| {
             let (key, version) = (&number.to_be_bytes(), Version(number));
             let row = RowRef { key, version, expires: None, value: b"1" };
-            partition.tables.entry(id).or_default().put(row);
+            partition.table_mut(id).put(row);
         };
         (0..1000).for_each(|number| put(&mut partition, number));
         partition.take_local_snapshot((SnapshotId(0), id));
         for number in 0..1000_u64 {
-            partition.tables.entry(id).or_default().delete(&number.to_be_bytes());
+            partition.table_mut(id).delete(&number.to_be_bytes());
             put(&mut partition, number + 1000);
             let SnapshotMemory { bytes, allowance, .. } = partition.snapshot_memory([id]);
             assert!(bytes <= allowance, "{bytes} bytes after {number} rows");

@@ -4,7 +4,7 @@
 //! - It never passes the stream's end, so it hides no event that is committed later.
 
 use kore_model::start_offsets::{self, START_OFFSETS_ID};
-use kore_model::{Offset, StreamId, Version, unqualify};
+use kore_model::{EventLogId, Layout, Offset, Version, unqualify};
 
 use crate::output::Outputs;
 use crate::part::ChangeRef;
@@ -13,12 +13,12 @@ use crate::{ApplyOutput, KeyRef, Partition};
 
 impl Partition {
     /// The start offset of each stream that has had events deleted on request.
-    pub fn start_offsets(&self) -> impl Iterator<Item = (StreamId, Offset)> {
-        self.next_offsets.keys().filter_map(|&stream| Some((stream, self.start_offset(stream)?)))
+    pub fn start_offsets(&self) -> impl Iterator<Item = (EventLogId, Offset)> {
+        self.next_offsets.keys().filter_map(|&log| Some((log, self.start_offset(log)?)))
     }
 
     /// Applies a write to the table of start offsets, and ignores a malformed one. The routing key
-    /// has done its job, so the row is stored without it.
+    /// only names the partition, and many name the same one, so the row is stored without it.
     pub(crate) fn raise_start_offset(
         &mut self,
         key: KeyRef,
@@ -29,25 +29,34 @@ impl Partition {
         let ChangeRef::Put { value, .. } = change else { return };
         let stream = start_offsets::decode_key(unqualify(key.bytes).0);
         let Some((stream, asked)) = stream.zip(start_offsets::decode_value(value)) else { return };
-        let offset = asked.min(self.next_offset(stream));
-        if offset > self.start_offset(stream).unwrap_or_default() {
-            let (key, value) = (&start_offsets::key(stream), &offset.0.to_be_bytes());
-            let row = RowRef { key, value, version, expires: None };
-            self.tables.entry(START_OFFSETS_ID).or_default().put(row);
-            out.push(ApplyOutput::DeletedBefore { stream, offset });
+        let log = EventLogId { stream, partition: self.layout.partition_of_stored_key(key.bytes) };
+        let offset = asked.min(self.next_offset(log));
+        if offset > self.start_offset(log).unwrap_or_default() {
+            let (key, value) = (&row_key(log, self.layout), &offset.0.to_be_bytes());
+            self.table_mut(START_OFFSETS_ID).put(RowRef { key, value, version, expires: None });
+            out.push(ApplyOutput::DeletedBefore { log, offset });
         }
     }
 
-    pub(crate) fn forget_start_offset(&mut self, stream: StreamId) {
+    pub(crate) fn forget_start_offset(&mut self, log: EventLogId) {
         if let Some(table) = self.tables.get_mut(&START_OFFSETS_ID) {
-            table.delete(&start_offsets::key(stream));
+            table.delete(&row_key(log, self.layout));
         }
     }
 
     /// The offset before which the stream's events have been deleted on request, if any have.
-    pub fn start_offset(&self, stream: StreamId) -> Option<Offset> {
+    pub fn start_offset(&self, log: EventLogId) -> Option<Offset> {
         let row =
-            self.row(KeyRef { table: START_OFFSETS_ID, bytes: &start_offsets::key(stream) })?;
+            self.row(KeyRef { table: START_OFFSETS_ID, bytes: &row_key(log, self.layout) })?;
         start_offsets::decode_value(row.value)
     }
+}
+
+/// The stream, and then the partition unless that is its group's first.
+pub(crate) fn row_key(log: EventLogId, layout: Layout) -> Vec<u8> {
+    let mut key = start_offsets::key(log.stream).to_vec();
+    if layout.rank(log.partition) > 0 {
+        key.extend(log.partition.0.to_be_bytes());
+    }
+    key
 }

@@ -61,14 +61,14 @@ impl Hash for TearDetector {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::{PartitionId, Term, Timestamp};
+    use kore_model::{Layout, RaftGroupId, Term, Timestamp};
 
     use super::*;
     use crate::output::Outputs;
     use crate::{Decision, Partition, Priority, SessionId, SubBatch, Vote};
 
     fn attempt(sequence: u64) -> Attempt {
-        Attempt { home: PartitionId(0), term: Term(1), session: SessionId::HOME, sequence }
+        Attempt { home: RaftGroupId(0), term: Term(1), session: SessionId::HOME, sequence }
     }
 
     fn prepare(partition: &mut Partition, sequence: u64) -> ApplyPosition {
@@ -92,7 +92,8 @@ mod tests {
 
     #[test]
     fn a_commit_of_an_intent_that_was_lost_is_noticed_and_a_duplicate_is_not() {
-        let mut partition = Partition::new(PartitionId(1), Default::default());
+        let mut partition =
+            Partition::new(RaftGroupId(1), Layout::new(512, None), Default::default());
         partition.apply_empty(Term(1));
         let mut old_disk = partition.clone();
         let [first, second] = [1, 2].map(|sequence| prepare(&mut partition, sequence));

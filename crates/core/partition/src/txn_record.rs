@@ -4,7 +4,7 @@
 //! This is presumed abort. An attempt with no record either has not committed, or has been applied
 //! everywhere and forgotten. In both cases, an intent that still asks about it must be aborted.
 
-use kore_model::{FinalOutcome, PartitionId};
+use kore_model::{FinalOutcome, RaftGroupId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -16,7 +16,7 @@ pub type Participants = SmallVec<[Participant; 2]>;
 /// A partition other than home that holds an intent for an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
-    pub partition: PartitionId,
+    pub partition: RaftGroupId,
     /// The position of the intent that voted.
     pub position: ApplyPosition,
     /// Whether its sub-batch has the request ID.
@@ -56,7 +56,7 @@ impl TxnRecord {
 
     /// The decision for the intent at `position` of `partition`. Rule 3: any intent
     /// but the one that voted is aborted.
-    pub fn decision(&self, partition: PartitionId, position: ApplyPosition) -> Decision {
+    pub fn decision(&self, partition: RaftGroupId, position: ApplyPosition) -> Decision {
         let voted = |p: &&Participant| p.partition == partition && p.position == position;
         let Some(participant) = self.participants.iter().find(voted) else {
             return Decision::Abort;

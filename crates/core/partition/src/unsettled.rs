@@ -1,16 +1,16 @@
 //! Lists the batches that are under way, for an operator who rebuilds partitions.
 
-use kore_model::{PartitionId, UnsettledPart, UnsettledState};
+use kore_model::{EventLogId, RaftGroupId, UnsettledPart, UnsettledState};
 
 use crate::txn_record::Phase;
 use crate::{Attempt, BatchPart, Partition};
 
 impl Partition {
     /// Our intents and records of the batches that depend on a partition which `is_rebuilt`.
-    pub fn unsettled(&self, is_rebuilt: impl Fn(PartitionId) -> bool) -> Vec<UnsettledPart> {
+    pub fn unsettled(&self, is_rebuilt: impl Fn(RaftGroupId) -> bool) -> Vec<UnsettledPart> {
         let (mut parts, is_ours) = (Vec::new(), is_rebuilt(self.id));
         let mut add = |attempt: Attempt, state| {
-            parts.push(UnsettledPart { batch: attempt.to_string(), partition: self.id, state })
+            parts.push(UnsettledPart { batch: attempt.to_string(), group: self.id, state })
         };
         for (attempt, intent) in self.intents.all.sorted() {
             let (mut writes, mut events) = (Vec::new(), Vec::new());
@@ -19,7 +19,10 @@ impl Partition {
                     BatchPart::Write(key, _) | BatchPart::CommitOffset(key, ..) => {
                         writes.push((key.table, key.bytes.to_vec().into()))
                     }
-                    BatchPart::Event(stream, partition, _) => events.push((stream, partition)),
+                    BatchPart::Event(stream, partition, _)
+                    | BatchPart::EventIn(EventLogId { stream, .. }, partition, _) => {
+                        events.push((stream, partition))
+                    }
                     _ => {}
                 }
             }

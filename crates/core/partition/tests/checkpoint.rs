@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::forgetting::{FORGETTING_ID, Forget, ForgetOrder};
-use kore_model::{Catalog, CopyDate, Mutation, PartitionId, TableId, Term, Timestamp, Version};
+use kore_model::{
+    Catalog, CopyDate, Layout, Mutation, RaftGroupId, TableId, Term, Timestamp, Version,
+};
 use kore_partition::{
     ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
     LocalRead, PartResults, Participants, Partition, PartitionCommand, Priority, RequestIdPart,
@@ -14,7 +16,7 @@ use kore_partition::{
 use kore_time::legacy::Retime;
 use proptest::prelude::*;
 
-const ID: PartitionId = PartitionId(0);
+const ID: RaftGroupId = RaftGroupId(0);
 const WINDOW: Duration = Duration::from_secs(1);
 const KEYS: u8 = 24;
 
@@ -73,7 +75,7 @@ fn value(partition: &Partition, key: u8) -> Option<(Bytes, Option<Timestamp>)> {
 proptest! {
     #[test]
     fn a_checkpoint_loads_as_the_state_at_its_end(steps in prop::collection::vec(step(), 0..150)) {
-        let mut partition = Partition::new(ID, WINDOW);
+        let mut partition = Partition::new(ID, Layout::new(512, None), WINDOW);
         let (mut blocks, mut ids, mut lasting) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut now = Timestamp(1_000_000);
         let mut created = now;
@@ -119,7 +121,7 @@ proptest! {
                 }
                 Step::Save { budget } => {
                     // A backup takes the blocks so far, even in the middle of a checkpoint.
-                    let mut loader = CheckpointLoader::new(ID, WINDOW);
+                    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
                     let unsaved = partition.unsaved_blocks();
                     blocks.iter().chain(&unsaved).for_each(|block: &Vec<u8>| loader.load(block).unwrap());
                     let copy = loader.finish().unwrap();
@@ -129,7 +131,7 @@ proptest! {
 
                     let slice = partition.checkpoint_slice(budget);
                     blocks.extend(slice.blocks);
-                    let mut loader = CheckpointLoader::new(ID, WINDOW);
+                    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
                     blocks.iter().for_each(|block| loader.load(block).unwrap());
                     let loaded = loader.finish();
                     prop_assert_eq!(loaded.is_some(), slice.is_complete);
@@ -157,7 +159,7 @@ proptest! {
     #[test]
     fn replicas_forget_the_same_ids(steps in prop::collection::vec((0..10, 0..8u64), 0..150)) {
         let minutes = |count: u64| Duration::from_secs(60 * count);
-        let mut replicas = [(); 2].map(|()| Partition::new(ID, minutes(2)));
+        let mut replicas = [(); 2].map(|()| Partition::new(ID, Layout::new(512, None), minutes(2)));
         let (mut blocks, mut ids, mut now) = (Vec::new(), Vec::new(), Timestamp(1 << 40));
         for (sequence, (kind, number)) in (0u64..).zip(steps) {
             let (digest, lifetime) = match kind {
@@ -186,7 +188,7 @@ proptest! {
                 }
                 _ => {
                     blocks.extend(replicas[0].checkpoint_slice(8 << (2 * number)).blocks);
-                    let mut loader = CheckpointLoader::new(ID, minutes(2));
+                    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), minutes(2));
                     blocks.iter().for_each(|block: &Vec<u8>| loader.load(block).unwrap());
                     if let Some(loaded) = loader.finish() {
                         replicas[0] = loaded;

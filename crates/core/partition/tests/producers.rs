@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use kore_model::{Event, PRODUCERS_ID, PartitionId, StreamId, StreamPartition, Term, Timestamp};
+use kore_model::{
+    Event, Layout, PRODUCERS_ID, RaftGroupId, StreamId, StreamPartition, Term, Timestamp,
+};
 use kore_partition::{
     Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, EntryBuilder, KeyRef, Partition,
     PartitionCommand, Priority, SessionId, SubBatch, SubBatchHeader, TimeBounds,
 };
 
-const ID: PartitionId = PartitionId(0);
+const ID: RaftGroupId = RaftGroupId(0);
 const TTL: Duration = Duration::from_secs(24 * 3600);
 
 fn apply(partition: &mut Partition, now: Timestamp, command: &PartitionCommand) {
@@ -40,7 +42,7 @@ fn rows_left_next_day(mut partition: Partition) -> usize {
 
 #[test]
 fn both_rows_expire_after_a_gap_has_replaced_only_one() {
-    let mut partition = Partition::new(ID, Duration::ZERO);
+    let mut partition = Partition::new(ID, Layout::new(512, None), Duration::ZERO);
     produce(&mut partition, Timestamp(1), 0, 1);
     produce(&mut partition, Timestamp(2), 0, 0);
     assert_eq!(rows_left_next_day(partition), 0);
@@ -48,11 +50,11 @@ fn both_rows_expire_after_a_gap_has_replaced_only_one() {
 
 #[test]
 fn both_rows_expire_at_a_replica_that_has_restarted() {
-    let mut partition = Partition::new(ID, Duration::ZERO);
+    let mut partition = Partition::new(ID, Layout::new(512, None), Duration::ZERO);
     for now in 1..200 {
         produce(&mut partition, Timestamp(now), (now * now % 23) as u8, 1);
     }
-    let mut loader = CheckpointLoader::new(ID, Duration::ZERO);
+    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), Duration::ZERO);
     partition.unsaved_blocks().iter().for_each(|block| loader.load(block).unwrap());
     assert_eq!([partition, loader.finish().unwrap()].map(rows_left_next_day), [0, 0]);
 }

@@ -1,4 +1,4 @@
-//! Copies one partition's state, or one stream partition's events, from its replicas to objects.
+//! Copies one group's state, or one stream partition's events, from its replicas to objects.
 //!
 //! Replicas write their checkpoint files independently, so a state comes from one replica, and
 //! starts again if that fails. Events go on from any replica. Compacted ones start again if the copy
@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutRequest, CutResponse, CutState, NodeId, Offset, PartitionId, StreamId};
+use kore_model::{
+    CutRequest, CutResponse, CutState, EndOffsets, EventLogId, NodeId, Offset, RaftGroupId,
+};
 use kore_records::RecordBatch;
 
 use crate::cut::Cut;
@@ -41,11 +43,11 @@ pub struct Copier<'a, S> {
     pub events: Cell<u64>,
 }
 
-/// One partition's state at the cut, as objects.
+/// One group's state at the cut, as objects.
 pub struct StateCopy {
     pub file: FileBackup,
     pub delta: Vec<Object>,
-    pub next_offsets: Vec<(StreamId, Offset)>,
+    pub next_offsets: EndOffsets,
     pub first_term: u64,
 }
 
@@ -55,22 +57,22 @@ impl<S: Source> Copier<'_, S> {
     pub async fn copy_state(
         &self,
         cut: &Cut,
-        partition: PartitionId,
+        group: RaftGroupId,
         base: Option<&FileBackup>,
     ) -> Result<Option<StateCopy>, Error> {
         let Session { source, .. } = self.session;
         let began = source.now();
         loop {
-            let mut nodes = self.session.replicas(partition);
+            let mut nodes = self.session.replicas(group);
             nodes.sort_by_key(|&node| base.is_some_and(|base| base.node != node));
             for node in nodes {
-                let answer = self.step(node, partition, cut.describe(partition)).await?;
+                let answer = self.step(node, group, cut.describe(group)).await?;
                 if answer == Some(CutResponse::Behind) && source.now() - began < FOLLOWER_TIMEOUT {
                     break;
                 }
                 if let Some(CutResponse::State(state)) = answer
-                    && let Some(file) = self.copy_file(cut, node, partition, &state, base).await?
-                    && let Some(delta) = self.copy_delta(cut, node, partition, &state).await?
+                    && let Some(file) = self.copy_file(cut, node, group, &state, base).await?
+                    && let Some(delta) = self.copy_delta(cut, node, group, &state).await?
                 {
                     let (next_offsets, first_term) = (state.next_offsets, state.first_term.0);
                     return Ok(Some(StateCopy { file, delta, next_offsets, first_term }));
@@ -87,12 +89,12 @@ impl<S: Source> Copier<'_, S> {
     /// `start_at_cut`. It fails if they lack anything from there on.
     pub async fn copy_events(
         &self,
-        partition: PartitionId,
+        group: RaftGroupId,
         first_term: u64,
         start_at_cut: Offset,
         mut copy: StreamBackup,
     ) -> Result<StreamBackup, Error> {
-        let (stream, end) = (copy.stream, copy.end);
+        let (log @ EventLogId { stream, partition }, end) = (copy.log(group), copy.end);
         let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
         add(&self.events, from.0);
         // We do not know how clean the base's events are, and so assume the worst.
@@ -116,13 +118,7 @@ impl<S: Source> Copier<'_, S> {
                     ));
                 }
                 self.events.set(self.events.get() - from.0);
-                copy = StreamBackup {
-                    stream,
-                    start: Offset(0),
-                    end,
-                    objects: Vec::new(),
-                    last_batch: None,
-                };
+                copy = StreamBackup::new(log, end);
                 (from, clean_to, purged_to) = (Offset(0), end, Offset(0));
                 continue;
             }
@@ -130,7 +126,7 @@ impl<S: Source> Copier<'_, S> {
                 add(&self.event_bytes, contents.len() as u64);
                 self.session.pace(contents.len() as u64).await;
                 copy.last_batch = last_batch(&contents);
-                copy.objects.push((self.put(partition, contents).await?, next));
+                copy.objects.push((self.put(group, contents).await?, next));
             }
             let start = start.min(end);
             let expired = copy.objects.partition_point(|&(_, end)| end <= start);
@@ -150,20 +146,14 @@ impl<S: Source> Copier<'_, S> {
     /// put back, or trusted, may have left other events at those offsets.
     pub async fn is_same_history(
         &self,
-        partition: PartitionId,
+        group: RaftGroupId,
         first_term: u64,
         base: &StreamBackup,
     ) -> Result<bool, Error> {
         let Some((from, _)) = base.last_batch else { return Ok(false) };
-        let read = ReadEvents {
-            stream: base.stream,
-            partition,
-            first_term,
-            from,
-            end: base.end,
-            bytes: 1,
-        };
-        for node in self.session.replicas(partition) {
+        let EventLogId { stream, partition } = base.log(group);
+        let read = ReadEvents { stream, partition, first_term, from, end: base.end, bytes: 1 };
+        for node in self.session.replicas(group) {
             if let NodeResponse::Events { contents, .. } =
                 self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
             {
@@ -180,10 +170,11 @@ impl<S: Source> Copier<'_, S> {
         start_at_cut: Offset,
     ) -> Result<(Bytes, Offset, Offset), Error> {
         let ReadEvents { stream, partition, from, end, .. } = read;
-        let deadline = self.session.deadline();
+        let (deadline, group) =
+            (self.session.deadline(), self.session.map().layout().group_of(partition));
         loop {
             let mut later_starts = Vec::new();
-            for node in self.session.replicas(partition) {
+            for node in self.session.replicas(group) {
                 if let NodeResponse::Events { contents, start, next } =
                     self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
                     && are_whole_batches(&contents, from, next)
@@ -216,7 +207,7 @@ impl<S: Source> Copier<'_, S> {
         &self,
         cut: &Cut,
         node: NodeId,
-        partition: PartitionId,
+        group: RaftGroupId,
         state: &CutState,
         base: Option<&FileBackup>,
     ) -> Result<Option<FileBackup>, Error> {
@@ -229,16 +220,15 @@ impl<S: Source> Copier<'_, S> {
             let known =
                 old.and_then(|(it, _)| Some(blake3::Hash::from_hex(&it.blake3).ok()?.into()));
             let block_bytes = old.map_or(options.object_bytes.min(left), |it| it.1);
-            let read = NodeRequest::ReadFile(ReadFile { partition, from, block_bytes, known });
-            match self.read_state(cut, node, partition, state, read).await? {
+            let read = NodeRequest::ReadFile(ReadFile { group, from, block_bytes, known });
+            match self.read_state(cut, node, group, state, read).await? {
                 NodeResponse::File { contents, hash, block_bytes, next } if block_bytes <= left => {
                     self.session.pace(block_bytes).await;
                     if let Some(old) = old.filter(|_| known == Some(hash)) {
                         objects.push(old.clone());
                         reusable = &reusable[1..];
                     } else if blake3::hash(&contents) == hash {
-                        objects
-                            .push((self.put_hashed(partition, contents, hash).await?, block_bytes));
+                        objects.push((self.put_hashed(group, contents, hash).await?, block_bytes));
                         reusable = &[];
                     } else {
                         return Ok(None);
@@ -262,14 +252,14 @@ impl<S: Source> Copier<'_, S> {
         &self,
         cut: &Cut,
         node: NodeId,
-        partition: PartitionId,
+        group: RaftGroupId,
         state: &CutState,
     ) -> Result<Option<Vec<Object>>, Error> {
         let (mut objects, mut first, mut copied) = (Vec::new(), 0, 0);
         while copied < state.delta_bytes {
             let read = CutRequest::ReadDelta { id: cut.id, incarnation: state.incarnation, first };
-            let read = NodeRequest::Steps(vec![(partition, read)]);
-            let answer = self.read_state(cut, node, partition, state, read).await?;
+            let read = NodeRequest::Steps(vec![(group, read)]);
+            let answer = self.read_state(cut, node, group, state, read).await?;
             let NodeResponse::Steps(mut answers) = answer else { return Ok(None) };
             let blocks = match answers.pop() {
                 Some(CutResponse::Delta(blocks)) if !blocks.is_empty() => blocks,
@@ -279,7 +269,7 @@ impl<S: Source> Copier<'_, S> {
             (first, copied) = (first + blocks.len() as u32, copied + bytes);
             add(&self.state_bytes, bytes);
             self.session.pace(bytes).await;
-            objects.push(self.put(partition, join_blocks(&blocks)).await?);
+            objects.push(self.put(group, join_blocks(&blocks)).await?);
         }
         Ok(Some(objects))
     }
@@ -290,7 +280,7 @@ impl<S: Source> Copier<'_, S> {
         &self,
         cut: &Cut,
         node: NodeId,
-        partition: PartitionId,
+        group: RaftGroupId,
         state: &CutState,
         read: NodeRequest,
     ) -> Result<NodeResponse, Error> {
@@ -299,7 +289,7 @@ impl<S: Source> Copier<'_, S> {
             if !matches!(answer, NodeResponse::Unavailable) {
                 return Ok(answer);
             }
-            let offered = self.step(node, partition, cut.describe(partition)).await?;
+            let offered = self.step(node, group, cut.describe(group)).await?;
             if !matches!(offered, Some(CutResponse::State(it)) if it == *state) {
                 break;
             }
@@ -310,28 +300,26 @@ impl<S: Source> Copier<'_, S> {
     async fn step(
         &self,
         node: NodeId,
-        partition: PartitionId,
+        group: RaftGroupId,
         request: CutRequest,
     ) -> Result<Option<CutResponse>, Error> {
-        let mut answers =
-            self.session.run_steps([(node, partition, request)], STEP_TIMEOUT).await?;
+        let mut answers = self.session.run_steps([(node, group, request)], STEP_TIMEOUT).await?;
         Ok(answers.pop().map(|(.., response)| response))
     }
 
-    async fn put(&self, partition: PartitionId, contents: Bytes) -> Result<Object, Error> {
+    async fn put(&self, group: RaftGroupId, contents: Bytes) -> Result<Object, Error> {
         let hash = blake3::hash(&contents).into();
-        self.put_hashed(partition, contents, hash).await
+        self.put_hashed(group, contents, hash).await
     }
 
     async fn put_hashed(
         &self,
-        partition: PartitionId,
+        group: RaftGroupId,
         contents: Bytes,
         hash: [u8; 32],
     ) -> Result<Object, Error> {
         let (backup, bytes) = (self.session.options.name.clone(), contents.len() as u64);
-        let object =
-            Object { backup, partition, bytes, blake3: blake3::Hash::from(hash).to_string() };
+        let object = Object { backup, group, bytes, blake3: blake3::Hash::from(hash).to_string() };
         if !self.written.borrow().contains(&object) {
             self.repository.put(&object, contents).await?;
             self.written.borrow_mut().insert(object.clone());

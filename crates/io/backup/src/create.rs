@@ -1,4 +1,4 @@
-//! Takes a backup: a cut, then every partition's state, then the events, and last the manifest.
+//! Takes a backup: a cut, then every group's state, then the events, and last the manifest.
 //!
 //! States come first, because replicas keep them in memory. Events up to the cut never change, and
 //! replicas keep their files while the backup runs, so they can wait.
@@ -13,11 +13,11 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_control::ClusterMap;
-use kore_model::{Name, Offset, PartitionId, StreamId};
+use kore_model::{EventLogId, Name, Offset, RaftGroupId};
 
 use crate::copy::{Copier, StateCopy};
 use crate::cut::Cut;
-use crate::manifest::{FileBackup, PartitionBackup, StreamBackup};
+use crate::manifest::{FileBackup, GroupBackup, StreamBackup};
 use crate::protocol::{HoldEvents, OBJECT_BYTES_MAX};
 use crate::session::{STEP_TIMEOUT, Session};
 use crate::{Error, Manifest, Progress, Repository, Source};
@@ -42,7 +42,7 @@ pub struct Options {
     pub bytes_per_second: Option<NonZero<u64>>,
     /// The backup fails if one step gets nowhere for this long.
     pub stall_timeout: Duration,
-    /// How many partitions are copied at once.
+    /// How many groups are copied at once.
     pub concurrency: usize,
     /// About how large an object is.
     pub object_bytes: u64,
@@ -90,9 +90,9 @@ pub async fn create(
         events: 0.into(),
     };
     let (cut, states) = copier.copy_states().await?;
-    let partitions = copier.copy_all_events(&cut, states).await;
+    let groups = copier.copy_all_events(&cut, states).await;
     session.tell_holders(HoldEvents::Release(cut.id)).await;
-    let partitions = partitions?;
+    let groups = groups?;
     let manifest = Manifest {
         name: options.name.clone(),
         cluster,
@@ -103,7 +103,7 @@ pub async fn create(
         last_name_id: cut.map.last_name_id,
         users: cut.map.users.clone(),
         secured: Some(options.is_secured),
-        partitions,
+        groups,
         cluster_version: cut.map.cluster_version,
     };
     let used: BTreeSet<_> = manifest.objects().collect();
@@ -118,9 +118,9 @@ impl<S: Source> Copier<'_, S> {
     /// Takes cuts until one has been copied whole. Each reuses the objects of those before it.
     async fn copy_states(&self) -> Result<(Cut, Vec<StateCopy>), Error> {
         let Session { source, options, .. } = self.session;
-        let base = options.base.iter().flat_map(|base| &base.partitions);
+        let base = options.base.iter().flat_map(|base| &base.groups);
         let mut files: BTreeMap<_, _> =
-            self.session.partitions().zip(base.map(|it| it.file.clone())).collect();
+            self.session.groups().zip(base.map(|it| it.file.clone())).collect();
         for _ in 0..CUTS_MAX {
             let (cut, states) = (self.session.take_cut().await?, RefCell::default());
             self.state_bytes.set(0);
@@ -130,11 +130,11 @@ impl<S: Source> Copier<'_, S> {
             };
             let renew = async || self.renew(&cut, &states).await;
             let lost = self.supervise(self.copy_cut(&cut, &files, &states), progress, renew).await;
-            self.session.release(cut.id, self.session.partitions()).await?;
+            self.session.release(cut.id, self.session.groups()).await?;
             let states = states.into_inner();
-            let Some(partition) = lost? else { return Ok((cut, states.into_values().collect())) };
-            files.extend(states.into_iter().map(|(partition, state)| (partition, state.file)));
-            let why = &format!("every replica of partition {partition} has lost the cut");
+            let Some(group) = lost? else { return Ok((cut, states.into_values().collect())) };
+            files.extend(states.into_iter().map(|(group, state)| (group, state.file)));
+            let why = &format!("every replica of Raft group {group} has lost the cut");
             source.report(Progress::Retrying { why });
         }
         Err(Error::Stalled(format!(
@@ -143,30 +143,30 @@ impl<S: Source> Copier<'_, S> {
         )))
     }
 
-    /// Fills `states`, or returns a partition whose state is lost.
+    /// Fills `states`, or returns a group whose state is lost.
     async fn copy_cut(
         &self,
         cut: &Cut,
-        files: &BTreeMap<PartitionId, FileBackup>,
-        states: &RefCell<BTreeMap<PartitionId, StateCopy>>,
-    ) -> Result<Option<PartitionId>, Error> {
+        files: &BTreeMap<RaftGroupId, FileBackup>,
+        states: &RefCell<BTreeMap<RaftGroupId, StateCopy>>,
+    ) -> Result<Option<RaftGroupId>, Error> {
         let copy = async |id| (id, self.copy_state(cut, id, files.get(&id)).await);
-        let copies = stream::iter(self.session.partitions()).map(copy);
+        let copies = stream::iter(self.session.groups()).map(copy);
         let mut copies = pin!(copies.buffer_unordered(self.session.options.concurrency));
-        while let Some((partition, state)) = copies.next().await {
-            let Some(state) = state? else { return Ok(Some(partition)) };
-            states.borrow_mut().insert(partition, state);
+        while let Some((group, state)) = copies.next().await {
+            let Some(state) = state? else { return Ok(Some(group)) };
+            states.borrow_mut().insert(group, state);
         }
         Ok(None)
     }
 
     /// Releases the states that have been copied, and renews the lease on the others.
-    async fn renew(&self, cut: &Cut, states: &RefCell<BTreeMap<PartitionId, StateCopy>>) {
-        let steps = self.session.at_every_replica(self.session.partitions(), |partition| {
-            if states.borrow().contains_key(&partition) {
+    async fn renew(&self, cut: &Cut, states: &RefCell<BTreeMap<RaftGroupId, StateCopy>>) {
+        let steps = self.session.at_every_replica(self.session.groups(), |group| {
+            if states.borrow().contains_key(&group) {
                 kore_model::CutRequest::Release(cut.id)
             } else {
-                cut.describe(partition)
+                cut.describe(group)
             }
         });
         _ = self.session.run_steps(steps, STEP_TIMEOUT).await;
@@ -177,21 +177,19 @@ impl<S: Source> Copier<'_, S> {
         &self,
         cut: &Cut,
         states: Vec<StateCopy>,
-    ) -> Result<Vec<PartitionBackup>, Error> {
+    ) -> Result<Vec<GroupBackup>, Error> {
         let named: BTreeSet<_> = cut.map.catalog.streams.values().map(|it| it.id).collect();
-        let (mut partitions, mut wanted) = (Vec::new(), Vec::new());
-        for ((id, state), &after) in self.session.partitions().zip(states).zip(&cut.ends) {
+        let (mut groups, mut wanted) = (Vec::new(), Vec::new());
+        for ((id, state), &after) in self.session.groups().zip(states).zip(&cut.ends) {
             let StateCopy { file, delta, next_offsets, first_term } = state;
-            let streams = next_offsets.into_iter().filter(|(stream, _)| named.contains(stream));
-            wanted.extend(streams.map(|(stream, end)| (id, first_term, stream, end)));
-            partitions.push(PartitionBackup { after, file, delta, streams: Vec::new() });
+            let logs = next_offsets.into_iter().filter(|(log, _)| named.contains(&log.stream));
+            wanted.extend(logs.map(|(log, end)| (id, first_term, log, end)));
+            groups.push(GroupBackup { after, file, delta, streams: Vec::new() });
         }
         let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
-        let copy = async |(id, first_term, stream, end)| {
-            let reused = self.reusable_events(id, first_term, stream, end).await?;
-            self.copy_events(id, first_term, cut.start(stream, id), reused)
-                .await
-                .map(|copy| (id, copy))
+        let copy = async |(id, first_term, log, end)| {
+            let reused = self.reusable_events(id, first_term, log, end).await?;
+            self.copy_events(id, first_term, cut.start(log), reused).await.map(|copy| (id, copy))
         };
         let copies =
             stream::iter(wanted).map(copy).buffer_unordered(self.session.options.concurrency);
@@ -199,30 +197,30 @@ impl<S: Source> Copier<'_, S> {
             || Progress::Events { done: self.events.get(), of, bytes: self.event_bytes.get() };
         let renew = async || self.session.tell_holders(HoldEvents::Renew(cut.id)).await;
         let mut copies: Vec<_> = self.supervise(copies.try_collect(), progress, renew).await?;
-        copies.sort_by_key(|(_, copy): &(_, StreamBackup)| copy.stream);
-        for (partition, copy) in copies {
-            partitions[partition.0 as usize].streams.push(copy);
+        copies.sort_by_key(|(_, copy): &(_, StreamBackup)| (copy.stream, copy.partition));
+        for (group, copy) in copies {
+            groups[group.0 as usize].streams.push(copy);
         }
-        Ok(partitions)
+        Ok(groups)
     }
 
     /// What the base has of a stream partition, if that is a prefix of what the cluster has.
     async fn reusable_events(
         &self,
-        partition: PartitionId,
+        group: RaftGroupId,
         first_term: u64,
-        stream: StreamId,
+        log: EventLogId,
         end: Offset,
     ) -> Result<StreamBackup, Error> {
         let base = self.session.options.base.as_ref();
-        let base = base.map(|base| &base.partitions[partition.0 as usize]);
-        let old = base.and_then(|base| base.streams.iter().find(|it| it.stream == stream));
+        let base = base.map(|base| &base.groups[group.0 as usize]);
+        let old = base.and_then(|base| base.streams.iter().find(|it| it.log(group) == log));
         if let Some(old) = old.filter(|old| old.end <= end)
-            && self.is_same_history(partition, first_term, old).await?
+            && self.is_same_history(group, first_term, old).await?
         {
             return Ok(StreamBackup { end, ..old.clone() });
         }
-        Ok(StreamBackup { stream, start: Offset(0), end, objects: Vec::new(), last_batch: None })
+        Ok(StreamBackup::new(log, end))
     }
 
     /// Runs `work`, and meanwhile reports progress, follows the map and calls `renew`.

@@ -1,4 +1,4 @@
-//! Takes a cut: one position in every partition's log, all as of one instant.
+//! Takes a cut: one position in every group's log, all as of one instant.
 //!
 //! No leader is asked to append its Cut until every leader has said where its log ends. A leader
 //! whose log has grown since refuses, and the cut is tried again. Timeouts and pauses affect only
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::{
-    CutId, CutRequest, CutResponse, LogEnd, NodeId, Offset, PartitionId, StreamId, TimeOrigin,
+    CutId, CutRequest, CutResponse, EventLogId, LogEnd, NodeId, Offset, RaftGroupId, TimeOrigin,
     Timestamp,
 };
 
@@ -22,26 +22,26 @@ use crate::{Error, Progress, Source};
 /// unless a node is slow, and then this doubles with each try.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_millis(1600);
-/// After this long, one checkpoint of each partition is enough. Other replicas may be stuck.
+/// After this long, one checkpoint of each group is enough. Other replicas may be stuck.
 const CHECKPOINTS_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long some replica of each partition has to apply its Cut.
+/// How long some replica of each group has to apply its Cut.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Checkpoints are written again if the cut has not been taken this long after them.
 const CHECKPOINTS_STALE_AFTER: Duration = Duration::from_secs(5);
 
-/// A cut that every partition has committed.
+/// A cut that every group has committed.
 pub struct Cut {
     pub id: CutId,
     pub taken: Timestamp,
-    /// For each partition, the entry before its Cut.
+    /// For each group, the entry before its Cut.
     pub ends: Vec<LogEnd>,
     /// A map with the tables and streams that existed at the cut.
     pub map: Arc<ClusterMap>,
-    /// The size of all the partitions' states.
+    /// The size of all the groups' states.
     pub state_bytes: u64,
     pub time: Option<TimeOrigin>,
     /// For each stream partition, the offset before which events had been deleted at the cut.
-    starts: BTreeMap<(StreamId, PartitionId), Offset>,
+    starts: BTreeMap<EventLogId, Offset>,
 }
 
 /// The result of one try: why it failed, if the next may succeed.
@@ -49,12 +49,12 @@ type Try<T> = Result<Result<T, String>, Error>;
 
 impl Cut {
     /// The backup must have every event from this offset on.
-    pub fn start(&self, stream: StreamId, partition: PartitionId) -> Offset {
-        self.starts.get(&(stream, partition)).copied().unwrap_or_default()
+    pub fn start(&self, log: EventLogId) -> Offset {
+        self.starts.get(&log).copied().unwrap_or_default()
     }
 
-    pub fn describe(&self, partition: PartitionId) -> CutRequest {
-        CutRequest::Describe { id: self.id, after: self.ends[partition.0 as usize] }
+    pub fn describe(&self, group: RaftGroupId) -> CutRequest {
+        CutRequest::Describe { id: self.id, after: self.ends[group.0 as usize] }
     }
 }
 
@@ -79,25 +79,25 @@ impl<S: Source> Session<'_, S> {
         }
     }
 
-    /// Tells every replica of these partitions that it need not keep their state any longer. One
+    /// Tells every replica of these groups that it need not keep their state any longer. One
     /// that misses this drops it when its lease ends.
     pub async fn release(
         &self,
         id: CutId,
-        partitions: impl IntoIterator<Item = PartitionId>,
+        groups: impl IntoIterator<Item = RaftGroupId>,
     ) -> Result<(), Error> {
-        let steps = self.at_every_replica(partitions, |_| CutRequest::Release(id));
+        let steps = self.at_every_replica(groups, |_| CutRequest::Release(id));
         self.run_steps(steps, STEP_TIMEOUT).await.map(drop)
     }
 
     /// Has every replica checkpoint, so that each has a file and few changes to keep in memory.
     async fn write_checkpoints(&self) -> Result<(), Error> {
         let (began, mut deadline) = (self.source.now(), self.deadline());
-        let mut unwritten: BTreeSet<_> = self.partitions().collect();
+        let mut unwritten: BTreeSet<_> = self.groups().collect();
         let (mut awaited, mut done) = (BTreeMap::new(), BTreeSet::new());
         loop {
             self.latest_map().await?;
-            let mut steps = self.at_every_replica(self.partitions(), |_| CutRequest::Resume);
+            let mut steps = self.at_every_replica(self.groups(), |_| CutRequest::Resume);
             steps.retain(|&(node, id, _)| !done.contains(&(node, id)));
             for (node, id, request) in &mut steps {
                 *request = CutRequest::Checkpoint(awaited.get(&(*node, *id)).copied());
@@ -119,31 +119,27 @@ impl<S: Source> Session<'_, S> {
             if unwritten.is_empty() && (pending == 0 || is_late) {
                 return Ok(());
             }
-            let first =
-                unwritten.first().map_or("a partition".into(), |it| format!("partition {it}"));
+            let first = unwritten.first().map_or("a group".into(), |it| format!("Raft group {it}"));
             self.pause(deadline, format!("no replica of {first} has written a checkpoint")).await?;
         }
     }
 
     async fn try_cut(&self, pause: &mut Duration) -> Try<Cut> {
         let before = self.latest_map().await?;
-        // Find the leaders without pausing any, so that an outage does not stall healthy partitions.
-        let probes =
-            self.at_every_replica(self.partitions(), |_| CutRequest::Pause(Duration::ZERO));
+        // Find the leaders without pausing any, so that an outage does not stall healthy groups.
+        let probes = self.at_every_replica(self.groups(), |_| CutRequest::Pause(Duration::ZERO));
         let leaders = match self.log_ends(self.run_steps(probes, STEP_TIMEOUT).await?) {
             Ok(leaders) => leaders,
-            Err(partition) => return Ok(Err(format!("partition {partition} has no leader"))),
+            Err(group) => return Ok(Err(format!("Raft group {group} has no leader"))),
         };
         let id = CutId(self.source.random());
         let (began, taken) = (self.source.now(), self.source.wall_clock());
         let ends = match self.run_both_rounds(id, &leaders, *pause).await? {
             Ok(ends) => ends,
-            Err(partition) => {
+            Err(group) => {
                 *pause = PAUSE_MAX.min(*pause * 2);
-                self.release(id, self.partitions()).await?;
-                return Ok(Err(format!(
-                    "the leader of partition {partition} was slow, or changed"
-                )));
+                self.release(id, self.groups()).await?;
+                return Ok(Err(format!("the leader of Raft group {group} was slow, or changed")));
             }
         };
         let paused = self.source.now() - began;
@@ -157,64 +153,63 @@ impl<S: Source> Session<'_, S> {
         }
         match checked {
             Ok(state_bytes) => cut.state_bytes = state_bytes,
-            Err(why) => return self.release(id, self.partitions()).await.and(Ok(Err(why))),
+            Err(why) => return self.release(id, self.groups()).await.and(Ok(Err(why))),
         }
         self.source.report(Progress::Cut { pause: paused });
         Ok(Ok(cut))
     }
 
-    /// Returns the entry before each Cut, or a partition whose leader has not appended one.
+    /// Returns the entry before each Cut, or a group whose leader has not appended one.
     async fn run_both_rounds(
         &self,
         id: CutId,
         leaders: &[(NodeId, LogEnd)],
         pause: Duration,
-    ) -> Result<Result<Vec<LogEnd>, PartitionId>, Error> {
-        let at_leaders = |request| {
-            self.partitions().zip(leaders).map(move |(id, &(node, _))| (node, id, request))
-        };
+    ) -> Result<Result<Vec<LogEnd>, RaftGroupId>, Error> {
+        let at_leaders =
+            |request| self.groups().zip(leaders).map(move |(id, &(node, _))| (node, id, request));
         let paused = self.run_steps(at_leaders(CutRequest::Pause(pause)), pause / 2).await?;
         let ends = match self.log_ends(paused) {
             Ok(ends) => ends,
-            Err(partition) => {
+            Err(group) => {
                 self.run_steps(at_leaders(CutRequest::Resume), pause / 2).await?;
-                return Ok(Err(partition));
+                return Ok(Err(group));
             }
         };
-        let steps = (self.partitions().zip(&ends))
-            .map(|(partition, &(node, after))| (node, partition, CutRequest::Cut { id, after }));
+        let steps = (self.groups().zip(&ends))
+            .map(|(group, &(node, after))| (node, group, CutRequest::Cut { id, after }));
         // A leader that does not answer may still have appended its Cut, which will show later.
         let answers = self.run_steps(steps, STEP_TIMEOUT).await?;
         Ok(match answers.into_iter().find(|(.., response)| *response != CutResponse::Done) {
-            Some((_, partition, _)) => Err(partition),
+            Some((_, group, _)) => Err(group),
             None => Ok(ends.into_iter().map(|(_, end)| end).collect()),
         })
     }
 
-    /// Each partition's leader of the latest term and the end of its log, or a partition with none.
+    /// Each group's leader of the latest term and the end of its log, or a group with none.
     fn log_ends(
         &self,
-        answers: Vec<(NodeId, PartitionId, CutResponse)>,
-    ) -> Result<Vec<(NodeId, LogEnd)>, PartitionId> {
+        answers: Vec<(NodeId, RaftGroupId, CutResponse)>,
+    ) -> Result<Vec<(NodeId, LogEnd)>, RaftGroupId> {
         let mut latest = BTreeMap::new();
-        for (node, partition, response) in answers {
+        for (node, group, response) in answers {
             if let CutResponse::Paused(end) = response {
-                let known = latest.entry(partition).or_insert((node, end));
+                let known = latest.entry(group).or_insert((node, end));
                 *known = if end > known.1 { (node, end) } else { *known };
             }
         }
-        self.partitions().map(|id| latest.get(&id).copied().ok_or(id)).collect()
+        self.groups().map(|id| latest.get(&id).copied().ok_or(id)).collect()
     }
 
-    /// Waits until some replica of each partition has the state at the cut, and has said where its streams
+    /// Waits until some replica of each group has the state at the cut, and has said where its streams
     /// then started. Returns the size of the states.
     async fn await_commit(&self, cut: &mut Cut) -> Try<u64> {
         let (deadline, mut bytes) = (self.source.now() + COMMIT_TIMEOUT, 0);
-        let mut awaited: BTreeSet<_> = self.partitions().collect();
+        let mut awaited: BTreeSet<_> = self.groups().collect();
         while let Some(&first) = awaited.first() {
             if self.source.now() > deadline {
                 return Ok(Err(format!(
-                    "no replica of partition {first} has the state at the cut"
+                    "no replica of Raft group {first} has the state at the cut"
                 )));
             }
             let steps = self.at_every_replica(awaited.iter().copied(), |it| cut.describe(it));
@@ -223,16 +218,17 @@ impl<S: Source> Session<'_, S> {
             let nodes = with_state.map(|&(node, ..)| node).collect();
             let held = self.hold_events(nodes, HoldEvents::Renew(cut.id), STEP_TIMEOUT).await?;
             for &(stream, partition, start) in held.values().flat_map(|it| &it.starts) {
-                if awaited.contains(&partition) {
-                    cut.starts.insert((stream, partition), start.max(cut.start(stream, partition)));
+                if awaited.contains(&cut.map.layout().group_of(partition)) {
+                    let log = EventLogId { stream, partition };
+                    cut.starts.insert(log, start.max(cut.start(log)));
                 }
             }
             let times = held.values().map(|it| it.time).chain(cut.time);
             cut.time = times.max_by_key(|it| (it.epoch, it.reached));
-            for (node, partition, response) in states {
+            for (node, group, response) in states {
                 if let CutResponse::State(state) = response
                     && held.contains_key(&node)
-                    && awaited.remove(&partition)
+                    && awaited.remove(&group)
                 {
                     bytes += state.file_bytes + state.delta_bytes;
                 }

@@ -5,17 +5,17 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kore_model::{Offset, PartitionId, StreamId};
+use kore_model::{EndOffsets, EventLogId, Offset, RaftGroupId};
 use kore_partition::{CheckpointLoader, CutSummary, Partition};
 
 use crate::copy::are_whole_batches;
 use crate::protocol::split_blocks;
 use crate::{Error, Manifest, Object, Repository};
 
-/// How many objects of one partition are read at once.
+/// How many objects of one group are read at once.
 const READ_AHEAD: usize = 4;
 
-/// What one partition of a backup was found to hold.
+/// What one group of a backup was found to hold.
 #[derive(Debug)]
 pub struct Verified {
     pub bytes: u64,
@@ -25,20 +25,20 @@ pub struct Verified {
     summary: CutSummary,
 }
 
-/// Reads one partition's objects, and checks them. This computes for as long as it takes to load
-/// the partition, so give each concurrent call a thread.
+/// Reads one group's objects, and checks them. This computes for as long as it takes to load
+/// the group, so give each concurrent call a thread.
 pub async fn verify(
     repository: &Repository,
     manifest: &Manifest,
-    partition: PartitionId,
+    group: RaftGroupId,
 ) -> Result<Verified, Error> {
-    let (_, verified) = load_state(repository, manifest, partition).await?;
-    load_events(repository, manifest, partition, |_, _, _| Ok(())).await?;
+    let (_, verified) = load_state(repository, manifest, group).await?;
+    load_events(repository, manifest, group, |_, _, _| Ok(())).await?;
     Ok(verified)
 }
 
 impl Verified {
-    /// Checks the partitions against each other. `all` must have every one, in order.
+    /// Checks the groups against each other. `all` must have every one, in order.
     pub fn check_cut(manifest: &Manifest, all: Vec<Self>) -> Result<(), Error> {
         let summaries: Vec<_> = all.into_iter().map(|it| it.summary).collect();
         match CutSummary::find_torn_batch(&summaries) {
@@ -51,46 +51,49 @@ impl Verified {
 pub(crate) async fn load_state(
     repository: &Repository,
     manifest: &Manifest,
-    id: PartitionId,
+    id: RaftGroupId,
 ) -> Result<(Partition, Verified), Error> {
-    let backup = &manifest.partitions[id.0 as usize];
-    let damaged = |why: &str| Error::damaged(&manifest.name, format!("partition {id} {why}"));
-    let mut loader = CheckpointLoader::new(id, manifest.settings.id_window);
+    let backup = &manifest.groups[id.0 as usize];
+    let damaged = |why: &str| Error::damaged(&manifest.name, format!("Raft group {id} {why}"));
+    let mut loader =
+        CheckpointLoader::new(id, manifest.settings.layout(), manifest.settings.id_window);
     let mut objects = pin!(read(repository, manifest, backup.state_objects()));
     while let Some(contents) = objects.try_next().await? {
         let load = |blocks: Vec<_>| blocks.into_iter().try_for_each(|it| loader.load(it).ok());
         split_blocks(&contents).and_then(load).ok_or_else(|| damaged("cannot be decoded"))?;
     }
     let at_cut = (backup.after.term, backup.after.index.next());
-    let partition = loader.finish().filter(|it| (it.term(), it.index()) == at_cut);
-    let partition = partition.ok_or_else(|| damaged("is not the state at the cut"))?;
+    let state = loader.finish().filter(|it| (it.term(), it.index()) == at_cut);
+    let state = state.ok_or_else(|| damaged("is not the state at the cut"))?;
+    let copied: EndOffsets = backup.streams.iter().map(|it| (it.log(id), it.end)).collect();
     for (name, stream) in &manifest.catalog.streams {
-        let copied = backup.streams.iter().find(|it| it.stream == stream.id).map(|it| it.end);
-        if partition.next_offsets().get(&stream.id).copied() != copied {
+        let mut logs =
+            state.partitions().map(|partition| EventLogId { stream: stream.id, partition });
+        if logs.any(|log| state.next_offsets().get(&log) != copied.get(&log)) {
             return Err(damaged(&format!("lacks events of {name}")));
         }
     }
-    let stats = partition.stats();
+    let stats = state.stats();
     let verified = Verified {
         bytes: backup.objects().map(|object| object.bytes).sum(),
         keys: stats.keys as u64,
         request_ids: stats.request_ids as u64,
         events: backup.streams.iter().map(|it| it.end.0.saturating_sub(it.start.0)).sum(),
-        summary: partition.cut_summary(),
+        summary: state.cut_summary(),
     };
-    Ok((partition, verified))
+    Ok((state, verified))
 }
 
-/// Gives `take` each object of record batches, with its stream and its offsets, in order.
+/// Gives `take` each object of record batches, with its log and its offsets, in order.
 pub(crate) async fn load_events(
     repository: &Repository,
     manifest: &Manifest,
-    id: PartitionId,
-    mut take: impl FnMut(StreamId, std::ops::Range<Offset>, Bytes) -> Result<(), Error>,
+    id: RaftGroupId,
+    mut take: impl FnMut(EventLogId, std::ops::Range<Offset>, Bytes) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    for stream in &manifest.partitions[id.0 as usize].streams {
+    for stream in &manifest.groups[id.0 as usize].streams {
         let gap = |at| {
-            let why = format!("partition {id} lacks the event at offset {at} of a stream");
+            let why = format!("Raft group {id} lacks the event at offset {at} of a stream");
             Error::damaged(&manifest.name, why)
         };
         let objects = read(repository, manifest, stream.objects.iter().map(|(object, _)| object));
@@ -100,7 +103,7 @@ pub(crate) async fn load_events(
             if !are_whole_batches(&contents, from, end) {
                 return Err(gap(from));
             }
-            take(stream.stream, from..end, contents)?;
+            take(stream.log(id), from..end, contents)?;
             from = end;
         }
         if from != stream.end {

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterSettings, ClusterVersion, Users};
 use kore_model::{
-    Catalog, LogEnd, Name, NodeId, Offset, PartitionId, StreamId, TimeOrigin, Timestamp,
+    Catalog, EventLogId, LogEnd, Name, NodeId, Offset, PartitionId, RaftGroupId, StreamId,
+    TimeOrigin, Timestamp,
 };
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -36,14 +37,15 @@ pub struct Manifest {
     /// Whether the cluster needed TLS and a login. Earlier releases did not keep it.
     #[serde(default)]
     pub(crate) secured: Option<bool>,
-    pub(crate) partitions: Vec<PartitionBackup>,
+    #[serde(rename = "partitions")]
+    pub(crate) groups: Vec<GroupBackup>,
     /// The objects may hold anything of this cluster version.
     pub cluster_version: ClusterVersion,
 }
 
-/// One partition's state and events at the cut.
+/// One Raft group's state and events at the cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PartitionBackup {
+pub(crate) struct GroupBackup {
     /// The entry before the Cut.
     pub after: LogEnd,
     pub file: FileBackup,
@@ -65,6 +67,9 @@ pub(crate) struct FileBackup {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StreamBackup {
     pub stream: StreamId,
+    /// `None` stands for the group's first, which was its only one in earlier releases.
+    #[serde(default)]
+    pub partition: Option<PartitionId>,
     pub start: Offset,
     pub end: Offset,
     /// Consecutive record batches, each object with the offset at which it ends.
@@ -79,7 +84,8 @@ pub(crate) struct StreamBackup {
 pub struct Object {
     /// The backup that wrote it.
     pub backup: Name,
-    pub partition: PartitionId,
+    #[serde(rename = "partition")]
+    pub group: RaftGroupId,
     pub bytes: u64,
     /// Its BLAKE3 hash, in hexadecimal.
     pub blake3: String,
@@ -87,13 +93,13 @@ pub struct Object {
 
 impl Object {
     pub fn path(&self) -> Path {
-        Path::from_iter([&*self.backup, &format!("{:05}-{}", self.partition.0, self.blake3)])
+        Path::from_iter([&*self.backup, &format!("{:05}-{}", self.group.0, self.blake3)])
     }
 }
 
 impl Manifest {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        self.partitions.iter().flat_map(PartitionBackup::objects)
+        self.groups.iter().flat_map(GroupBackup::objects)
     }
 
     /// Whether the cluster was secured, or `None` if nothing shows it. Users are of use only in a
@@ -143,9 +149,9 @@ impl Manifest {
         if manifest.name != name {
             return Err(damaged(&format!("is that of {}. Do not rename a backup", manifest.name)));
         }
-        let partitions = manifest.partitions.len() as u32;
-        let is_whole =
-            [manifest.settings.partitions, manifest.catalog.partitions] == [partitions; 2];
+        let layout = manifest.settings.layout();
+        let is_whole = manifest.catalog.layout() == layout
+            && manifest.groups.len() == layout.group_count() as usize;
         if is_whole && manifest.settings.check().is_ok() {
             Ok(manifest)
         } else {
@@ -154,7 +160,23 @@ impl Manifest {
     }
 }
 
-impl PartitionBackup {
+impl StreamBackup {
+    /// A copy that has yet to get any of the events before `end`.
+    pub fn new(EventLogId { stream, partition }: EventLogId, end: Offset) -> Self {
+        let partition = Some(partition);
+        Self { stream, partition, start: Offset(0), end, objects: Vec::new(), last_batch: None }
+    }
+
+    /// `group` is the one whose backup has this copy.
+    pub fn log(&self, group: RaftGroupId) -> EventLogId {
+        EventLogId {
+            stream: self.stream,
+            partition: self.partition.unwrap_or(group.first_partition()),
+        }
+    }
+}
+
+impl GroupBackup {
     /// The objects that hold the state, in the order in which they must be loaded.
     pub fn state_objects(&self) -> impl Iterator<Item = &Object> {
         self.file.objects.iter().map(|(object, _)| object).chain(&self.delta)

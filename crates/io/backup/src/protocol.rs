@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use kore_control::ClusterMap;
-use kore_model::{CutId, CutRequest, CutResponse, Offset, PartitionId, StreamId, TimeOrigin};
+use kore_model::{
+    CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
+};
 use kore_node::{CheckpointCursor, SnapshotChunk};
 use kore_records::RecordBatch;
 use kore_storage::{EventStore, ReadMiss};
@@ -21,7 +23,7 @@ pub enum NodeRequest {
     /// Asks for a cluster map, with its users, that has every change acknowledged so far.
     Map,
     /// One step for each of these replicas. They run concurrently.
-    Steps(Vec<(PartitionId, CutRequest)>),
+    Steps(Vec<(RaftGroupId, CutRequest)>),
     ReadFile(ReadFile),
     ReadEvents(ReadEvents),
     HoldEvents(HoldEvents),
@@ -98,7 +100,7 @@ impl HoldEvents {
 /// Asks for blocks of a checkpoint file, until they add up to at least `block_bytes`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadFile {
-    pub partition: PartitionId,
+    pub group: RaftGroupId,
     pub from: Option<CheckpointCursor>,
     pub block_bytes: u64,
     /// The hash that an earlier backup has for this part of the file.

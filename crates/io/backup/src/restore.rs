@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
-use kore_model::{NodeId, Offset, PartitionId, TimeOrigin, Timestamp};
+use kore_model::{EventLogId, NodeId, Offset, RaftGroupId, TimeOrigin, Timestamp};
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, StoreTime, Wal, WalConfig};
 
 use crate::load::{load_events, load_state};
@@ -36,7 +36,7 @@ pub struct Restore<'a> {
     manifest: &'a Manifest,
     map: &'a ClusterMap,
     nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
-    /// The latest time of the partitions that have been written.
+    /// The latest time of the groups that have been written.
     last_time: AtomicU64,
 }
 
@@ -80,11 +80,12 @@ impl<'a> Restore<'a> {
         for disks in disks {
             let events = EventStore::open(disks.events_disk.clone(), disks.events)?;
             events.claim(map.cluster.0)?;
-            let held = (0..).map(PartitionId).zip(&manifest.partitions).zip(&map.partitions);
-            for ((partition, backup), _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
+            let held = (0..).map(RaftGroupId).zip(&manifest.groups).zip(&map.placements);
+            for ((group, backup), _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
                 for copy in &backup.streams {
-                    events.extend_to(copy.stream, partition, copy.end);
-                    let mut hole = events.hole(copy.stream, partition, Offset(0)..copy.end);
+                    let EventLogId { stream, partition } = copy.log(group);
+                    events.extend_to(stream, partition, copy.end);
+                    let mut hole = events.hole(stream, partition, Offset(0)..copy.end);
                     events.skip_dropped(&mut hole, copy.start);
                 }
             }
@@ -99,16 +100,16 @@ impl<'a> Restore<'a> {
         Ok(Self { repository, manifest, map, nodes, last_time: 0.into() })
     }
 
-    /// The partitions of which these nodes hold a replica.
-    pub fn partitions(&self) -> Vec<PartitionId> {
-        let all = (0..self.map.settings.partitions).map(PartitionId);
-        all.filter(|&partition| self.holders(partition).next().is_some()).collect()
+    /// The groups of which these nodes hold a replica.
+    pub fn groups(&self) -> Vec<RaftGroupId> {
+        let all = self.map.layout().groups();
+        all.filter(|&group| self.holders(group).next().is_some()).collect()
     }
 
-    /// Verifies one partition, and writes it for each node that holds it. This computes and blocks
+    /// Verifies one group, and writes it for each node that holds it. This computes and blocks
     /// at length, so give each concurrent call a thread.
-    pub async fn write_partition(&self, partition: PartitionId) -> Result<Verified, Error> {
-        let (mut state, verified) = load_state(self.repository, self.manifest, partition).await?;
+    pub async fn write_group(&self, group: RaftGroupId) -> Result<Verified, Error> {
+        let (mut state, verified) = load_state(self.repository, self.manifest, group).await?;
         if self.manifest.time.is_none() {
             state.distrust_event_dates();
         }
@@ -117,39 +118,40 @@ impl<'a> Restore<'a> {
         while !is_complete {
             let slice = state.checkpoint_slice(SLICE_BYTES);
             let blocks: Vec<_> = slice.blocks.into_iter().map(Bytes::from).collect();
-            for (_, checkpoints, _) in self.holders(partition) {
-                checkpoints.save(partition, is_first, &blocks, slice.is_complete)?;
+            for (_, checkpoints, _) in self.holders(group) {
+                checkpoints.save(group, is_first, &blocks, slice.is_complete)?;
             }
             (is_first, is_complete) = (false, slice.is_complete);
         }
         drop(state);
-        load_events(self.repository, self.manifest, partition, |stream, offsets, contents| {
-            for (.., events) in self.holders(partition) {
-                let mut hole = events.hole(stream, partition, offsets.clone());
+        load_events(self.repository, self.manifest, group, |log, offsets, contents| {
+            for (.., events) in self.holders(group) {
+                let mut hole = events.hole(log.stream, log.partition, offsets.clone());
                 events.fill(&mut hole, contents.clone())?;
                 assert!(hole.offsets.is_empty(), "the record batches have been verified");
             }
             Ok(())
         })
         .await?;
-        for (.., events) in self.holders(partition) {
-            let streams = &self.manifest.partitions[partition.0 as usize].streams;
-            streams.iter().try_for_each(|copy| events.sync(copy.stream, partition))?;
+        for (.., events) in self.holders(group) {
+            let streams = &self.manifest.groups[group.0 as usize].streams;
+            let mut logs = streams.iter().map(|copy| copy.log(group));
+            logs.try_for_each(|log| events.sync(log.stream, log.partition))?;
         }
         Ok(verified)
     }
 
-    /// Writes each node's log, once all of [`Self::partitions`] have been written. It remains for
+    /// Writes each node's log, once all of [`Self::groups`] have been written. It remains for
     /// the caller to give each directory its identity.
     pub fn finish(self) -> Result<(), Error> {
-        let term_of = |id: PartitionId| self.manifest.partitions[id.0 as usize].after.term;
+        let term_of = |id: RaftGroupId| self.manifest.groups[id.0 as usize].after.term;
         // A cluster that began its time from the wall clocks would age everything by the time since the cut.
         let reached = Timestamp(self.last_time.load(Relaxed));
         let by_logs = TimeOrigin { reached, behind: TimeOrigin::IN_DOUBT, ..TimeOrigin::default() };
         let time = self.manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
         let time = time.map(|time| (time, self.manifest.cluster_version));
         for (disks, _, events) in &self.nodes {
-            assert!(events.holes().is_empty(), "every partition has been written");
+            assert!(events.holes().is_empty(), "every group has been written");
             let chunk = kore_node::restored_log(self.map, disks.node, time, term_of);
             Wal::open(disks.disk.clone(), disks.wal)?.flush(chunk.as_slice())?;
         }
@@ -158,9 +160,9 @@ impl<'a> Restore<'a> {
 
     fn holders(
         &self,
-        partition: PartitionId,
+        group: RaftGroupId,
     ) -> impl Iterator<Item = &(NodeDisks, Checkpoints, EventStore)> {
-        let placement = &self.map.partitions[partition.0 as usize];
+        let placement = &self.map.placements[group.0 as usize];
         self.nodes.iter().filter(|(disks, ..)| placement.is_held_by(disks.node))
     }
 }

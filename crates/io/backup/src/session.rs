@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_control::ClusterMap;
-use kore_model::{CutRequest, CutResponse, Instant, NodeId, PartitionId, Timestamp};
+use kore_model::{CutRequest, CutResponse, Instant, NodeId, RaftGroupId, Timestamp};
 
 use crate::protocol::{HeldEvents, HoldEvents, NodeRequest, NodeResponse};
 use crate::{Error, Options};
@@ -21,7 +21,7 @@ pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A node that failed to answer is left alone for this long, or until it has answered another request.
-/// Otherwise each partition would wait for it.
+/// Otherwise each group would wait for it.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
 /// A running cluster, with the clocks and the randomness of the machine that takes the backup.
@@ -59,14 +59,14 @@ pub enum Progress<'a> {
     Retrying { why: &'a str },
     /// The cut has been taken. No leader was paused for longer than this.
     Cut { pause: Duration },
-    /// Bytes of the partitions' states.
+    /// Bytes of the groups' states.
     State { done: u64, of: u64 },
     /// Events, and the bytes that they took.
     Events { done: u64, of: u64, bytes: u64 },
 }
 
 /// One step for one replica.
-pub type Step = (NodeId, PartitionId, CutRequest);
+pub type Step = (NodeId, RaftGroupId, CutRequest);
 
 /// The state that a backup's concurrent tasks share.
 pub struct Session<'a, S> {
@@ -88,8 +88,8 @@ impl<'a, S: Source> Session<'a, S> {
         self.map.borrow().clone()
     }
 
-    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<S> {
-        (0..self.map().settings.partitions).map(PartitionId)
+    pub fn groups(&self) -> impl Iterator<Item = RaftGroupId> + use<S> {
+        self.map().layout().groups()
     }
 
     /// The time at which a step that begins now must give up.
@@ -129,11 +129,11 @@ impl<'a, S: Source> Session<'a, S> {
         }
     }
 
-    /// The nodes that hold the partition and have been answering. Each partition starts from
+    /// The nodes that hold the group and have been answering. Each group starts from
     /// another of its replicas, which spreads the reads.
-    pub fn replicas(&self, partition: PartitionId) -> Vec<NodeId> {
+    pub fn replicas(&self, group: RaftGroupId) -> Vec<NodeId> {
         let map = self.map();
-        let mut nodes: Vec<_> = map.partitions[partition.0 as usize].holders().collect();
+        let mut nodes: Vec<_> = map.placements[group.0 as usize].holders().collect();
         // The first is the preferred leader, which has more to do.
         nodes.rotate_left(1);
         nodes.retain(|&node| !self.avoids(node));
@@ -167,10 +167,10 @@ impl<'a, S: Source> Session<'a, S> {
         &self,
         steps: impl IntoIterator<Item = Step>,
         timeout: Duration,
-    ) -> Result<Vec<(NodeId, PartitionId, CutResponse)>, Error> {
+    ) -> Result<Vec<(NodeId, RaftGroupId, CutResponse)>, Error> {
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for (node, partition, request) in steps {
-            by_node.entry(node).or_default().push((partition, request));
+        for (node, group, request) in steps {
+            by_node.entry(node).or_default().push((group, request));
         }
         let ask = |(&node, steps): (_, &Vec<_>)| {
             self.ask(node, NodeRequest::Steps(steps.clone()), timeout)
@@ -202,25 +202,25 @@ impl<'a, S: Source> Session<'a, S> {
         Ok(answers)
     }
 
-    /// Tells every node that holds a partition, and waits only briefly. One that misses it does no
+    /// Tells every node that holds a group, and waits only briefly. One that misses it does no
     /// harm, because a hold lasts for many renewals, and ends by itself.
     pub async fn tell_holders(&self, request: HoldEvents) {
         let timeout = match request {
             HoldEvents::Renew(_) => STEP_TIMEOUT / 2,
             HoldEvents::Release(_) => RELEASE_TIMEOUT,
         };
-        let nodes = self.map().partitions.iter().flat_map(|it| it.holders()).collect();
+        let nodes = self.map().placements.iter().flat_map(|it| it.holders()).collect();
         _ = self.hold_events(nodes, request, timeout).await;
     }
 
-    /// The same step for every replica of these partitions.
+    /// The same step for every replica of these groups.
     pub fn at_every_replica(
         &self,
-        partitions: impl IntoIterator<Item = PartitionId>,
-        request: impl Fn(PartitionId) -> CutRequest,
+        groups: impl IntoIterator<Item = RaftGroupId>,
+        request: impl Fn(RaftGroupId) -> CutRequest,
     ) -> Vec<Step> {
         let mut steps = Vec::new();
-        for id in partitions {
+        for id in groups {
             steps.extend(self.replicas(id).into_iter().map(|node| (node, id, request(id))));
         }
         steps

@@ -46,7 +46,7 @@ impl Client {
     ) -> Result<Page, Error> {
         let mut attempt_timeout = ATTEMPT_TIMEOUT;
         loop {
-            let group = raft_partition(&self.map(), fetch)?.into();
+            let group = self.map().group_of(raft_partition(&self.map(), fetch)?);
             // A replica that is behind may still use this name for a stream that was dropped.
             let stream_id = fetch.stream_id.or(Some(self.map().catalog.stream(&fetch.stream)?.id));
             for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kore_control::{ClusterMap, MetadataChange, RebuildOrder};
-use kore_model::{NodeId, PartitionId, UnsettledPart};
+use kore_model::{NodeId, RaftGroupId, UnsettledPart};
 use kore_wire::pb;
 
 use crate::transport::GrpcClient;
@@ -31,7 +31,7 @@ impl Client {
         &self,
         map: &ClusterMap,
         node: NodeId,
-        rebuilt: &BTreeSet<PartitionId>,
+        rebuilt: &BTreeSet<RaftGroupId>,
     ) -> Result<Vec<UnsettledPart>, Error> {
         let request = pb::ListUnsettledRequest { rebuilt: rebuilt.iter().map(|it| it.0).collect() };
         let target = self.driver.member(map, node);

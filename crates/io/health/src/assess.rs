@@ -63,14 +63,14 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     findings.add(index.broken_links());
     findings.add(small_racks(map));
     for group in index.waiting_for_room(now) {
-        findings.add_for(group, [ProblemCause::NoRoomToMove]);
+        findings.add_for(map, group, [ProblemCause::NoRoomToMove]);
     }
     for (group, placement) in map.groups() {
         let is_draining = |node: &NodeId| map.members[node].state != NodeState::Active;
         let draining =
             placement.holders().filter(is_draining).map(|node| ProblemCause::Draining { node });
         let causes = index.causes(group, placement).into_iter();
-        findings.add_for(group, causes.chain(draining));
+        findings.add_for(map, group, causes.chain(draining));
     }
     ClusterHealth { problems: findings.into_problems(), leaders: index.leaders }
 }
@@ -103,7 +103,7 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
             causes.extend(has_stuck_intent(replica).then_some(ProblemCause::Undecided));
             causes.extend(replica.has_keys_in_doubt.then_some(ProblemCause::KeysInDoubt));
         }
-        findings.add_for(replica.group, causes);
+        findings.add_for(map, replica.group, causes);
     }
     findings.into_problems()
 }
@@ -143,7 +143,7 @@ fn node_causes(status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
 /// The racks whose nodes hold over a quarter more replicas than those of the largest rack.
 fn small_racks(map: &ClusterMap) -> Vec<ProblemCause> {
     let mut held = BTreeMap::<_, usize>::new();
-    for node in map.partitions.iter().flat_map(|placement| &placement.replicas) {
+    for node in map.placements.iter().flat_map(|placement| &placement.replicas) {
         *held.entry(*node).or_default() += 1;
     }
     // A node that holds nothing has only just joined.
@@ -247,15 +247,21 @@ impl Findings {
         }
     }
 
-    fn add_for(&mut self, group: GroupId, causes: impl IntoIterator<Item = ProblemCause>) {
+    fn add_for(
+        &mut self,
+        map: &ClusterMap,
+        group: GroupId,
+        causes: impl IntoIterator<Item = ProblemCause>,
+    ) {
         for cause in BTreeSet::from_iter(causes) {
             let groups = self.0.entry(cause).or_default();
             groups.control |= group == GroupId::Control;
-            groups.partitions.extend(group.partition());
+            groups.partitions.extend(map.partitions_of(group));
         }
     }
 
-    fn into_problems(self) -> Vec<Problem> {
+    fn into_problems(mut self) -> Vec<Problem> {
+        self.0.values_mut().for_each(|groups| groups.partitions.sort_unstable());
         self.0.into_iter().map(|(cause, groups)| Problem { cause, groups }).collect()
     }
 }

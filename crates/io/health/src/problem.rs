@@ -146,7 +146,7 @@ pub enum ProblemCause {
     },
 }
 
-/// A set of Raft groups. It is empty for a problem of a whole node.
+/// A set of Raft groups, as all their partitions. It is empty for a problem of a whole node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct AffectedGroups {
     pub control: bool,

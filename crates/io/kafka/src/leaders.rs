@@ -43,7 +43,7 @@ impl<H: BrokerBackend> Broker<H> {
         let is_cut_off = known.iter().all(|it| it.leader.is_none());
         let (mut leaders, mut remote) = (Leaders::new(), BTreeSet::new());
         for partition in partitions {
-            let Some(placement) = map.placement(partition.into()) else { continue };
+            let Some(placement) = map.placement(map.group_of(partition)) else { continue };
             let is_held = placement.is_held_by(here);
             match self.backend.leader(partition).filter(|_| is_held) {
                 Some(leader) => _ = leaders.insert(partition, leader),
@@ -96,7 +96,11 @@ impl<H: BrokerBackend> Broker<H> {
                 join_all(chosen.iter().map(|&node| self.backend.leaders_known_to(node))).await;
             let mut known: Vec<_> = responses.into_iter().flatten().flatten().collect();
             known.sort_by_key(|it| it.term);
-            leaders.extend(known.iter().filter_map(|it| it.group.partition().zip(it.leader)));
+            for (group, leader) in
+                known.iter().filter_map(|it| it.group.data_group().zip(it.leader))
+            {
+                leaders.extend(map.layout().partitions_of(group).map(|it| (it, leader)));
+            }
             asked.append(&mut chosen);
         }
     }
@@ -104,6 +108,7 @@ impl<H: BrokerBackend> Broker<H> {
 
 /// The partition's replicas on nodes that are not known to be silent.
 pub fn live_replicas(map: &ClusterMap, partition: PartitionId) -> impl Iterator<Item = NodeId> {
-    let all = map.placement(partition.into()).into_iter().flat_map(|it| &it.replicas).copied();
+    let all =
+        map.placement(map.group_of(partition)).into_iter().flat_map(|it| &it.replicas).copied();
     all.filter(|node| map.members.get(node).is_some_and(|it| it.silent_since.is_none()))
 }

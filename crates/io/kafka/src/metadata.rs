@@ -60,7 +60,7 @@ impl<H: BrokerBackend> Broker<H> {
         let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
         let mut raft_partitions = BTreeSet::new();
         for topic in &known {
-            if raft_partitions.len() < map.partitions.len() {
+            if raft_partitions.len() < map.placements.len() {
                 raft_partitions.extend(topic.topic_partitions().map(|it| it.raft_partition));
             }
         }
@@ -143,7 +143,7 @@ fn unknown(asked: &MetadataRequestTopic, code: Code) -> MetadataResponseTopic {
 
 fn describe(map: &ClusterMap, topic: Topic, leaders: &Leaders) -> MetadataResponseTopic {
     let partition = |TopicPartition { partition, raft_partition, .. }| {
-        let placement = map.placement(raft_partition.into());
+        let placement = map.placement(map.group_of(raft_partition));
         let all =
             placement.iter().flat_map(|it| &it.replicas).copied().map(broker_id).collect_vec();
         let live = live_replicas(map, raft_partition).map(broker_id).collect_vec();

@@ -83,7 +83,7 @@ impl TopicPartition {
     }
 
     pub(crate) fn is_held_by(&self, node: NodeId, map: &ClusterMap) -> bool {
-        map.placement(self.raft_partition.into())
+        map.placement(map.group_of(self.raft_partition))
             .is_some_and(|placement| placement.is_held_by(node))
     }
 }

@@ -275,7 +275,7 @@ fn creatable(config: DescribeConfigsResourceResult) -> CreatableTopicConfigs {
 }
 
 pub fn replication_factor(map: &ClusterMap) -> i16 {
-    map.partitions.first().map_or(map.settings.replicas as i16, |it| it.replicas.len() as i16)
+    map.placements.first().map_or(map.settings.replicas as i16, |it| it.replicas.len() as i16)
 }
 
 pub fn deadline(timeout_ms: i32) -> Instant {

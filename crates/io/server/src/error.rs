@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use kore_control::{ClusterId, ClusterVersion};
-use kore_model::{Invalid, NodeId, PartitionId};
+use kore_model::{Invalid, NodeId, RaftGroupId};
 
 /// A reason for which the process exits. Its message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -102,13 +102,13 @@ pub enum Error {
         "the checkpoint of partition {0} is damaged, and its rows had left memory to make room for \
          a snapshot, so the node must start again"
     )]
-    StateLost(PartitionId),
+    StateLost(RaftGroupId),
     #[error(transparent)]
     Storage(#[from] kore_storage::Error),
     #[error("cannot replay the write-ahead log at position {position}: {cause}")]
     Replay { position: u64, cause: kore_node::Corrupt },
     #[error("the checkpoint of partition {partition} cannot be loaded: {cause}")]
-    Checkpoint { partition: PartitionId, cause: kore_node::Corrupt },
+    Checkpoint { partition: RaftGroupId, cause: kore_node::Corrupt },
     #[error("the map that was saved with the checkpoints cannot be loaded: {0}")]
     SavedMap(kore_node::Corrupt),
     #[error("cannot start a thread: {0}")]

@@ -9,8 +9,8 @@ use kore_control::{
     NodeCapacity, ReplicaReport, StreamChange,
 };
 use kore_model::{
-    Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, LogIndex, NodeId, RecoveryStatus,
-    Slowness, StreamId, Term, Timestamp, limits,
+    Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, Layout, LogIndex, NodeId,
+    RecoveryStatus, Slowness, StreamId, Term, Timestamp, limits,
 };
 use prost::Message;
 use serde::Serialize;
@@ -332,16 +332,15 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
     }
 }
 
-impl From<ClusterDescription> for pb::ClusterDescription {
-    fn from(
-        ClusterDescription { cluster, node, map, leaders, time, date }: ClusterDescription,
-    ) -> Self {
+impl ClusterDescription {
+    pub fn encode(self, layout: Layout) -> pb::ClusterDescription {
+        let Self { cluster, node, map, leaders, time, date } = self;
         let map = map.as_deref().map(Into::into);
-        Self {
+        pb::ClusterDescription {
             cluster: cluster.0,
             node: node.0,
             map,
-            leaders: each(leaders),
+            leaders: Leadership::encode_all(leaders, layout),
             time_ms: time.map(|time| time.0),
             date_ms: date.map(|date| date.0),
         }
@@ -356,22 +355,39 @@ impl TryFrom<pb::ClusterDescription> for ClusterDescription {
             cluster: ClusterId(description.cluster),
             node: NodeId(description.node),
             map: description.map.map(ClusterMap::try_from).transpose()?.map(Arc::new),
-            leaders: each(description.leaders),
+            leaders: Leadership::decode_all(description.leaders),
             time: description.time_ms.map(Timestamp),
             date: description.date_ms.map(CopyDate),
         })
     }
 }
 
-impl From<Leadership> for pb::Leadership {
-    fn from(Leadership { group, leader, term }: Leadership) -> Self {
-        Self { partition: group_number(group), leader: leader.map(|node| node.0), term: term.0 }
+impl Leadership {
+    /// Gives each partition an entry of its own, because clients route by partition.
+    pub fn encode_all(all: Vec<Self>, layout: Layout) -> Vec<pb::Leadership> {
+        let mut encoded = Vec::with_capacity(all.len() * layout.partitions_per_group());
+        for Self { group, leader, term } in all {
+            let (partition, leader) = (group_number(group), leader.map(|node| node.0));
+            let first = pb::Leadership { partition, leader, term: term.0, is_repeat: false };
+            let others =
+                group.data_group().into_iter().flat_map(|it| layout.partitions_of(it).skip(1));
+            encoded.push(first);
+            encoded.extend(others.map(|it| pb::Leadership {
+                partition: Some(it.0),
+                is_repeat: true,
+                ..first
+            }));
+        }
+        encoded
     }
-}
 
-impl From<pb::Leadership> for Leadership {
-    fn from(pb::Leadership { partition, leader, term }: pb::Leadership) -> Self {
-        Self { group: group(partition), leader: leader.map(NodeId), term: Term(term) }
+    pub fn decode_all(all: Vec<pb::Leadership>) -> Vec<Self> {
+        let decode = |pb::Leadership { partition, leader, term, .. }| Self {
+            group: group(partition),
+            leader: leader.map(NodeId),
+            term: Term(term),
+        };
+        all.into_iter().filter(|it| !it.is_repeat).map(decode).collect()
     }
 }
 

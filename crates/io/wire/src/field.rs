@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Invalid, NodeId, PartitionId};
+use kore_model::{Invalid, NodeId, RaftGroupId};
 
 /// Returns a field that must be set. `what` names it in the error.
 pub fn required<T>(field: Option<T>, what: &str) -> Result<T, Invalid> {
@@ -39,11 +39,11 @@ pub fn node_numbers(nodes: &[NodeId]) -> Vec<u32> {
     nodes.iter().map(|node| node.0).collect()
 }
 
-/// On the wire, a Raft group is its partition, or unset for the control group.
+/// On the wire, a Raft group is its first partition, which has its number, or unset for the control group.
 pub fn group(partition: Option<u32>) -> GroupId {
-    partition.map_or(GroupId::Control, |partition| PartitionId(partition).into())
+    partition.map_or(GroupId::Control, |partition| RaftGroupId(partition).into())
 }
 
 pub fn group_number(group: GroupId) -> Option<u32> {
-    group.partition().map(|partition| partition.0)
+    group.data_group().map(|partition| partition.0)
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, BytesMut};
-use kore_model::{PartitionId, Request};
+use kore_model::{Layout, PartitionId, Request};
 use prost::Message;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -57,8 +57,8 @@ pub fn put_response(response: CallResponse, out: &mut Vec<u8>) {
     put(out, |out| emit::response(response, out));
 }
 
-pub fn put_leader_updates(leaders: Vec<Leadership>, out: &mut Vec<u8>) {
-    let leaders = leaders.into_iter().map(Into::into).collect();
+pub fn put_leader_updates(leaders: Vec<Leadership>, layout: Layout, out: &mut Vec<u8>) {
+    let leaders = Leadership::encode_all(leaders, layout);
     put_updates(pb::LeaderUpdates { leaders, ..Default::default() }, out);
 }
 

@@ -28,6 +28,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
             min_cluster_version: member.versions.min.0,
             max_cluster_version: member.versions.max.0,
         });
+
         let tables = map.catalog.tables.iter();
         let streams = map.catalog.streams.iter().map(|(name, stream)| pb::StreamInfo {
             name: name.to_string(),
@@ -44,7 +45,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
             settings: Some(map.settings.into()),
             members: members.collect(),
             control: Some((&map.control).into()),
-            partitions: map.partitions.iter().map(Into::into).collect(),
+            partitions: map.partitions().map(|(_, placement)| placement.into()).collect(),
             tables: tables
                 .map(|(name, id)| pb::TableInfo { name: name.to_string(), id: id.0 })
                 .collect(),
@@ -68,11 +69,13 @@ impl From<&ClusterMap> for pb::ClusterMap {
 impl TryFrom<pb::ClusterMap> for ClusterMap {
     type Error = Invalid;
 
-    fn try_from(map: pb::ClusterMap) -> Result<Self, Invalid> {
+    fn try_from(mut map: pb::ClusterMap) -> Result<Self, Invalid> {
         let settings = ClusterSettings::try_from(required(map.settings, "the map's settings")?)?;
         if ![0, settings.partitions as usize].contains(&map.partitions.len()) {
             return Err(Invalid::Malformed("the map places only some partitions".into()));
         }
+        // Each group's first partition has the group's number, and its others repeat that placement.
+        map.partitions.truncate(settings.layout().group_count() as usize);
         Ok(Self {
             cluster: ClusterId(map.cluster),
             version: map.version,
@@ -81,7 +84,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             ring: nodes(map.ring),
             voters_are_chosen: map.voters_are_chosen,
             control: required(map.control, "the control group's placement")?.try_into()?,
-            partitions: try_each(map.partitions)?,
+            placements: try_each(map.partitions)?,
             catalog: catalog(settings.partitions, map.tables, map.streams)?,
             dropping: try_each(map.dropping)?.into_iter().collect(),
             reservations: Default::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kore_control::{GroupId, RebuildOrder, SurvivorReport};
 use kore_model::{
-    LogIndex, PartitionId, RecoveryStatus, StreamId, StreamPartition, TableId, Term, UnsettledPart,
+    LogIndex, RaftGroupId, RecoveryStatus, StreamId, StreamPartition, TableId, Term, UnsettledPart,
     UnsettledState,
 };
 
@@ -70,8 +70,8 @@ impl From<pb::RebuildOrder> for RebuildOrder {
 }
 
 impl From<UnsettledPart> for pb::UnsettledPart {
-    fn from(UnsettledPart { batch, partition, state }: UnsettledPart) -> Self {
-        let part = Self { batch, partition: partition.0, ..Self::default() };
+    fn from(UnsettledPart { batch, group, state }: UnsettledPart) -> Self {
+        let part = Self { batch, partition: group.0, ..Self::default() };
         match state {
             UnsettledState::Intent { writes, events } => {
                 let write = |(table, key): (TableId, _)| Write { table: table.0, key };
@@ -93,7 +93,7 @@ impl From<UnsettledPart> for pb::UnsettledPart {
 impl From<pb::UnsettledPart> for UnsettledPart {
     fn from(part: pb::UnsettledPart) -> Self {
         let state = if part.is_record {
-            let participants = part.participants.into_iter().map(PartitionId).collect();
+            let participants = part.participants.into_iter().map(RaftGroupId).collect();
             UnsettledState::Committed { participants }
         } else {
             let event = |it: Event| (StreamId(it.stream), StreamPartition(it.partition));
@@ -102,6 +102,6 @@ impl From<pb::UnsettledPart> for UnsettledPart {
                 events: part.events.into_iter().map(event).collect(),
             }
         };
-        Self { batch: part.batch, partition: PartitionId(part.partition), state }
+        Self { batch: part.batch, group: RaftGroupId(part.partition), state }
     }
 }

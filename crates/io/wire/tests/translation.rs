@@ -86,7 +86,7 @@ fn calls() -> Vec<Call> {
         Request::Scan(kore_model::Scan::new("t").into()),
         Request::Scan(kore_model::Scan::new("t").live().into()),
         Request::Snapshot(Box::new(kore_model::SnapshotRequest {
-            partition: PartitionId(3),
+            group: RaftGroupId(3),
             id: SnapshotId(7),
             step: kore_model::SnapshotStep::Settle { committed: vec![1, 2] },
         })),
@@ -218,7 +218,7 @@ fn description() -> ClusterDescription {
     let members = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
     let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members.collect());
     proposals().for_each(|proposal| map.apply(proposal).unwrap());
-    let leaders = [GroupId::Control, PartitionId(0).into()]
+    let leaders = [GroupId::Control, RaftGroupId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: Term(3) })
         .into();
     ClusterDescription {
@@ -237,6 +237,11 @@ fn page(first: u64, next: u64) -> Page {
     kore_records::encode(Offset(10), Timestamp(1), &vec![Event::new("k", "v"); 5], &mut batches);
     let (first, next) = (Offset(first), Offset(next));
     Page { partition: StreamPartition(1), first, next, end: Offset(99), batches: batches.into() }
+}
+
+fn encoded_description() -> Vec<u8> {
+    let layout = description().map.unwrap().layout();
+    encode::<pb::ClusterDescription, _>(description().encode(layout))
 }
 
 fn push() -> Push {
@@ -259,7 +264,7 @@ fn every_kind_of_message_survives_the_wire() {
             .filter(|it| !is_join(it))
             .map(|proposal| AlterCluster { proposal, options: OPTIONS }),
     );
-    survives::<pb::ClusterDescription, _>([description()]);
+    assert_eq!(decode::<pb::ClusterDescription, _>(&encoded_description()), Some(description()));
     survives::<pb::Push, _>([push(), Push::default()]);
     let starts = [Start::Offset(Offset(0)), Start::OLDEST, Start::End];
     survives::<pb::FetchRequest, _>(starts.map(|start| Fetch::new("s", StreamPartition(1), start)));
@@ -449,7 +454,7 @@ proptest! {
         let push = decode::<pb::Push, Push>(&damaged(encode::<pb::Push, _>(push())));
         push.into_iter().flat_map(|push| push.pages).for_each(|page| drop(page.decoded()));
 
-        let bytes = damaged(encode::<pb::ClusterDescription, _>(description()));
+        let bytes = damaged(encoded_description());
         if let Some(ClusterDescription { map: Some(map), .. }) = decode::<pb::ClusterDescription, _>(&bytes) {
             map.catalog.route(&calls()[2].request).ok();
             map.catalog.home(&Batch::new().append("s", Event::default())).ok();

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
-use kore_model::{Add, Event, NodeId, Offset, PartitionId, StreamId, TableId, Term, Timestamp};
+use kore_model::{
+    Add, Event, NodeId, Offset, PartitionId, RaftGroupId, StreamId, TableId, Term, Timestamp,
+};
 use kore_partition::{
     BatchPart, ChangeRef, EntryBuilder, KeyRef, PartitionCommand, SubBatchHeader, TimeBounds,
 };
@@ -58,7 +60,7 @@ pub fn files() -> kore_storage::Result<Vec<String>> {
     let mut wal = Wal::open(disk.clone(), WalConfig { segment_bytes: 1 << 16 })?;
     wal.flush(&[records.expect("the node has replicas")])?;
     kore_storage::identity::write(&*disk, b"identity")?;
-    Checkpoints::open(disk.clone())?.save(partition, true, &[Bytes::from("block")], true)?;
+    Checkpoints::open(disk.clone())?.save(RaftGroupId(0), true, &[Bytes::from("block")], true)?;
     let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     for (stream, salt) in [(stream, None), (StreamId(2), Some(7))] {
         events.set_salt(salt);

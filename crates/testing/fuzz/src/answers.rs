@@ -28,7 +28,7 @@ pub fn run(bytes: &[u8]) {
             map.catalog.streams.keys().map(|it| Batch::new().append(it.clone(), Event::default()));
         for request in appends.map(Request::Batch).chain([Request::Get(Key::new("t", "k"))]) {
             let partition = map.catalog.route(&request).expect("the map has the name");
-            assert_eq!(map.placement(partition.into()).is_some(), map.is_formed());
+            assert_eq!(map.placement(map.group_of(partition)).is_some(), map.is_formed());
         }
     }
 }
@@ -36,10 +36,11 @@ pub fn run(bytes: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     for rig in batches::histories() {
+        let layout = rig.map.layout();
         let (cluster, node, map) = (rig.map.cluster, rig.map.last_founder, Some(rig.map));
         let description =
             ClusterDescription { cluster, node, map, leaders: Vec::new(), time: None, date: None };
-        seeds.push(pb::ClusterDescription::from(description).encode_to_vec());
+        seeds.push(description.encode(layout).encode_to_vec());
         let answer = |response| {
             pb::CallResponse::from(CallResponse { correlation_id: 1, generated_id: None, response })
         };

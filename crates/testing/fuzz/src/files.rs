@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arbitrary::Unstructured;
 use bytes::Bytes;
-use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{Event, Offset, PartitionId, RaftGroupId, Retention, StreamId, Timestamp};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Result, StoreTime, Wal, WalConfig,
     identity,
@@ -52,7 +52,7 @@ fn fill() -> Result<MemoryDisk> {
     for round in 0..ROUNDS {
         let bytes = Bytes::from(vec![round as u8; 50 * round as usize]);
         wal.flush(&[bytes.clone(), "chunk".into()])?;
-        let (partition, fresh) = (PartitionId(round as u32 % 2), round < 2);
+        let (partition, fresh) = (RaftGroupId(round as u32 % 2), round < 2);
         checkpoints.save(partition, fresh, std::slice::from_ref(&bytes), round % 3 == 0)?;
         let event = Event::new("key", bytes.slice(..bytes.len() / 4));
         events.append(STREAM, PARTITION, Offset(round), Timestamp(round), &[event])?;

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
     Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, LogEnd,
-    LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId, Request,
-    RequestId, Retention, Scan, ScanDetail, ScanView, SnapshotId, SnapshotRequest, SnapshotStep,
-    StreamPartition, Term, Timestamp, Version, Write, limits,
+    LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId,
+    RaftGroupId, Request, RequestId, Retention, Scan, ScanDetail, ScanView, SnapshotId,
+    SnapshotRequest, SnapshotStep, StreamPartition, Term, Timestamp, Version, Write, limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
@@ -117,7 +117,7 @@ impl Hostile<'_> {
             3 => SnapshotStep::Settle { committed: vec![self.number()?] },
             _ => SnapshotStep::Renew(self.name(TABLE)?),
         };
-        Ok(SnapshotRequest { partition: PartitionId(self.partition()?), id: SnapshotId(0), step })
+        Ok(SnapshotRequest { group: RaftGroupId(self.partition()?), id: SnapshotId(0), step })
     }
 
     fn progress(&mut self) -> Result<OffsetCommit> {

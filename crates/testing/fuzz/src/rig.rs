@@ -9,8 +9,8 @@ use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
 };
 use kore_model::{
-    Event, EventsChange, Instant, NodeId, Offset, PartitionId, Request, Response, Retention,
-    StreamId, Timestamp,
+    Event, EventsChange, Instant, NodeId, Offset, PartitionId, RaftGroupId, Request, Response,
+    Retention, StreamId, Timestamp,
 };
 use kore_node::{
     Caller, CheckpointTask, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now,
@@ -45,8 +45,8 @@ pub struct Rig {
 pub struct Node {
     /// Each chunk, by its position.
     pub log: BTreeMap<u64, Bytes>,
-    pub checkpoints: BTreeMap<PartitionId, Vec<Bytes>>,
-    unsealed: BTreeMap<PartitionId, Vec<Bytes>>,
+    pub checkpoints: BTreeMap<RaftGroupId, Vec<Bytes>>,
+    unsealed: BTreeMap<RaftGroupId, Vec<Bytes>>,
     workers: Vec<Worker>,
     leaders: usize,
 }

@@ -2,7 +2,7 @@
 //! a chunk, an entry's commands, a block of a checkpoint, the identity, the map and a change to it.
 
 use kore_control::{DiskId, MetadataChange, MetadataProposal, frozen};
-use kore_model::{NodeId, PartitionId};
+use kore_model::{Layout, NodeId, RaftGroupId};
 use kore_node::{DiskState, Incarnation, WalPosition};
 use kore_partition::{CheckpointLoader, PartitionCommand};
 use kore_server::formats::Identity;
@@ -18,7 +18,7 @@ pub fn run(bytes: &[u8]) {
     let header = [bytes.len() as u32, crc_fast::crc32_iscsi(bytes)].map(u32::to_le_bytes);
     replay(&[header.as_flattened(), bytes].concat());
     _ = postcard::from_bytes::<PartitionCommand>(bytes);
-    _ = CheckpointLoader::new(PartitionId(0), ID_WINDOW).load(bytes);
+    _ = CheckpointLoader::new(RaftGroupId(0), Layout::new(4, Some(2)), ID_WINDOW).load(bytes);
     _ = Identity::decode(bytes);
     _ = kore_tagged::decode_or::<_, MetadataProposal>(bytes, frozen::MetadataProposal::into);
     _ = workers(NodeId(1), 3, Incarnation(1), DiskState::Intact)[0].load_map(bytes);

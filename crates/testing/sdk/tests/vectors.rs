@@ -148,7 +148,8 @@ fn map() -> pb::ClusterMap {
 }
 
 fn description() -> Value {
-    let leaders = vec![pb::Leadership { partition: Some(0), leader: Some(2), term: 4 }];
+    let leaders =
+        vec![pb::Leadership { partition: Some(0), leader: Some(2), term: 4, is_repeat: false }];
     let (map, time_ms) = (Some(map()), Some(TIME.0));
     let description =
         pb::ClusterDescription { cluster: CLUSTER, node: 1, map, leaders, time_ms, date_ms: None };

@@ -62,7 +62,7 @@ fn main() -> Judgement {
 fn count(usage: &mut BTreeMap<NodeId, Usage>, Packet { from, to, envelope }: &Packet) -> Delivery {
     let (outgoing, incoming) = match envelope.group() {
         GroupId::Control => (ConnectionKind::SystemOut, ConnectionKind::SystemIn),
-        GroupId::Partition(_) => (ConnectionKind::Shards, ConnectionKind::Shards),
+        GroupId::Data(_) => (ConnectionKind::Shards, ConnectionKind::Shards),
     };
     let mut bytes = Vec::new();
     envelope.encode(&mut bytes);

@@ -46,7 +46,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
         world.cluster.stored(world.cluster.host_of(node), (stream, partition))
     };
     let mut copies = Vec::new();
-    for (partition, placement) in (0..).map(PartitionId).zip(&map.partitions) {
+    for (partition, placement) in map.partitions() {
         copies.extend(placement.holders().map(|it| (it, partition, copy(world, it, partition))));
     }
 
@@ -62,7 +62,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     let mut lost = BTreeSet::from_iter(down);
     let mut whole = whole_copies(world, &copies);
     copies.retain(|(node, partition, _)| {
-        let placement = &world.cluster.map().partitions[partition.0 as usize];
+        let placement = world.cluster.map().placement_of(*partition);
         placement.replicas.contains(node) && !victims.contains(node) && !lost.contains(node)
     });
     for &node in victims {
@@ -105,7 +105,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
     }
     recover(world, &lost)?;
     let is_kept = |world: &World, (_, partition, (before, _)): &StoredCopy| {
-        let mut holders = world.cluster.map().partitions[partition.0 as usize].holders();
+        let mut holders = world.cluster.map().placement_of(*partition).holders();
         holders.any(|holder| copy(world, holder, *partition).0.starts_with(before))
     };
     let were_kept: Vec<_> = copies.iter().map(|it| is_kept(world, it)).collect();
@@ -139,7 +139,7 @@ pub fn play(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judge
 fn whole_copies(world: &World, replicas: &[StoredCopy]) -> Vec<(NodeId, PartitionId)> {
     let cluster = &world.cluster;
     let is_whole = |&(node, partition): &(NodeId, PartitionId)| {
-        cluster.map().partitions[partition.0 as usize].is_held_by(node)
+        cluster.map().placement_of(partition).is_held_by(node)
             && !cluster.partitions_missing_events(cluster.host_of(node)).contains(&partition)
     };
     replicas.iter().map(|&(node, partition, _)| (node, partition)).filter(is_whole).collect()
@@ -152,10 +152,10 @@ pub fn recover(
     lost: &BTreeSet<NodeId>,
 ) -> Judgement<BTreeMap<String, UnsettledBatch>> {
     let groups = plan(world, lost)?.rebuilds.into_keys();
-    let rebuilt: BTreeSet<_> = groups.filter_map(GroupId::partition).collect();
+    let rebuilt: BTreeSet<_> = groups.filter_map(GroupId::data_group).collect();
     let list = |world: &mut World, on_rebuilt: bool| {
         let parts = world.cluster.hosts().flat_map(|host| world.cluster.unsettled(host, &rebuilt));
-        parts.filter(|part| rebuilt.contains(&part.partition) == on_rebuilt).collect::<Vec<_>>()
+        parts.filter(|part| rebuilt.contains(&part.group) == on_rebuilt).collect::<Vec<_>>()
     };
     let (elsewhere, deadline) = (list(world, false), world.now() + TIMEOUT);
     while take_step(world, lost)? {
@@ -202,7 +202,7 @@ fn take_step(world: &mut World, lost: &BTreeSet<NodeId>) -> Judgement<bool> {
             let replicas = reports(world).into_values().flatten();
             let serving: BTreeSet<_> =
                 replicas.filter(|it| it.1.is_serving).map(|it| it.0).collect();
-            return Ok(serving.len() <= world.cluster.map().partitions.len());
+            return Ok(serving.len() <= world.cluster.map().placements.len());
         }
     }
     Ok(true)

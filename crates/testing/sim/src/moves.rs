@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{NodeId, PartitionId};
+use kore_model::{NodeId, RaftGroupId};
 use tracing::info;
 
 use crate::oracle::Judgement;
@@ -12,7 +12,7 @@ use crate::rng::SimRng;
 use crate::traffic::Traffic;
 use crate::{Delivery, FOR_EVER, Fault, Report, Shape, World};
 
-const P0: GroupId = GroupId::Partition(PartitionId(0));
+const P0: GroupId = GroupId::Data(RaftGroupId(0));
 
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
@@ -44,13 +44,13 @@ fn return_to_the_founder(
     traffic: &mut Traffic,
     rng: &mut SimRng,
 ) -> Judgement<Fault> {
-    let founders = world.cluster.map().partitions[0].founders.clone();
+    let founders = world.cluster.map().placements[0].founders.clone();
     let others = nodes_but(world, &founders);
     for _ in 0..rng.within(1..3) {
         start_move(vec![rng.pick(&others)], world, rng);
         traffic.run_for(rng.millis(500..3000), world)?;
     }
-    let late = world.cluster.host_of(world.cluster.map().partitions[0].replicas[0]);
+    let late = world.cluster.host_of(world.cluster.map().placements[0].replicas[0]);
     start_move(founders.clone(), world, rng);
     traffic.run_for(rng.millis(1..200), world)?;
     if rng.percent(50) {
@@ -67,7 +67,7 @@ fn return_to_the_founder(
 /// One replica is cut off. Another misses the maps of some moves, and then the log too. The third gets
 /// an old disk, and at first reaches only those two.
 fn miss_the_maps(world: &mut World, traffic: &mut Traffic, rng: &mut SimRng) -> Judgement<Fault> {
-    let mut first = world.cluster.map().partitions[0].replicas.clone();
+    let mut first = world.cluster.map().placements[0].replicas.clone();
     first.rotate_left(rng.within(0..3));
     let (forgetful, behind, away) = (first[0], first[1], first[2]);
     let host = world.cluster.host_of(forgetful);
@@ -111,7 +111,7 @@ fn nodes_but(world: &World, these: &[NodeId]) -> Vec<NodeId> {
 
 /// Asks for the move, which may not be made.
 fn start_move(to: Vec<NodeId>, world: &mut World, rng: &mut SimRng) {
-    let after = world.cluster.map().partitions[0].moves;
+    let after = world.cluster.map().placements[0].moves;
     let change = PlacementChange { group: P0, after, to };
     info!("an operator asks for {change:?}");
     if let Some(&leader) = world.cluster.leaders(GroupId::Control).first() {

@@ -114,7 +114,7 @@ impl SnapshotScans {
         while let Some(due) = self.unsent.first_entry().filter(|it| it.key().0 <= world.now()) {
             let (request, purpose) = due.remove();
             let partition = world.cluster.map().catalog.route(&request).expect("the names exist");
-            let host = self.rng.pick_if_any(&world.cluster.leaders(partition.into()));
+            let host = self.rng.pick_if_any(&world.cluster.leaders_of(partition));
             let caller = host.and_then(|host| world.send_aside(host, &request, TIMEOUT));
             self.unanswered.extend(caller.map(|caller| (caller, purpose)));
         }
@@ -192,7 +192,7 @@ impl SnapshotScans {
                         let (id, tables) =
                             (SnapshotId(self.rng.bits()), vec![(TABLE, first_page.lease)]);
                         let round_trip = self.rng.millis(1..100);
-                        Stage::Cutting(SnapshotCut::new(id, tables, catalog.partitions, round_trip))
+                        Stage::Cutting(SnapshotCut::new(id, tables, catalog.layout(), round_trip))
                     }
                 }
             }

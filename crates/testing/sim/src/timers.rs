@@ -116,7 +116,7 @@ impl Timers {
     fn send(&mut self, call: CallId, world: &mut World) {
         let request = self.workload.history.request(call);
         let Ok(partition) = world.cluster.map().catalog.route(request) else { return };
-        let hosts = Vec::from_iter(world.cluster.leaders(partition.into()));
+        let hosts = Vec::from_iter(world.cluster.leaders_of(partition));
         for &host in &hosts {
             world.send_timer_call(host, call, request, self.rng.millis(20..3000));
         }

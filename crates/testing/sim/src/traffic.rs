@@ -151,13 +151,13 @@ impl Traffic {
     /// paused and isolated ones. A batch also goes to the leaders of its participants.
     fn send_to_claimants(&mut self, id: OperationId, world: &mut World) {
         if let Ok(partition) = world.cluster.map().catalog.route(&world.history[id]) {
-            for host in world.cluster.leaders(partition.into()) {
+            for host in world.cluster.leaders_of(partition) {
                 world.send_copy(host, id, self.rng.millis(20..3000));
             }
             if let get @ Request::Get(_) = world.history[id].clone() {
                 // Every host is asked, so whatever could confirm a stale row does.
                 let (get, leaders) =
-                    (world.history.begin(get), world.cluster.leaders(partition.into()));
+                    (world.history.begin(get), world.cluster.leaders_of(partition));
                 let mut hosts: Vec<_> =
                     world.cluster.hosts().chain([world.cluster.clone_host()]).collect();
                 hosts.dedup();
@@ -174,7 +174,7 @@ impl Traffic {
         let catalog = &world.cluster.map().catalog;
         let participants: Vec<_> = batch.keys().map(|key| catalog.partition_of_row(key)).collect();
         if let Some(coordinator) = self.rng.pick_if_any(&participants) {
-            for host in world.cluster.leaders(coordinator.into()) {
+            for host in world.cluster.leaders_of(coordinator) {
                 world.send_remote_copy(host, id, coordinator, self.rng.millis(20..3000));
             }
         }

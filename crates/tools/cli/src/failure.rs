@@ -71,7 +71,8 @@ impl Failure {
     pub fn not_attempted(refusal: &NotAttempted, effect: &str) -> Self {
         let what = match refusal {
             NotAttempted::Unavailable { partition } | NotAttempted::NotLeader { partition, .. } => {
-                let group = partition.map_or(GroupId::Control, GroupId::from);
+                let group =
+                    partition.map_or(GroupId::Control.to_string(), |it| format!("partition {it}"));
                 format!("no leader of {group} answered before the deadline")
             }
             other => other.to_string(),

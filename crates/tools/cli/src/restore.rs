@@ -14,7 +14,7 @@ use kore_server::formats::{ClusterMembership, Identity};
 use kore_storage::{Disk, EventStoreConfig, RealDisk, WalConfig, identity};
 use serde::Serialize;
 
-use crate::backup::{Contents, Location, Outages, read_partitions};
+use crate::backup::{Contents, Location, Outages, read_groups};
 use crate::failure::{Failure, Kind};
 use crate::output::{Output, note};
 
@@ -172,8 +172,8 @@ fn write(
         events: EventStoreConfig::default(),
     };
     let restore = Restore::begin(repository, manifest, map, disks.iter().map(of_node).collect())?;
-    let write = |partition| runtime.block_on(restore.write_partition(partition));
-    let verified = read_partitions("restoring", &restore.partitions(), write)?;
+    let write = |group| runtime.block_on(restore.write_group(group));
+    let verified = read_groups("restoring", &restore.groups(), write)?;
     restore.finish()?;
     let contents = Contents::new(manifest, verified, began)?;
     for (node, disk) in disks {

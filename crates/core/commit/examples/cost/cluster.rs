@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
-use kore_model::{Batch, Instant, PartitionId, Response, Term, Timestamp};
+use kore_model::{Batch, Instant, Layout, RaftGroupId, Response, Term, Timestamp};
 use kore_partition::{EntryBuilder, Partition, PartitionCommand, TimeBounds};
 
 use crate::orders::{CATALOG, hot_partition};
@@ -27,7 +27,7 @@ pub struct Cluster {
     actions: Vec<TxnAction<()>>,
     /// For the hot partition, and for the others.
     inboxes: [Vec<u8>; 2],
-    hot: PartitionId,
+    hot: RaftGroupId,
 }
 
 struct PartitionLeader {
@@ -41,13 +41,13 @@ struct PartitionLeader {
 struct Work {
     plans: Vec<BatchPlan>,
     messages: Vec<u8>,
-    entries: Vec<(PartitionId, Bytes)>,
-    ticks: Vec<PartitionId>,
+    entries: Vec<(RaftGroupId, Bytes)>,
+    ticks: Vec<RaftGroupId>,
 }
 
 impl Cluster {
     pub fn new() -> Self {
-        let partitions = || (0..PARTITIONS).map(|id| open(PartitionId(id)));
+        let partitions = || (0..PARTITIONS).map(|id| open(RaftGroupId(id)));
         let (now, mut actions) = (Instant::default(), Vec::new());
         let leader = |partition| {
             let cx = &mut TxnContext { now, partition: &partition, actions: &mut actions };
@@ -77,7 +77,7 @@ impl Cluster {
             }
         });
         let time_bounds = TimeBounds { earliest: self.time(), latest: self.time() };
-        for (id, leader) in (0..).map(PartitionId).zip(&mut self.leaders) {
+        for (id, leader) in (0..).map(RaftGroupId).zip(&mut self.leaders) {
             let entry =
                 leader.builder.take().map(|builder| (id, builder.finish(time_bounds).into()));
             work[side(id)].entries.extend(entry);
@@ -113,7 +113,7 @@ impl Cluster {
         }
         let mut unread = &messages[..];
         while !unread.is_empty() {
-            let (from, to, message): (PartitionId, PartitionId, Message);
+            let (from, to, message): (RaftGroupId, RaftGroupId, Message);
             ((from, to, message), unread) = postcard::take_from_bytes(unread).expect("we wrote it");
             let reads = &mut kore_commit::ReadBudget::new(0, []);
             self.act(to, |leader, cx| leader.receive(from, message, reads, cx));
@@ -138,14 +138,14 @@ impl Cluster {
         }
     }
 
-    fn act(&mut self, id: PartitionId, deed: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
+    fn act(&mut self, id: RaftGroupId, deed: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
         let (now, PartitionLeader { partition, leader, .. }) =
             (self.now(), &mut self.leaders[id.0 as usize]);
         deed(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         self.carry_out(id);
     }
 
-    fn carry_out(&mut self, from: PartitionId) {
+    fn carry_out(&mut self, from: RaftGroupId) {
         for action in self.actions.drain(..) {
             match action {
                 TxnAction::Propose(command) => match &mut self.leaders[from.0 as usize].builder {
@@ -169,8 +169,8 @@ impl Cluster {
     }
 }
 
-fn open(id: PartitionId) -> Partition {
-    let mut partition = Partition::new(id, LIFETIME);
+fn open(id: RaftGroupId) -> Partition {
+    let mut partition = Partition::new(id, Layout::new(512, None), LIFETIME);
     partition.apply_empty(TERM);
     partition
 }

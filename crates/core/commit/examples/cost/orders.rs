@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kore_model::{
-    Batch, Catalog, Event, Expect, GeneratedId, Key, PartitionId, RequestId, Retention, StreamId,
+    Batch, Catalog, Event, Expect, GeneratedId, Key, RaftGroupId, RequestId, Retention, StreamId,
     StreamInfo, TableId, Timestamp,
 };
 use rand::rngs::SmallRng;
@@ -19,9 +19,14 @@ pub const HOT: f64 = 0.3;
 const OPEN_ORDERS: u64 = 50_000;
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
-    let (first, retention) = (PartitionId(0), Retention::default());
-    let stream =
-        StreamInfo { id: StreamId(2), first, partitions: PARTITIONS, retention, revision: 0 };
+    let (first, retention) = (RaftGroupId(0), Retention::default());
+    let stream = StreamInfo {
+        id: StreamId(2),
+        first: first.first_partition(),
+        partitions: PARTITIONS,
+        retention,
+        revision: 0,
+    };
     let (tables, streams) = ([("orders".into(), TableId(1))], [("payments".into(), stream)]);
     Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(PARTITIONS) }
 });
@@ -61,8 +66,8 @@ impl Orders {
     }
 }
 
-pub fn hot_partition() -> PartitionId {
-    CATALOG.partition_of_key(&merchant(0))
+pub fn hot_partition() -> RaftGroupId {
+    CATALOG.layout().group_of(CATALOG.partition_of_key(&merchant(0)))
 }
 
 fn merchant(rank: u32) -> Bytes {

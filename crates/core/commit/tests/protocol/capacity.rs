@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
-use kore_model::{Batch, GeneratedId, GroupTable, Key, PartitionId, RequestId, Response};
+use kore_model::{Batch, GeneratedId, GroupTable, Key, RaftGroupId, RequestId, Response};
 
 use crate::cluster::{Caller, Cluster, ClusterOutput, LeaderId};
 use crate::notation::{self, CATALOG};
 
-const HOME: PartitionId = PartitionId(0);
+const HOME: RaftGroupId = RaftGroupId(0);
 
 /// Nothing is ever delivered to p1.
 #[test]
@@ -20,7 +20,7 @@ fn batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
 #[test]
 fn batches_that_wait_for_a_locked_key_leave_room_for_the_rest() {
     let mut cluster = Cluster::new();
-    submit(&mut cluster, PartitionId(1), 0, "put order@0 paid, emit paid@1");
+    submit(&mut cluster, RaftGroupId(1), 0, "put order@0 paid, emit paid@1");
     let Some(ClusterOutput::Sent(prepare)) = cluster.outputs.pop() else {
         panic!("it sent no Prepare")
     };
@@ -33,7 +33,7 @@ fn batches_that_wait_for_a_locked_key_leave_room_for_the_rest() {
 #[test]
 fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
     let (mut cluster, mut callers) = (Cluster::new(), 1..);
-    let (coordinator, silent) = (PartitionId(1), PartitionId(2));
+    let (coordinator, silent) = (RaftGroupId(1), RaftGroupId(2));
     let mut send = |cluster: &mut Cluster, parts: &str| {
         let caller = callers.next().expect("they never run out");
         let plan = plan(cluster, HOME, caller, &parts.replace('#', &caller.to_string()));
@@ -87,13 +87,17 @@ fn fill_with_stuck_batches(mut cluster: Cluster, stuck: &str) {
     }
 }
 
-fn submit(cluster: &mut Cluster, home: PartitionId, caller: Caller, parts: &str) {
+fn submit(cluster: &mut Cluster, home: RaftGroupId, caller: Caller, parts: &str) {
     let plan = plan(cluster, home, caller, parts);
     cluster.submit(LeaderId::Leader(home), caller, plan, Duration::from_secs(5));
 }
 
-fn plan(cluster: &Cluster, home: PartitionId, caller: Caller, parts: &str) -> BatchPlan {
-    let id = RequestId::Generated(GeneratedId::new(cluster.time(), home, caller as u64));
+fn plan(cluster: &Cluster, home: RaftGroupId, caller: Caller, parts: &str) -> BatchPlan {
+    let id = RequestId::Generated(GeneratedId::new(
+        cluster.time(),
+        home.first_partition(),
+        caller as u64,
+    ));
     BatchPlan::new(&CATALOG, &notation::batch(parts).unwrap().with_id(id)).unwrap()
 }
 
@@ -110,7 +114,7 @@ fn a_batch_that_nearly_fills_a_message_is_not_proposed() {
 /// Each batch is small, and reads 4 MB on p1. Home never hears the votes, so the intents stay.
 #[test]
 fn a_participant_keeps_a_bounded_amount_of_what_its_intents_have_read() {
-    let (mut cluster, away) = (Cluster::new(), PartitionId(1));
+    let (mut cluster, away) = (Cluster::new(), RaftGroupId(1));
     let reads = large_reads(&mut cluster, away);
     let intents = strand(&mut cluster, &reads, away);
     assert!((1..=3).contains(&intents), "{intents} intents hold 4 MB each");
@@ -119,7 +123,7 @@ fn a_participant_keeps_a_bounded_amount_of_what_its_intents_have_read() {
 /// Its Prepare is late, and younger batches have taken the room meanwhile. They could do so in each attempt.
 #[test]
 fn the_oldest_batch_gets_room_for_its_reads() {
-    let (mut cluster, away) = (Cluster::new(), PartitionId(1));
+    let (mut cluster, away) = (Cluster::new(), RaftGroupId(1));
     let reads = large_reads(&mut cluster, away);
     let plan = BatchPlan::new(&CATALOG, &reads).unwrap();
     cluster.submit(LeaderId::Leader(HOME), 1, plan, Duration::from_secs(5));
@@ -133,16 +137,16 @@ fn the_oldest_batch_gets_room_for_its_reads() {
 }
 
 /// Stores 4 KB on the partition, and returns a batch that reads it a thousand times.
-fn large_reads(cluster: &mut Cluster, away: PartitionId) -> Batch {
+fn large_reads(cluster: &mut Cluster, away: RaftGroupId) -> Batch {
     submit(cluster, away, 0, &format!("put large@{} {}", away.0, "x".repeat(4000)));
     cluster.commit(away);
     cluster.outputs.clear();
     let reads = notation::batch(&vec![format!("read large@{}", away.0); 1000].join(", ")).unwrap();
-    Batch { home: Some(HOME), ..reads }
+    Batch { home: Some(HOME.first_partition()), ..reads }
 }
 
 /// Submits the batch 30 times, and returns how many became intents. Home never hears the votes.
-fn strand(cluster: &mut Cluster, batch: &Batch, away: PartitionId) -> usize {
+fn strand(cluster: &mut Cluster, batch: &Batch, away: RaftGroupId) -> usize {
     let plan = BatchPlan::new(&CATALOG, batch).unwrap();
     for caller in 1..=30 {
         let caller = 100 * away.0 as Caller + caller;
@@ -160,11 +164,15 @@ fn strand(cluster: &mut Cluster, batch: &Batch, away: PartitionId) -> usize {
 
 #[test]
 fn a_retry_is_told_its_outcome_though_the_participant_has_no_room_for_its_reads() {
-    let (mut cluster, away) = (Cluster::new(), PartitionId(1));
+    let (mut cluster, away) = (Cluster::new(), RaftGroupId(1));
     let reads = large_reads(&mut cluster, away);
-    let id = RequestId::Generated(GeneratedId::new(cluster.time(), away, 7));
+    let id = RequestId::Generated(GeneratedId::new(cluster.time(), away.first_partition(), 7));
     let batch = notation::batch("read large@1, read large@1, emit paid@0").unwrap();
-    let plan = BatchPlan::new(&CATALOG, &Batch { home: Some(HOME), ..batch }.with_id(id)).unwrap();
+    let plan = BatchPlan::new(
+        &CATALOG,
+        &Batch { home: Some(HOME.first_partition()), ..batch }.with_id(id),
+    )
+    .unwrap();
     let call = |cluster: &mut Cluster, caller| {
         cluster.submit(LeaderId::Leader(HOME), caller, plan.clone(), Duration::from_secs(5));
         let mut answer = None;
@@ -189,10 +197,11 @@ fn a_retry_is_told_its_outcome_though_the_participant_has_no_room_for_its_reads(
 /// The put is in the log, and not yet applied, when the leader looks up what the batch would read.
 #[test]
 fn values_that_grow_before_a_prepare_is_applied_are_not_kept_and_the_batch_tries_again() {
-    let (mut cluster, away) = (Cluster::new(), PartitionId(1));
+    let (mut cluster, away) = (Cluster::new(), RaftGroupId(1));
     submit(&mut cluster, away, 0, &format!("put large@1 {}", "x".repeat(4000)));
     let reads = notation::batch(&vec!["read large@1"; 1000].join(", ")).unwrap();
-    let plan = BatchPlan::new(&CATALOG, &Batch { home: Some(HOME), ..reads }).unwrap();
+    let plan =
+        BatchPlan::new(&CATALOG, &Batch { home: Some(HOME.first_partition()), ..reads }).unwrap();
     cluster.submit(LeaderId::Leader(HOME), 1, plan, Duration::from_secs(5));
     let (mut votes, mut answer) = (Vec::new(), None);
     while !cluster.outputs.is_empty() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
-use kore_model::{Event, Instant, Offset, PartitionId, Response, Term, Timestamp};
+use kore_model::{Event, Instant, Layout, Offset, RaftGroupId, Response, Term, Timestamp};
 use kore_partition::{
     ApplyOutput, Decision, EntryBuilder, PartResults, Partition, PartitionCommand, TimeBounds,
 };
@@ -22,15 +22,15 @@ pub type Caller = usize;
 /// A partition's leader, or the one before, which has not heard that it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LeaderId {
-    Leader(PartitionId),
-    Deposed(PartitionId),
+    Leader(RaftGroupId),
+    Deposed(RaftGroupId),
 }
 
 /// A message in the network.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Envelope {
-    pub from: PartitionId,
-    pub to: PartitionId,
+    pub from: RaftGroupId,
+    pub to: RaftGroupId,
     pub message: Message,
 }
 
@@ -39,7 +39,7 @@ pub struct Envelope {
 pub enum ClusterOutput {
     Sent(Envelope),
     Replied(Caller, Response),
-    Published(PartitionId, Offset, Event),
+    Published(RaftGroupId, Offset, Event),
 }
 
 /// One leader, with its partition's state.
@@ -63,11 +63,13 @@ impl Cluster {
     pub fn new() -> Self {
         let mut cluster =
             Self { now: Duration::ZERO, leaders: BTreeMap::new(), outputs: Vec::new() };
-        partitions().for_each(|id| cluster.open_term(Partition::new(id, ID_WINDOW)));
+        partitions().for_each(|id| {
+            cluster.open_term(Partition::new(id, Layout::new(512, None), ID_WINDOW))
+        });
         cluster
     }
 
-    pub fn leader(&self, partition: PartitionId) -> &Replica {
+    pub fn leader(&self, partition: RaftGroupId) -> &Replica {
         &self.leaders[&LeaderId::Leader(partition)]
     }
 
@@ -99,12 +101,12 @@ impl Cluster {
         self.act(leader_id, TxnLeader::tick);
     }
 
-    pub fn propose(&mut self, partition: PartitionId, command: PartitionCommand) {
+    pub fn propose(&mut self, partition: RaftGroupId, command: PartitionCommand) {
         self.replica(LeaderId::Leader(partition)).tail.push_back(command);
     }
 
     /// Commits and applies the next command, if there is one.
-    pub fn commit(&mut self, partition: PartitionId) -> Option<PartitionCommand> {
+    pub fn commit(&mut self, partition: RaftGroupId) -> Option<PartitionCommand> {
         let leader_id = LeaderId::Leader(partition);
         let command = self.leader(partition).tail.front()?.clone();
         self.replica(leader_id).tail.pop_front();
@@ -120,7 +122,7 @@ impl Cluster {
 
     /// Begins a new term, whose leader has the first `kept` commands of the tail. The old leader
     /// lives on, and sees none of them commit.
-    pub fn elect(&mut self, partition: PartitionId, kept: usize) {
+    pub fn elect(&mut self, partition: RaftGroupId, kept: usize) {
         let old = Arc::clone(&self.leaders[&LeaderId::Leader(partition)]);
         let mut state = old.partition.clone();
         for command in old.tail.iter().take(kept) {
@@ -133,7 +135,7 @@ impl Cluster {
     }
 
     /// The deposed leader hears of the new term.
-    pub fn resign(&mut self, partition: PartitionId) {
+    pub fn resign(&mut self, partition: RaftGroupId) {
         self.act(LeaderId::Deposed(partition), |leader, cx| leader.clone().resign(None, cx));
         self.leaders.remove(&LeaderId::Deposed(partition));
     }
@@ -186,7 +188,9 @@ impl Cluster {
                     self.outputs.push(ClusterOutput::Sent(Envelope { from, to, message }));
                 }
                 TxnAction::Refuse { caller, late } => {
-                    let reason = kore_model::NotAttempted::Unavailable { partition: Some(late) };
+                    let reason = kore_model::NotAttempted::Unavailable {
+                        partition: Some(late.first_partition()),
+                    };
                     self.outputs
                         .push(ClusterOutput::Replied(caller, Response::NotAttempted(reason)));
                 }
@@ -197,7 +201,7 @@ impl Cluster {
         }
     }
 
-    fn publish(&mut self, partition: PartitionId, output: &ApplyOutput) {
+    fn publish(&mut self, partition: RaftGroupId, output: &ApplyOutput) {
         if let ApplyOutput::Published { offset, event, .. } = output {
             self.outputs.push(ClusterOutput::Published(partition, *offset, event.clone()));
         }
@@ -216,8 +220,8 @@ impl Cluster {
     }
 }
 
-pub fn partitions() -> impl Iterator<Item = PartitionId> {
-    (0..PARTITIONS).map(PartitionId)
+pub fn partitions() -> impl Iterator<Item = RaftGroupId> {
+    (0..PARTITIONS).map(RaftGroupId)
 }
 
 fn apply(

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use kore_model::changes::FIRST_ID;
 use kore_model::{
-    Add, Append, Batch, Catalog, Condition, Event, Expect, Key, Offset, PartitionId, Retention,
+    Add, Append, Batch, Catalog, Condition, Event, Expect, Key, Offset, RaftGroupId, Retention,
     StreamId, StreamInfo, StreamPartition, TableId, Version,
 };
 use kore_partition::RowKey;
@@ -23,8 +23,14 @@ const WATCHED: TableId = TableId(FIRST_ID + 3);
 pub const STREAM: StreamId = StreamId(2);
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
-    let (first, retention) = (PartitionId(0), Retention::default());
-    let stream = StreamInfo { id: STREAM, first, partitions: PARTITIONS, retention, revision: 0 };
+    let (first, retention) = (RaftGroupId(0), Retention::default());
+    let stream = StreamInfo {
+        id: STREAM,
+        first: first.first_partition(),
+        partitions: PARTITIONS,
+        retention,
+        revision: 0,
+    };
     let tables = [("table".into(), TABLE), ("watched".into(), WATCHED)];
     let streams = [("stream".into(), stream)];
     Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(PARTITIONS) }
@@ -35,16 +41,18 @@ pub fn batch(text: &str) -> Result<Batch> {
 }
 
 /// The partition that a word ends in.
-pub fn partition_of(word: &str) -> Result<PartitionId> {
+pub fn partition_of(word: &str) -> Result<RaftGroupId> {
     let (_, partition) = word.split_once('@').ok_or(format!("`{word}` names no partition"))?;
-    Ok(PartitionId(partition.parse()?))
+    Ok(RaftGroupId(partition.parse()?))
 }
 
 /// The word, behind a number that takes it to its partition.
 pub fn routed(word: &str) -> Result<Bytes> {
     let partition = partition_of(word)?;
     let mut keys = (0..100).map(|number| Bytes::from(format!("{number}/{word}")));
-    Ok(keys.find(|key| CATALOG.partition_of_key(key) == partition).ok_or("no such partition")?)
+    Ok(keys
+        .find(|key| CATALOG.layout().group_of(CATALOG.partition_of_key(key)) == partition)
+        .ok_or("no such partition")?)
 }
 
 pub fn row_key(word: &str) -> Result<RowKey> {

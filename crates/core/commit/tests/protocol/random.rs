@@ -12,9 +12,9 @@ use bytes::Bytes;
 use kore_commit::{BatchPlan, Message};
 use kore_model::changes::{Change, ChangeKind};
 use kore_model::{
-    AbortReason, Batch, Collection, Condition, CopyDate, Expect, FinalOutcome, FoundState,
-    GeneratedId, Key, Mutation, NotAttempted, PRODUCERS, PartitionId, RequestId, Response,
-    StreamId, Timestamp, UnknownOutcome, Version, WriteResult, limits,
+    AbortReason, Batch, Collection, Condition, CopyDate, EventLogId, Expect, FinalOutcome,
+    FoundState, GeneratedId, Key, Layout, Mutation, NotAttempted, PRODUCERS, PartitionId,
+    RaftGroupId, RequestId, Response, Timestamp, UnknownOutcome, Version, WriteResult, limits,
 };
 use kore_partition::{
     AddLocking, ApplyOutput, CheckpointLoader, DecideResult, EntryBuilder, LocalRead, Partition,
@@ -73,7 +73,7 @@ struct Run {
     /// The values before the first batch, and after each that has committed.
     history: Vec<Values>,
     /// The call of each event, by partition.
-    events: BTreeMap<PartitionId, Vec<usize>>,
+    events: BTreeMap<RaftGroupId, Vec<usize>>,
     changes: BTreeMap<Bytes, Vec<Change>>,
 }
 
@@ -107,7 +107,7 @@ impl Run {
     }
 
     fn step(&mut self, step: usize) {
-        let at = PartitionId(self.rng.random_range(0..PARTITIONS));
+        let at = RaftGroupId(self.rng.random_range(0..PARTITIONS));
         // The cluster version is raised in the middle, and nodes hear of that one by one.
         let is_raised = self.rng.random_bool((2.0 * step as f64 / STEPS as f64).min(1.0));
         let escrow = if is_raised { AddLocking::Shared } else { AddLocking::Exclusive };
@@ -244,11 +244,13 @@ impl Run {
             batch = batch.put_with_ttl(key, vec![0; 30], Duration::from_millis(ttl));
         }
         batch.home = rng.random_bool(0.3).then(|| PartitionId(rng.random_range(0..PARTITIONS)));
-        let id_at = PartitionId(rng.random_range(0..PARTITIONS));
+        let id_at = RaftGroupId(rng.random_range(0..PARTITIONS));
         batch.with_id(match rng.random_bool(0.5) {
-            true => {
-                RequestId::Generated(GeneratedId::new(self.cluster.time(), id_at, number as u64))
-            }
+            true => RequestId::Generated(GeneratedId::new(
+                self.cluster.time(),
+                id_at.first_partition(),
+                number as u64,
+            )),
             false => {
                 let keep = if rng.random_bool(0.5) { BRIEF } else { Duration::from_secs(3600) };
                 RequestId::chosen(number.to_string().into(), keep)
@@ -259,7 +261,7 @@ impl Run {
     fn send(&mut self, call: usize, escrow: AddLocking, is_faulty: bool) {
         let Call { batch, date, .. } = &self.calls[call];
         let plan = BatchPlan::with_options(&CATALOG, batch, escrow, *date).unwrap();
-        let other = PartitionId(self.rng.random_range(0..PARTITIONS));
+        let other = RaftGroupId(self.rng.random_range(0..PARTITIONS));
         let to = if is_faulty && plan.can_be_coordinated_by(other) { other } else { plan.home() };
         let leader = if is_faulty { self.any_leader(to) } else { LeaderId::Leader(to) };
         let is_refused = is_faulty && to == plan.home() && self.rng.random_bool(0.05);
@@ -273,7 +275,7 @@ impl Run {
         self.cluster.submit(leader, call, plan, TIMEOUT);
     }
 
-    fn any_leader(&mut self, at: PartitionId) -> LeaderId {
+    fn any_leader(&mut self, at: RaftGroupId) -> LeaderId {
         let has_deposed = self.cluster.leaders.contains_key(&LeaderId::Deposed(at));
         match has_deposed && self.rng.random_bool(0.1) {
             true => LeaderId::Deposed(at),
@@ -281,13 +283,13 @@ impl Run {
         }
     }
 
-    fn commit(&mut self, at: PartitionId) {
+    fn commit(&mut self, at: RaftGroupId) {
         if let Some(command) = self.cluster.commit(at) {
             self.follow(at, &command);
         }
     }
 
-    fn elect(&mut self, at: PartitionId) {
+    fn elect(&mut self, at: RaftGroupId) {
         let tail = self.cluster.leader(at).tail.clone();
         let kept = self.rng.random_range(0..=tail.len());
         self.cluster.elect(at, kept);
@@ -297,7 +299,7 @@ impl Run {
     }
 
     /// Applies the command at the follower, and notes what it did.
-    fn follow(&mut self, at: PartitionId, command: &PartitionCommand) {
+    fn follow(&mut self, at: RaftGroupId, command: &PartitionCommand) {
         let now = self.cluster.time();
         let entry = EntryBuilder::new(command).finish(TimeBounds { earliest: now, latest: now });
         let (partition, mut outputs) = (&mut self.followers[at.0 as usize].partition, Vec::new());
@@ -311,11 +313,16 @@ impl Run {
                     },
                     PartitionCommand::Decide(decide),
                 ) => self.run_serially(self.copies[&decide.priority.arrived]),
-                (ApplyOutput::Published { stream: STREAM, event, .. }, _) => {
+                (
+                    ApplyOutput::Published {
+                        log: EventLogId { stream: STREAM, .. }, event, ..
+                    },
+                    _,
+                ) => {
                     let call = number(event.value.as_ref()) as usize;
                     self.events.entry(at).or_default().push(call);
                 }
-                (ApplyOutput::Published { stream: StreamId(_), event, .. }, _) => {
+                (ApplyOutput::Published { event, .. }, _) => {
                     let change = Change::parse(&event).unwrap();
                     self.changes.entry(change.key.clone()).or_default().push(change);
                 }
@@ -324,14 +331,14 @@ impl Run {
         }
     }
 
-    fn checkpoint(&mut self, at: PartitionId) {
+    fn checkpoint(&mut self, at: RaftGroupId) {
         let Follower { partition, blocks } = &mut self.followers[at.0 as usize];
         if self.rng.random_bool(0.1) {
             partition.start_full_checkpoint();
             blocks.clear();
         }
         blocks.extend(partition.checkpoint_slice(1 << self.rng.random_range(4..14)).blocks);
-        let mut loader = CheckpointLoader::new(at, ID_WINDOW);
+        let mut loader = CheckpointLoader::new(at, Layout::new(512, None), ID_WINDOW);
         blocks.iter().for_each(|block| loader.load(block).unwrap());
         if let Some(loaded) = loader.finish().filter(|_| self.rng.random_bool(0.5)) {
             *partition = loaded;

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, PartitionId};
+use kore_model::{Instant, NodeId, RaftGroupId};
 
 use super::view::PlannerView;
 use crate::{GroupId, PlacementChange};
@@ -42,7 +42,7 @@ const TRANSFERS_TO_ONE_MAX: usize = 16;
 pub(super) struct LeaderBalancer {
     measured: Option<Instant>,
     /// Each replica's count of requests at the last poll.
-    counts: BTreeMap<(PartitionId, NodeId), u64>,
+    counts: BTreeMap<(RaftGroupId, NodeId), u64>,
     /// Requests a second, by partition.
     rates: Vec<f64>,
     uneven_since: Option<Instant>,
@@ -56,8 +56,8 @@ impl LeaderBalancer {
     pub fn measure(&mut self, now: Instant, view: &PlannerView) {
         let span = self.measured.replace(now).map_or(0.0, |last| (now - last).as_secs_f64());
         let earlier = std::mem::take(&mut self.counts);
-        self.rates.resize(view.map.partitions.len(), 0.0);
-        for (partition, rate) in (0..).map(PartitionId).zip(&mut self.rates) {
+        self.rates.resize(view.map.placements.len(), 0.0);
+        for (partition, rate) in (0..).map(RaftGroupId).zip(&mut self.rates) {
             let mut served = 0;
             for node in view.placement(partition.into()).holders() {
                 let Some(report) = view.report(node, partition.into()) else { continue };
@@ -100,7 +100,7 @@ impl LeaderBalancer {
     fn follow_takeovers(&self, view: &PlannerView) -> Vec<PlacementChange> {
         let mean = self.rates.iter().sum::<f64>() / view.available.len().max(1) as f64;
         let follow = |(partition, &rate): (u32, &f64)| {
-            let group = PartitionId(partition).into();
+            let group = RaftGroupId(partition).into();
             let preferred = view.placement(group).replicas[0];
             let is_hot = rate > IDLE_RATE.max(mean / 2.0);
             if !(view.is_demoted(preferred) || (is_hot && view.is_silent(preferred))) {
@@ -122,7 +122,7 @@ impl LeaderBalancer {
         let may_lead = view.available.iter().filter(|&&node| !view.is_demoted(node));
         let mut loads: BTreeMap<_, _> = may_lead.map(|&it| (it, 0.0)).collect();
         let (mut weighed, mut total) = (Vec::new(), 0.0);
-        for (partition, &rate) in (0..).map(PartitionId).zip(&self.rates) {
+        for (partition, &rate) in (0..).map(RaftGroupId).zip(&self.rates) {
             let (group, weight) = (partition.into(), rate + idle);
             let replicas = &view.placement(group).replicas;
             for &node in replicas {

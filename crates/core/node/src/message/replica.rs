@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{LogIndex, NodeId, Offset, StreamId, Term};
+use kore_model::{EventLogId, LogIndex, NodeId, Offset, Term};
 use kore_partition::EpochStart;
 use kore_time::FollowerTime;
 use raft::eraftpb::{self, Entry, MessageType};
@@ -100,7 +100,7 @@ pub(crate) struct StateSummary {
     pub term: u64,
     pub applied: LogId,
     pub bytes: usize,
-    pub start_offsets: Vec<(StreamId, Offset)>,
+    pub start_offsets: Vec<(EventLogId, Offset)>,
 }
 
 /// One of the library's messages, with what Kore adds to it.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kore_control::{ClusterMap, MetadataProposal};
-use kore_model::{Instant, PartitionId, Resource};
+use kore_model::{Instant, RaftGroupId, Resource};
 use kore_time::ClockReport;
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ pub(crate) struct Pressure {
     pub is_at_disk_limit: bool,
     /// The partitions that must not grow while this node is short of disk, whatever room their other
     /// replicas have. It keeps their checkpoint files for a peer, or they have no quorum without it.
-    pub full_partitions: BTreeSet<PartitionId>,
+    pub full_partitions: BTreeSet<RaftGroupId>,
 }
 
 /// Consecutive changes to the map, of which the first applies to the version `after`.

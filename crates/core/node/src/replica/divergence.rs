@@ -156,7 +156,7 @@ impl RaftGroup {
     /// gap. They get no more entries, but may have the only copies of old events.
     pub(super) fn send_history(&self, cx: &mut Context) {
         let (history, membership) = (&self.raft.store().term_history, self.membership());
-        if self.group.partition().is_none() || history.gaps().is_empty() {
+        if self.group.data_group().is_none() || history.gaps().is_empty() {
             return;
         }
         let is_member =

@@ -161,7 +161,7 @@ impl RaftGroup {
     /// sync, because the library must apply it in step with its log.
     pub(super) fn apply_limit(&self) -> u64 {
         let log = &self.raft.raft_log;
-        let may_run_ahead = self.group.partition().is_some()
+        let may_run_ahead = self.group.data_group().is_some()
             && self.is_leader()
             && !self.raft.has_pending_conf()
             && !self.applies_only_synced;

@@ -152,7 +152,7 @@ impl RaftGroup {
         time: Option<FollowerTime>,
         cx: &Context,
     ) {
-        let clocks = self.group.partition().and(cx.state.clock);
+        let clocks = self.group.data_group().and(cx.state.clock);
         let (began, now) = (self.read_index.began, cx.now.instant);
         if clocks.is_some_and(|it| it.may_lag(time, began, now)) {
             return;

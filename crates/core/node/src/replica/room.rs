@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use kore_model::{LogIndex, NodeId, Offset, StreamId};
+use kore_model::{EventLogId, LogIndex, NodeId, Offset};
 use raft::eraftpb::{self, MessageType};
 
 use super::election::CHECK_TICKS;
@@ -65,7 +65,7 @@ impl RaftGroup {
         let is_led = self.leader().is_some() && !self.is_leader();
         if (cx.state.limits.is_at_disk_limit || cx.state.limits.is_disk_full)
             && self.is_needed
-            && let Some(partition) = self.group.partition().filter(|_| is_led)
+            && let Some(partition) = self.group.data_group().filter(|_| is_led)
         {
             let until = cx.now.instant + NEEDED_TTL;
             cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, until));
@@ -90,7 +90,7 @@ impl RaftGroup {
         };
         if !cx.state.limits.is_at_disk_limit && cx.state.limits.memory.room(0) > 0 {
             Room::BelowLimits
-        } else if self.group.partition().is_some() && is_held() {
+        } else if self.group.data_group().is_some() && is_held() {
             Room::Held
         } else {
             Room::PastLimit
@@ -142,7 +142,7 @@ impl RaftGroup {
     /// it every Raft tick.
     pub fn send_summaries(
         &self,
-        start_offsets: impl Iterator<Item = (StreamId, Offset)>,
+        start_offsets: impl Iterator<Item = (EventLogId, Offset)>,
         cx: &mut Context,
     ) {
         if self.established_term().is_none() || !self.election.ticks.is_multiple_of(CHECK_TICKS) {

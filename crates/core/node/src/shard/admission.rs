@@ -154,8 +154,8 @@ impl AdmissionQueue {
 
     fn is_unblocked(&self, key: QueueKey, replicas: &ReplicaTable, cx: &Context) -> bool {
         let now = cx.now.instant;
-        let is_window_open =
-            || replicas.get(key.partition).is_none_or(|it| it.has_room_for_batch(now));
+        let group = cx.state.map.layout().group_of(key.partition);
+        let is_window_open = || replicas.get(group).is_none_or(|it| it.has_room_for_batch(now));
         if !key.is_read {
             return cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX && is_window_open();
         }

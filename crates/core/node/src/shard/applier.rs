@@ -9,9 +9,9 @@
 //! new epoch can also commit older entries that the lost history had overwritten, so the store is
 //! truncated before those too (`journal/trust-disk.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use kore_model::{EventsChange, LogIndex, NO_EPOCH, Offset, StreamId, Term};
+use kore_model::{EndOffsets, EventLogId, EventsChange, LogIndex, NO_EPOCH, Term};
 use kore_partition::{ApplyOutput, Partition, epoch, first_term};
 
 use super::entry;
@@ -124,15 +124,12 @@ impl Applier {
     pub fn adopt_epoch(
         &mut self,
         term: Term,
-        shared: Option<&BTreeMap<StreamId, Offset>>,
+        shared: Option<&EndOffsets>,
         effects: &mut Vec<Effect>,
     ) {
         if self.adopted.replace(term) != Some(term) && epoch(term) > epoch(self.partition.term()) {
-            match shared.cloned() {
-                Some(ends) => effects.push(Effect::Events(EventsChange::KeepShared {
-                    partition: self.partition.id(),
-                    ends,
-                })),
+            match shared {
+                Some(ends) => self.keep_shared_events(ends, effects),
                 None => self.truncate_events(effects),
             }
             self.announce_epoch(term, effects);
@@ -181,16 +178,14 @@ impl Applier {
 
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
-        let next_offsets = partition.next_offsets().clone();
-        effects.push(Effect::Events(EventsChange::Ages {
-            partition: partition.id(),
-            ages: partition.event_ages().clone(),
+        effects.extend(entry::event_ages(&partition, partition.event_ages()));
+        let offsets = partition.layout().split_offsets(partition.id(), partition.next_offsets());
+        effects.extend(offsets.map(|(partition, next_offsets)| {
+            Effect::Events(EventsChange::Resume { partition, next_offsets })
         }));
-        effects
-            .push(Effect::Events(EventsChange::Resume { partition: partition.id(), next_offsets }));
-        effects.extend(partition.start_offsets().map(|(stream, offset)| {
-            Effect::Events(EventsChange::DeleteBefore { stream, partition: partition.id(), offset })
-        }));
+        for (EventLogId { stream, partition }, offset) in partition.start_offsets() {
+            effects.push(Effect::Events(EventsChange::DeleteBefore { stream, partition, offset }));
+        }
         let fresh = Self { current_epoch: self.current_epoch, ..Self::new(partition) };
         let backlog = std::mem::replace(self, fresh).backlog;
         match self.former_gap() {
@@ -204,18 +199,21 @@ impl Applier {
 
     /// Marks the store as of no epoch, because its events are not those of the empty state.
     pub fn leave_epoch(&self, effects: &mut Vec<Effect>) {
-        effects.push(Effect::Events(EventsChange::Epoch {
-            partition: self.partition.id(),
-            epoch: NO_EPOCH,
-        }));
+        self.mark_events(NO_EPOCH, effects);
+    }
+
+    fn mark_events(&self, epoch: u64, effects: &mut Vec<Effect>) {
+        let partitions = self.partition.partitions();
+        effects.extend(
+            partitions.map(|partition| Effect::Events(EventsChange::Epoch { partition, epoch })),
+        );
     }
 
     /// Marks the store with the lowest term of the epoch. No peer fills a hole from it until
     /// [`Self::name_epoch`] has said at which term the epoch began.
     fn announce_epoch(&mut self, term: Term, effects: &mut Vec<Effect>) {
         self.is_epoch_unnamed = epoch(term) > 0;
-        let (partition, epoch) = (self.partition.id(), first_term(epoch(term)).0);
-        effects.push(Effect::Events(EventsChange::Epoch { partition, epoch }));
+        self.mark_events(first_term(epoch(term)).0, effects);
     }
 
     /// Marks the store with the first term of its epoch, if that has yet to be done and `first` knows
@@ -223,10 +221,7 @@ impl Applier {
     pub fn name_epoch(&mut self, first: impl FnOnce() -> Option<Term>, effects: &mut Vec<Effect>) {
         if let Some(Term(epoch)) = self.is_epoch_unnamed.then(first).flatten() {
             self.is_epoch_unnamed = false;
-            effects.push(Effect::Events(EventsChange::Epoch {
-                partition: self.partition.id(),
-                epoch,
-            }));
+            self.mark_events(epoch, effects);
         }
     }
 
@@ -244,9 +239,21 @@ impl Applier {
 
     /// Drops the stored events that the state has not published, and what retention knew of their ages.
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
-        let next_offsets = self.partition.next_offsets().clone();
-        let (partition, ages) = (self.partition.id(), self.partition.event_ages().clone());
-        effects.push(Effect::Events(EventsChange::Truncate { partition, next_offsets }));
-        effects.push(Effect::Events(EventsChange::Ages { partition, ages }));
+        let state = &self.partition;
+        let offsets = state.layout().split_offsets(state.id(), state.next_offsets());
+        effects.extend(offsets.map(|(partition, next_offsets)| {
+            Effect::Events(EventsChange::Truncate { partition, next_offsets })
+        }));
+        effects.extend(entry::event_ages(state, state.event_ages()));
+    }
+
+    /// Drops all the stored events but those before `ends`.
+    pub fn keep_shared_events(&self, ends: &EndOffsets, effects: &mut Vec<Effect>) {
+        let ends = self.partition.layout().split_offsets(self.partition.id(), ends);
+        effects.extend(
+            ends.map(|(partition, ends)| {
+                Effect::Events(EventsChange::KeepShared { partition, ends })
+            }),
+        );
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutId, Instant, LogIndex, PartitionId};
+use kore_model::{CutId, Instant, LogIndex, RaftGroupId};
 use kore_partition::{Partition, rare};
 use rand::Rng;
 
@@ -150,7 +150,7 @@ impl CheckpointScheduler {
 
     /// Keeps the file for a peer even near the disk limit. The node's pressure reports then have the
     /// partition's new data refused, so that the file stops growing.
-    pub fn keep_file_for_peer(&mut self, partition: PartitionId, cx: &mut Context) {
+    pub fn keep_file_for_peer(&mut self, partition: RaftGroupId, cx: &mut Context) {
         self.kept_until = cx.now.instant + PIN_DURATION;
         cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, self.kept_until));
     }

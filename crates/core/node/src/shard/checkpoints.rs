@@ -1,7 +1,7 @@
 //! A replica's work on checkpoints: writing its own, serving it to peers as a snapshot, and
 //! fetching and installing theirs. See `journal/catch-up.md`.
 
-use kore_model::{EventsChange, LogIndex, NodeId, Resource};
+use kore_model::{EventLogId, EventsChange, LogIndex, NodeId, Resource};
 use kore_partition::rare;
 
 use super::applier::Applier;
@@ -109,13 +109,14 @@ impl PartitionReplica {
             return;
         }
         let partition = &self.applier.partition;
-        for &(stream, start) in &summary.start_offsets {
+        for &(log, start) in &summary.start_offsets {
             // A later epoch may go on from our state, and give the offsets beyond it to other events.
-            let offset = start.min(partition.next_offset(stream));
-            if offset > partition.start_offset(stream).unwrap_or_default() {
+            let offset = start.min(partition.next_offset(log));
+            if offset > partition.start_offset(log).unwrap_or_default() {
+                let EventLogId { stream, partition } = log;
                 cx.effects.push(Effect::Events(EventsChange::DeleteBefore {
                     stream,
-                    partition: partition.id(),
+                    partition,
                     offset,
                 }));
             }

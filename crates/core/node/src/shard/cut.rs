@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutId, CutRequest, CutResponse, CutState, Instant, LogEnd, Offset, StreamId};
+use kore_model::{CutId, CutRequest, CutResponse, CutState, EndOffsets, Instant, LogEnd};
 use kore_partition::{EntryBuilder, Partition, PartitionCommand, epoch, first_term};
 
 use super::partition_replica::PartitionReplica;
@@ -32,7 +32,7 @@ pub(super) struct HeldCut {
     id: CutId,
     file_bytes: usize,
     delta: Vec<Bytes>,
-    next_offsets: Vec<(StreamId, Offset)>,
+    next_offsets: EndOffsets,
     pub expires: Instant,
 }
 
@@ -43,7 +43,7 @@ impl HeldCut {
             id,
             file_bytes,
             delta: partition.unsaved_blocks().into_iter().map(Bytes::from).collect(),
-            next_offsets: partition.next_offsets().iter().map(|(&id, &next)| (id, next)).collect(),
+            next_offsets: partition.next_offsets().clone(),
             expires: now + LEASE,
         }
     }

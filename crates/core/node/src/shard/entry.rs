@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kore_model::{EventsChange, Instant, Offset, PartitionId};
+use kore_model::{EventAges, EventLogId, EventsChange, Instant, Offset, PartitionId};
 use kore_partition::{
     ApplyOutput, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
 };
@@ -94,55 +94,73 @@ pub(super) fn apply(
     }
     let (mut earlier, mut change_bytes) = (effects.len(), 0);
     Ok(partition.apply(entry.term(), &entry.payload, |output, partition| {
-        if let ApplyOutput::Published { stream, event, .. } = &output
-            && stream.changed_table().is_some()
+        if let ApplyOutput::Published { log, event, .. } = &output
+            && log.stream.changed_table().is_some()
         {
             if change_bytes >= CHANGES_BYTES {
                 (earlier, change_bytes) = (effects.len(), 0);
             }
             change_bytes += event.size();
         }
-        if let Some(other) = publish(output, partition.id(), effects, earlier) {
+        if let Some(other) = publish(output, partition, effects, earlier) {
             observe(other, partition);
         }
     })?)
 }
 
-/// Merges consecutive events of one stream into one effect, but not into the first `earlier`
-/// effects, which are closed. Returns an output of any other kind.
+/// Merges a partition's consecutive events of one stream into one effect, but not into the first
+/// `earlier` effects, which are closed. Returns an output of any other kind.
 fn publish(
     output: ApplyOutput,
-    partition: PartitionId,
+    state: &Partition,
     effects: &mut Vec<Effect>,
     earlier: usize,
 ) -> Option<ApplyOutput> {
-    match (output, effects[earlier..].last_mut()) {
-        (
-            ApplyOutput::Published { stream, offset, event, .. },
-            Some(Effect::Events(EventsChange::Publish { stream: last, first, events, .. })),
-        ) if stream == *last => {
-            assert_eq!(offset, Offset(first.0 + events.len() as u64), "offsets have no gaps");
-            events.push(event);
+    match output {
+        ApplyOutput::Published { log, offset, time, event } => {
+            let EventLogId { stream, partition } = log;
+            match effects[earlier..].iter_mut().rfind(|it| !is_for_other_partition(it, partition)) {
+                Some(Effect::Events(EventsChange::Publish {
+                    stream: last, first, events, ..
+                })) if stream == *last => {
+                    assert_eq!(
+                        offset,
+                        Offset(first.0 + events.len() as u64),
+                        "offsets have no gaps"
+                    );
+                    events.push(event);
+                }
+                _ => {
+                    let (first, events) = (offset, vec![event]);
+                    effects.push(Effect::Events(EventsChange::Publish {
+                        stream,
+                        partition,
+                        first,
+                        time,
+                        events,
+                    }));
+                }
+            }
         }
-        (ApplyOutput::Published { stream, offset: first, time, event }, _) => {
-            effects.push(Effect::Events(EventsChange::Publish {
-                stream,
-                partition,
-                first,
-                time,
-                events: vec![event],
-            }));
-        }
-        (ApplyOutput::Unpublished { stream }, _) => {
+        ApplyOutput::Unpublished { log: EventLogId { stream, partition } } => {
             effects.push(Effect::Events(EventsChange::Unpublish { stream, partition }))
         }
-        (ApplyOutput::DeletedBefore { stream, offset }, _) => {
+        ApplyOutput::DeletedBefore { log: EventLogId { stream, partition }, offset } => {
             effects.push(Effect::Events(EventsChange::DeleteBefore { stream, partition, offset }))
         }
-        (ApplyOutput::EventsAged(ages), _) => {
-            effects.push(Effect::Events(EventsChange::Ages { partition, ages }))
-        }
-        (other, _) => return Some(other),
+        ApplyOutput::EventsAged(ages) => effects.extend(event_ages(state, &ages)),
+        other => return Some(other),
     }
     None
+}
+
+fn is_for_other_partition(effect: &Effect, ours: PartitionId) -> bool {
+    matches!(*effect, Effect::Events(EventsChange::Publish { partition, .. }) if partition != ours)
+}
+
+/// Gives these ages to each of the group's partitions, whose events all have their dates from one log.
+pub(super) fn event_ages(state: &Partition, ages: &EventAges) -> impl Iterator<Item = Effect> {
+    state
+        .partitions()
+        .map(|partition| Effect::Events(EventsChange::Ages { partition, ages: ages.clone() }))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_model::{Instant, Invalid, NodeId, NotAttempted, RaftGroupId, Response, Term};
 use kore_partition::{
     ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
 };
@@ -104,8 +104,7 @@ impl LeaderState {
                     let lookup = plan.lookup();
                     self.coordinate(Requester::Batch(caller), lookup, deadline, partition, cx);
                 } else {
-                    let home = Some(plan.home());
-                    cx.refuse(caller, NotAttempted::NotLeader { partition: home, leader: None });
+                    cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
                 }
             }
             JobBody::Batch(plan) => match cx
@@ -120,8 +119,7 @@ impl LeaderState {
             {
                 // A retry adds nothing, and must get its outcome. Only home looks that up.
                 Some(_) if plan.home() != partition.id() => {
-                    let home = Some(plan.home());
-                    cx.refuse(caller, NotAttempted::NotLeader { partition: home, leader: None });
+                    cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
                 }
                 Some(refusal) => match plan.refused(refusal.clone()) {
                     Some(plan) => {
@@ -179,7 +177,7 @@ impl LeaderState {
 
     pub fn receive(
         &mut self,
-        from: PartitionId,
+        from: RaftGroupId,
         message: Message,
         reads: &mut ReadBudget,
         partition: &Partition,
@@ -208,7 +206,7 @@ impl LeaderState {
     /// Returns whether there are now actions to run.
     pub fn on_leaders_changed(
         &mut self,
-        new_leaders: &BTreeSet<PartitionId>,
+        new_leaders: &BTreeSet<RaftGroupId>,
         partition: &Partition,
         now: Instant,
     ) -> bool {
@@ -252,9 +250,9 @@ impl LeaderState {
         if self.reads.is_waiting() {
             self.reads.refuse_doubtful(partition, self.time.read_time(partition, cx), cx);
         }
-        self.reads.refuse(now, &NotAttempted::Unavailable { partition: Some(partition.id()) }, cx);
+        self.reads.refuse(now, &NotAttempted::unavailable(partition.id()), cx);
         if self.hot_detector.is_due(now, cx.state.config.hot_batches_per_second) {
-            cx.effects.push(Effect::Hot(partition.id()));
+            cx.effects.push(Effect::Hot(partition.id().first_partition()));
         }
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
             let is_due = self.time.now(cx).is_some_and(|now| partition.has_expired(now.earliest));
@@ -370,7 +368,7 @@ impl LeaderState {
         for action in self.actions {
             run_action(action, id, self.numbering.settled, routes, cx);
         }
-        let refusal = NotAttempted::NotLeader { partition: Some(id), leader };
+        let refusal = NotAttempted::not_leader(id, leader);
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);
     }
 
@@ -395,7 +393,7 @@ impl LeaderState {
 
 fn run_action(
     action: TxnAction<Requester>,
-    from: PartitionId,
+    from: RaftGroupId,
     reservation: u64,
     routes: &mut LeaderRoutes,
     cx: &mut Context,
@@ -419,10 +417,7 @@ fn run_action(
         }
         TxnAction::Refuse { caller: Requester::Batch(caller) | Requester::Get(caller), late } => {
             let is_led = routes.is_led(late, cx.now.instant);
-            cx.refuse(
-                caller,
-                if is_led { BUSY } else { NotAttempted::Unavailable { partition: Some(late) } },
-            );
+            cx.refuse(caller, if is_led { BUSY } else { NotAttempted::unavailable(late) });
         }
         TxnAction::Reply { caller: Requester::Batch(caller), response } => {
             cx.reply(caller, response)
@@ -432,7 +427,7 @@ fn run_action(
                 Response::Final(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
                 Response::NotAttempted(refusal) => Response::NotAttempted(refusal),
                 // A get changes nothing, so its outcome is never unknown.
-                _ => Response::NotAttempted(NotAttempted::Unavailable { partition: Some(from) }),
+                _ => Response::NotAttempted(NotAttempted::unavailable(from)),
             };
             cx.reply(caller, response);
         }

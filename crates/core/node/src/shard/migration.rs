@@ -13,7 +13,7 @@
 
 use std::fmt;
 
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_partition::rare;
 
 use super::Shard;
@@ -47,7 +47,7 @@ impl Shard {
         let weight = |replica: &PartitionReplica| replica.load;
         let busiest =
             self.replicas.iter().max_by_key(|replica| weight(replica)).map(PartitionReplica::id);
-        let is_theirs = |id: PartitionId| WorkerId::of(id.into(), cx.state.config.shards) == to;
+        let is_theirs = |id: RaftGroupId| WorkerId::of(id.into(), cx.state.config.shards) == to;
         let chosen = (self.replicas.iter())
             .filter(|replica| {
                 is_theirs(replica.id()) || (is_overloaded && Some(replica.id()) != busiest)
@@ -132,7 +132,7 @@ mod tests {
         shard.finish(cx);
         let replica = shard
             .replicas
-            .remove(PartitionId(0), PartitionSlot::Elsewhere(to))
+            .remove(RaftGroupId(0), PartitionSlot::Elsewhere(to))
             .expect("it is hosted");
         let needed = replica.raft.needs_from();
         let migration = Migration::new(replica, cx);
@@ -162,7 +162,7 @@ mod tests {
         let mut shard = Shard::new(1, from, SHARDS);
         shard.follow_map(cx);
         shard.finish(cx);
-        let replica = shard.replicas.remove(PartitionId(0), PartitionSlot::Elsewhere(to));
+        let replica = shard.replicas.remove(RaftGroupId(0), PartitionSlot::Elsewhere(to));
         let migration = Migration::new(replica.expect("it is hosted"), cx);
 
         let (state, mut effects) = (&mut worker_state(to), Vec::new());
@@ -183,7 +183,7 @@ mod tests {
         shard.finish(cx);
         let replica = shard
             .replicas
-            .remove(PartitionId(0), PartitionSlot::Elsewhere(to))
+            .remove(RaftGroupId(0), PartitionSlot::Elsewhere(to))
             .expect("it is hosted");
         let migration = Migration::new(replica, cx);
 

@@ -49,7 +49,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kore_commit::ReadBudget;
 use kore_control::GroupId;
-use kore_model::{CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_model::{
+    CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
+};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
@@ -78,14 +80,14 @@ use crate::{Corrupt, Effect, Envelope, Input, Job, WalPosition, WorkerId, Worker
 pub(crate) struct Shard {
     replicas: ReplicaTable,
     /// The partitions that have left for another shard, which has yet to confirm their arrival.
-    migrating: BTreeMap<PartitionId, MigratingReplica>,
+    migrating: BTreeMap<RaftGroupId, MigratingReplica>,
     /// The partitions that were recovered from the disk, and wait for a map that says whether they
     /// are ours.
-    recovered: BTreeMap<PartitionId, RecoveredPartition>,
+    recovered: BTreeMap<RaftGroupId, RecoveredPartition>,
     /// The partitions that were discarded while a checkpoint write was still under way.
-    closing: BTreeSet<PartitionId>,
+    closing: BTreeSet<RaftGroupId>,
     /// The partitions that we learned in this iteration to have new leaders.
-    new_leaders: BTreeSet<PartitionId>,
+    new_leaders: BTreeSet<RaftGroupId>,
     admission: AdmissionQueue,
     in_flight: InFlightBudget,
     routes: LeaderRoutes,
@@ -121,8 +123,9 @@ struct RecoveredPartition {
 }
 
 impl RecoveredPartition {
-    fn empty(id: PartitionId, state: &WorkerState) -> Self {
-        let applier = Applier::new(Partition::new(id, state.map.settings.id_window));
+    fn empty(id: RaftGroupId, state: &WorkerState) -> Self {
+        let applier =
+            Applier::new(Partition::new(id, state.map.layout(), state.map.settings.id_window));
         Self {
             applier,
             log: LogStorage::default(),
@@ -140,12 +143,13 @@ impl Shard {
 
     pub fn load(
         &mut self,
-        id: PartitionId,
+        id: RaftGroupId,
         blocks: impl Iterator<Item = Bytes>,
         state: &WorkerState,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
-        let (mut loader, mut bytes) = (CheckpointLoader::new(id, state.map.settings.id_window), 0);
+        let (mut loader, mut bytes) =
+            (CheckpointLoader::new(id, state.map.layout(), state.map.settings.id_window), 0);
         for block in blocks {
             loader.load(&block)?;
             bytes += block.len();
@@ -167,7 +171,7 @@ impl Shard {
         state: &WorkerState,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
-        let id = group.partition().expect("a shard replays only partitions");
+        let id = group.data_group().expect("a shard replays only partitions");
         let recovered =
             self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
         if matches!(record, WalRecord::Discard) {
@@ -175,7 +179,7 @@ impl Shard {
             return Ok(());
         }
         if let WalRecord::Diverged(gap) = record {
-            let empty = Partition::new(id, state.map.settings.id_window);
+            let empty = Partition::new(id, state.map.layout(), state.map.settings.id_window);
             if recovered.applier.reset_if_diverged(gap, empty, effects) {
                 (recovered.checkpoint, recovered.skipped) = (None, None);
             }
@@ -198,7 +202,7 @@ impl Shard {
         holes: usize,
         state: &WorkerState,
     ) {
-        let id = group.partition().expect("a shard salvages only partitions");
+        let id = group.data_group().expect("a shard salvages only partitions");
         let recovered =
             self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
         recovered.salvage.add(record, holes);
@@ -216,7 +220,7 @@ impl Shard {
         match input {
             Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => {
-                let id = job.group().partition().expect("a shard's jobs are for partitions");
+                let id = job.group().data_group().expect("a shard's jobs are for partitions");
                 if let JobBody::Term = job.body {
                     let report =
                         self.replicas.get(id).and_then(|replica| replica.raft.report_term(cx));
@@ -225,9 +229,7 @@ impl Shard {
                     let report = report.filter(|_| !cx.state.health.slow_nodes.contains(&cx.id()));
                     return match report {
                         Some(report) => cx.reply(caller, Response::Term(report.into())),
-                        None => {
-                            cx.refuse(caller, NotAttempted::Unavailable { partition: Some(id) })
-                        }
+                        None => cx.refuse(caller, NotAttempted::unavailable(id)),
                     };
                 }
                 // This skips the queue too, because writes are paused until it is answered.
@@ -247,12 +249,12 @@ impl Shard {
                 // A follower's job skips the queue, so that the client is redirected at once.
                 let leads = self.replicas.get(id).is_some_and(|replica| replica.raft.is_leader());
                 let due = if leads {
-                    self.admission.offer(id, request, &self.replicas, cx)
+                    self.admission.offer(job.partition, request, &self.replicas, cx)
                 } else {
                     Some(request)
                 };
                 if let Some(request) = due {
-                    self.start(id, request, cx);
+                    self.start(job.partition, request, cx);
                 }
             }
             Input::Peer { from, envelope } => self.receive(from, envelope, cx),
@@ -329,8 +331,8 @@ impl Shard {
         if self.is_halted {
             return;
         }
-        while let Some((id, request)) = self.admission.pop_next(&self.replicas, cx) {
-            self.start(id, request, cx);
+        while let Some((partition, request)) = self.admission.pop_next(&self.replicas, cx) {
+            self.start(partition, request, cx);
         }
         if !self.new_leaders.is_empty() {
             let new_leaders = std::mem::take(&mut self.new_leaders);
@@ -365,10 +367,12 @@ impl Shard {
     }
 
     /// Starts a job that has left the admission queue, or has skipped it.
-    fn start(&mut self, id: PartitionId, request: QueuedRequest, cx: &mut Context) {
+    fn start(&mut self, partition: PartitionId, request: QueuedRequest, cx: &mut Context) {
+        let layout = cx.state.map.layout();
+        let id = layout.group_of(partition);
         let QueuedRequest { caller, mut body, deadline } = request;
         if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
-            let job = Job { group: id.into(), body, is_from_coordinator: false };
+            let job = Job::for_partition(layout, partition, body);
             return cx.forward(to, Input::Job { caller, job, deadline });
         }
         let budget = cx.state.config.queued_bytes;
@@ -382,7 +386,7 @@ impl Shard {
         }
         let Some(replica) = self.replicas.mark_ready(id) else {
             let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
-            return cx.refuse(caller, NotAttempted::NotLeader { partition: Some(id), leader });
+            return cx.refuse(caller, NotAttempted::not_leader(id, leader));
         };
         replica.admit(LeaderInput::Job { caller, body, deadline }, cx);
     }
@@ -394,7 +398,7 @@ impl Shard {
                 self.count_reads(cx);
             }
         }
-        if let (PeerMessage::Elected { term }, Some(partition)) = (&body, group.partition())
+        if let (PeerMessage::Elected { term }, Some(partition)) = (&body, group.data_group())
             && !cx.holds(group)
         {
             cx.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
@@ -402,14 +406,14 @@ impl Shard {
         }
         // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
         if let PeerMessage::Replica(message::Message::ReadIndex(request)) = body {
-            let replica = group.partition().and_then(|id| self.replicas.get(id));
+            let replica = group.data_group().and_then(|id| self.replicas.get(id));
             if let Some(replica) = replica {
                 replica.raft.answer_read_index(from, request, cx);
             }
             return;
         }
-        let Some(replica) = group.partition().and_then(|id| self.replicas.mark_ready(id)) else {
-            let is_kept = group.partition().is_some_and(|id| self.recovered.contains_key(&id));
+        let Some(replica) = group.data_group().and_then(|id| self.replicas.mark_ready(id)) else {
+            let is_kept = group.data_group().is_some_and(|id| self.recovered.contains_key(&id));
             if let PeerMessage::Replica(message::Message::RecoveryRequest(_)) = body
                 && !(is_kept || cx.holds(group))
             {
@@ -569,13 +573,13 @@ impl Shard {
 
     /// Opens and discards replicas to match the cluster map.
     fn follow_map(&mut self, cx: &mut Context) {
-        for id in 0..cx.state.map.partitions.len() as u32 {
-            self.open_or_discard(PartitionId(id), cx);
+        for id in 0..cx.state.map.placements.len() as u32 {
+            self.open_or_discard(RaftGroupId(id), cx);
         }
     }
 
     /// Opens the partition if it has come to this node, and discards it if it has left.
-    fn open_or_discard(&mut self, id: PartitionId, cx: &mut Context) {
+    fn open_or_discard(&mut self, id: RaftGroupId, cx: &mut Context) {
         let recovered = self.recovered.remove(&id);
         match (cx.holds(id.into()), self.replicas.slot(id)) {
             (_, PartitionSlot::Elsewhere(_)) | (true, PartitionSlot::Present(_)) => {}
@@ -597,7 +601,7 @@ impl Shard {
         }
     }
 
-    fn discard(&mut self, id: PartitionId, cx: &mut Context) {
+    fn discard(&mut self, id: RaftGroupId, cx: &mut Context) {
         rare!("a replica was discarded");
         if let Some(replica) = self.replicas.remove(id, PartitionSlot::Vacant) {
             if replica.checkpoints.is_busy() {
@@ -606,14 +610,14 @@ impl Shard {
             replica.close(&mut self.routes, cx);
         }
         cx.state.wal.append(id.into(), &WalRecord::Discard);
-        cx.effects.extend(Effect::discard(id));
+        cx.effects.extend(Effect::discard(id, cx.state.map.layout()));
         cx.send_to_shards(&LocalMessage::Leaderless(id));
         cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: Term(0) });
     }
 
     /// Acts on the group's replica, if this shard has one, and marks it as ready.
     fn with_replica(&mut self, group: GroupId, act: impl FnOnce(&mut PartitionReplica)) {
-        if let Some(replica) = group.partition().and_then(|id| self.replicas.mark_ready(id)) {
+        if let Some(replica) = group.data_group().and_then(|id| self.replicas.mark_ready(id)) {
             act(replica);
         }
     }

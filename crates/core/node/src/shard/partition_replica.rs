@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads};
-use kore_model::{EventsChange, Instant, LogIndex, NodeId, NotAttempted, PartitionId};
+use kore_model::{EventsChange, Instant, LogIndex, NodeId, NotAttempted, RaftGroupId};
 use kore_partition::{ApplyOutput, Partition, TimeBounds};
 
 use super::RecoveredPartition;
@@ -107,7 +107,7 @@ impl PartitionReplica {
         }
     }
 
-    pub fn id(&self) -> PartitionId {
+    pub fn id(&self) -> RaftGroupId {
         self.applier.partition.id()
     }
 
@@ -232,7 +232,7 @@ impl PartitionReplica {
                 leader_state.submit(caller, body, deadline, &self.applier.partition, cx);
             }
             (LeaderInput::Txn(txn), Some(leader_state), _)
-                if !self.scanner.holds_back(&txn.message, now) =>
+                if !self.scanner.holds_back(&txn.message, cx) =>
             {
                 let reads = &mut cx.state.read_budget;
                 leader_state.receive(txn.from, txn.message, reads, &self.applier.partition, now);
@@ -241,7 +241,7 @@ impl PartitionReplica {
                 if !self.raft.is_leader() && !self.raft.is_candidate() =>
             {
                 let leader = leader.or(self.raft.transferee());
-                cx.refuse(caller, NotAttempted::NotLeader { partition: Some(id), leader });
+                cx.refuse(caller, NotAttempted::not_leader(id, leader));
             }
             (LeaderInput::Txn(txn), _, Some(leader)) => {
                 if !txn.relayed {
@@ -259,7 +259,7 @@ impl PartitionReplica {
     fn refusal_of_held(&self, cx: &Context) -> NotAttempted {
         match cx.state.clock {
             Some(_) => BUSY,
-            None => NotAttempted::Unavailable { partition: Some(self.id()) },
+            None => NotAttempted::unavailable(self.id()),
         }
     }
 
@@ -282,7 +282,7 @@ impl PartitionReplica {
     /// may now have work for [`Self::process_ready`].
     pub fn on_leaders_changed(
         &mut self,
-        new_leaders: &BTreeSet<PartitionId>,
+        new_leaders: &BTreeSet<RaftGroupId>,
         now: Instant,
     ) -> bool {
         self.leader_state
@@ -352,11 +352,11 @@ impl PartitionReplica {
                             return;
                         }
                         self.checkpoints.hold_cut(id, partition, now);
-                        let next_offsets = partition.next_offsets().clone();
-                        cut = Some(Effect::Events(EventsChange::Cut {
-                            id,
-                            partition: partition.id(),
-                            next_offsets,
+                        let ends = partition
+                            .layout()
+                            .split_offsets(partition.id(), partition.next_offsets());
+                        cut = Some(ends.map(move |(partition, next_offsets)| {
+                            Effect::Events(EventsChange::Cut { id, partition, next_offsets })
                         }));
                     } else if let ApplyOutput::Snapshot(command) = output {
                         snapshot = Some(command);
@@ -365,7 +365,7 @@ impl PartitionReplica {
                     }
                 };
                 self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
-                cx.effects.extend(cut);
+                cx.effects.extend(cut.into_iter().flatten());
                 if let Some(command) = snapshot {
                     self.on_snapshot_command(&command, cx);
                 }
@@ -434,7 +434,8 @@ impl PartitionReplica {
         self.own_file_read = None;
         self.is_writing_empty_checkpoint = !self.is_writing_empty_checkpoint;
         if self.is_writing_empty_checkpoint {
-            let empty = Partition::new(self.id(), cx.state.map.settings.id_window);
+            let empty =
+                Partition::new(self.id(), cx.state.map.layout(), cx.state.map.settings.id_window);
             let gap = self.raft.divergence().expect("only a replica that has diverged starts over");
             self.applier.start_over(gap, empty);
             self.applier.leave_epoch(cx.effects);
@@ -443,7 +444,7 @@ impl PartitionReplica {
         }
         self.raft.discard_diverged(LogIndex(0), cx);
         if self.applier.former_gap().is_none() {
-            cx.effects.extend(Effect::discard(self.id()));
+            cx.effects.extend(Effect::discard(self.id(), cx.state.map.layout()));
         }
         true
     }
@@ -498,7 +499,7 @@ mod tests {
     #[test]
     fn a_backlog_that_has_outlived_its_log_holds_no_entry_back() {
         let state = &mut worker_state(WorkerId(1));
-        let mut recovered = RecoveredPartition::empty(PartitionId(0), state);
+        let mut recovered = RecoveredPartition::empty(RaftGroupId(0), state);
         let data = vec![0; state.config.backlog_bytes + 1].into();
         let entry = Entry { term: 1, index: 5, data, ..Entry::default() }.into();
         recovered.applier.apply(&entry, &mut Vec::new(), |_, _| {}).unwrap();

@@ -145,14 +145,12 @@ impl ReadQueue {
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
             let lookup = match query {
                 ReadQuery::Row(key) => partition.get(key, *began, time).map(Response::Row),
-                ReadQuery::EndOffset(stream) => {
-                    partition.end_offset(*stream, *began).map(Response::Offset)
+                ReadQuery::EndOffset(log) => {
+                    partition.end_offset(*log, *began).map(Response::Offset)
                 }
-                ReadQuery::PublishedEnd(stream) => {
-                    partition.published_end(*stream).map(Response::Offset)
-                }
-                ReadQuery::StartOffset(stream) => {
-                    let start = partition.start_offset(*stream).unwrap_or_default();
+                ReadQuery::PublishedEnd(log) => partition.published_end(*log).map(Response::Offset),
+                ReadQuery::StartOffset(log) => {
+                    let start = partition.start_offset(*log).unwrap_or_default();
                     LocalRead::Found(Response::Offset(start))
                 }
                 ReadQuery::Outcome(id) => partition.outcome(*id, *began).map(inspection),
@@ -169,7 +167,7 @@ impl ReadQueue {
                     rare!("a get met pending adds or an expired row, and locked");
                     locking.push((
                         *caller,
-                        BatchPlan::read(partition.id(), key.clone()),
+                        BatchPlan::read(partition.layout(), key.clone()),
                         *deadline,
                     ));
                 }
@@ -200,7 +198,8 @@ impl ReadQueue {
         let is_doubtful =
             |it: &mut PendingScan| it.read.deadline <= now && it.waits_for_doubt(partition);
         for read in gets.chain(self.scans.extract_if(.., is_doubtful).map(|it| it.read)) {
-            cx.refuse(read.caller, NotAttempted::ClocksInDoubt { partition: partition.id() });
+            let partition = partition.id().first_partition();
+            cx.refuse(read.caller, NotAttempted::ClocksInDoubt { partition });
         }
     }
 

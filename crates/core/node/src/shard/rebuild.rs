@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use kore_control::RebuildOrder;
-use kore_model::{LogIndex, PartitionId, UnsettledPart};
+use kore_model::{LogIndex, RaftGroupId, UnsettledPart};
 
 use super::partition_replica::PartitionReplica;
 use crate::context::Context;
@@ -51,7 +51,7 @@ impl PartitionReplica {
 
     /// Our parts of the batches that depend on the `rebuilt` partitions. If ours is one of those,
     /// that is known only once it has been rebuilt here.
-    pub fn unsettled(&self, rebuilt: &BTreeSet<PartitionId>) -> Vec<UnsettledPart> {
+    pub fn unsettled(&self, rebuilt: &BTreeSet<RaftGroupId>) -> Vec<UnsettledPart> {
         match &self.rebuild {
             _ if !rebuilt.contains(&self.id()) => {
                 self.applier.partition.unsettled(|partition| rebuilt.contains(&partition))

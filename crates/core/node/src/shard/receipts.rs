@@ -6,7 +6,7 @@
 //! Deletes that free as much as they store are never refused, and outcomes expire by themselves.
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, PartitionId, Resource};
+use kore_model::{Instant, RaftGroupId, Resource};
 use kore_partition::Partition;
 
 use crate::context::Context;
@@ -41,7 +41,7 @@ impl ReceiptAllowance {
             self.0 = None;
             return true;
         }
-        let is_short = |at: &PartitionId| {
+        let is_short = |at: &RaftGroupId| {
             cx.limiting_node((*at).into()).is_some_and(|(_, resource)| resource == Resource::Memory)
         };
         self.0.take_if(|it| it.away_until <= cx.now.instant && !is_short(&partition.id()));
@@ -76,6 +76,6 @@ impl ReceiptAllowance {
 /// A node's replicas together get as much as its queues do, which is a 32nd of its memory limit.
 fn allowance(cx: &Context) -> usize {
     let (config, map) = (&cx.state.config, &cx.state.map);
-    let replicas = map.partitions.len() * map.settings.replicas as usize / map.ring.len().max(1);
+    let replicas = map.placements.len() * map.settings.replicas as usize / map.ring.len().max(1);
     ALLOWANCE_MIN.max(config.queued_bytes * config.shards / replicas.max(1))
 }

@@ -3,7 +3,7 @@
 //! Each partition belongs to one shard at a time. Every other shard remembers a shard that the
 //! partition went to, so an input that is forwarded from each to the next reaches it.
 
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 
 use super::partition_replica::PartitionReplica;
 use crate::WorkerId;
@@ -15,7 +15,7 @@ pub(super) struct ReplicaTable {
     slots: Vec<PartitionSlot>,
     replicas: Vec<Box<PartitionReplica>>,
     /// The partitions that have been marked as ready in this iteration.
-    ready: Vec<PartitionId>,
+    ready: Vec<RaftGroupId>,
 }
 
 /// Where a partition is, as far as one shard knows.
@@ -31,18 +31,18 @@ pub(super) enum PartitionSlot {
 
 impl ReplicaTable {
     pub fn new(partitions: u32, worker: WorkerId, shards: usize) -> Self {
-        let slot = |id| match WorkerId::of(PartitionId(id).into(), shards) {
+        let slot = |id| match WorkerId::of(RaftGroupId(id).into(), shards) {
             owner if owner == worker => PartitionSlot::Vacant,
             owner => PartitionSlot::Elsewhere(owner),
         };
         Self { slots: (0..partitions).map(slot).collect(), ..Self::default() }
     }
 
-    pub fn slot(&self, id: PartitionId) -> PartitionSlot {
+    pub fn slot(&self, id: RaftGroupId) -> PartitionSlot {
         self.slots.get(id.0 as usize).copied().unwrap_or(PartitionSlot::Vacant)
     }
 
-    pub fn get(&self, id: PartitionId) -> Option<&PartitionReplica> {
+    pub fn get(&self, id: RaftGroupId) -> Option<&PartitionReplica> {
         let PartitionSlot::Present(at) = self.slot(id) else { return None };
         Some(&self.replicas[at as usize])
     }
@@ -66,7 +66,7 @@ impl ReplicaTable {
     /// Takes the partition's replica out, if there is one, and leaves `new_slot` in its place.
     pub fn remove(
         &mut self,
-        id: PartitionId,
+        id: RaftGroupId,
         new_slot: PartitionSlot,
     ) -> Option<Box<PartitionReplica>> {
         let PartitionSlot::Present(at) =
@@ -83,7 +83,7 @@ impl ReplicaTable {
     }
 
     /// Returns the partition's replica, and marks it to be processed at the end of the iteration.
-    pub fn mark_ready(&mut self, id: PartitionId) -> Option<&mut PartitionReplica> {
+    pub fn mark_ready(&mut self, id: RaftGroupId) -> Option<&mut PartitionReplica> {
         let PartitionSlot::Present(at) = self.slot(id) else { return None };
         let replica = &mut self.replicas[at as usize];
         if !std::mem::replace(&mut replica.is_ready, true) {

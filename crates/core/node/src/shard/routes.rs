@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
-use kore_model::{Instant, NodeId, PartitionId};
+use kore_model::{Instant, NodeId, RaftGroupId};
 use rand::seq::IndexedRandom;
 
 use crate::context::Context;
@@ -21,11 +21,11 @@ const LEADER_SILENCE_MAX: Duration = Duration::from_millis(500);
 /// A shard's best guess at the leader of each partition.
 #[derive(Debug, Default)]
 pub(super) struct LeaderRoutes {
-    routes: HashMap<PartitionId, Route>,
+    routes: HashMap<RaftGroupId, Route>,
     /// When each peer was last found to have stopped.
     down: HashMap<NodeId, Instant>,
     /// The partitions whose replicas on this node have a leader.
-    led: HashSet<PartitionId>,
+    led: HashSet<RaftGroupId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,12 +57,12 @@ impl LeaderRoutes {
 
     /// The follower that should get a second copy of each message, because the direct one may not
     /// get through.
-    pub fn detour(&self, to: PartitionId) -> Option<NodeId> {
+    pub fn detour(&self, to: RaftGroupId) -> Option<NodeId> {
         self.routes.get(&to)?.detour
     }
 
     /// Records that the partition has elected this leader.
-    pub fn learn(&mut self, partition: PartitionId, leader: NodeId, cx: &Context) {
+    pub fn learn(&mut self, partition: RaftGroupId, leader: NodeId, cx: &Context) {
         self.routes.insert(partition, Route::new(leader, cx.now.instant));
         // Without a replica we would never hear that it has lost its leader again.
         if cx.holds(partition.into()) {
@@ -70,12 +70,12 @@ impl LeaderRoutes {
         }
     }
 
-    pub fn note_leaderless(&mut self, partition: PartitionId) {
+    pub fn note_leaderless(&mut self, partition: RaftGroupId) {
         self.led.remove(&partition);
     }
 
     /// Whether the partition is known to have a leader, however far behind that may be.
-    pub fn is_led(&self, partition: PartitionId, now: Instant) -> bool {
+    pub fn is_led(&self, partition: RaftGroupId, now: Instant) -> bool {
         let heard = self.routes.get(&partition).and_then(|route| route.heard);
         self.led.contains(&partition) || heard.is_some_and(|heard| now - heard < LEADER_SILENCE_MAX)
     }
@@ -87,7 +87,7 @@ impl LeaderRoutes {
     /// Chooses where to resend an Inquire, which may rightly get no answer. It tries a random
     /// replica, so as to find a new leader in the end. It leaves the route alone, so that other
     /// messages still go to a leader that is healthy.
-    pub fn choose_for_inquire(&mut self, to: PartitionId, cx: &mut Context) -> Option<NodeId> {
+    pub fn choose_for_inquire(&mut self, to: RaftGroupId, cx: &mut Context) -> Option<NodeId> {
         let guess = self.choose(to, false, cx)?;
         if cx.now.instant - self.routes[&to].since < GUESS_LIFETIME_MIN {
             return Some(guess);
@@ -98,7 +98,7 @@ impl LeaderRoutes {
 
     /// Returns the guessed leader. The guess first moves on to the next replica if the last message
     /// went unanswered, or if the node is down or no longer holds the partition.
-    pub fn choose(&mut self, to: PartitionId, unanswered: bool, cx: &Context) -> Option<NodeId> {
+    pub fn choose(&mut self, to: RaftGroupId, unanswered: bool, cx: &Context) -> Option<NodeId> {
         let (now, replicas) = (cx.now.instant, || cx.replicas(to.into()));
         let Route { guess, since, .. } = match self.routes.entry(to) {
             Entry::Occupied(known) => known.into_mut(),

@@ -171,11 +171,13 @@ impl Scanner {
     }
 
     /// Whether the message must wait, so that a scan can take its snapshot.
-    pub fn holds_back(&self, message: &Message, now: Instant) -> bool {
+    pub fn holds_back(&self, message: &Message, cx: &Context) -> bool {
         let (Some(drain), Message::Prepare { sub_batch, .. }) = (&self.drain, message) else {
             return false;
         };
-        now < drain.until && drain.scans.iter().any(|(it, scan)| sub_batch.writes_into(*it, scan))
+        let layout = cx.state.map.layout();
+        cx.now.instant < drain.until
+            && drain.scans.iter().any(|(it, scan)| sub_batch.writes_into(*it, scan, layout))
     }
 
     /// Names the page's snapshot. It takes that now, if this is the first page and not the last.

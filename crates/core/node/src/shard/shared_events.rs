@@ -9,7 +9,6 @@
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
 
-use kore_model::EventsChange;
 use kore_model::Term;
 use kore_partition::{EpochStart, Partition, rare};
 
@@ -39,11 +38,11 @@ impl Applier {
         let Some(gap) = self.former_gap() else { return self.enter_term(snapshot.term(), effects) };
         let start = snapshot.epoch_starts().iter().find(|it| last_entry(it) == gap.after);
         let mut ends = start.map(|it| it.next_offsets.clone()).unwrap_or_default();
-        ends.retain(|stream, _| snapshot.next_offsets().contains_key(stream));
+        ends.retain(|log, _| snapshot.next_offsets().contains_key(log));
         if !ends.is_empty() {
             rare!("a replica that had diverged kept its shared events");
         }
-        effects.push(Effect::Events(EventsChange::KeepShared { partition: snapshot.id(), ends }));
+        self.keep_shared_events(&ends, effects);
     }
 
     /// Lets the group read our events, though we have left it and will not enter its epoch.

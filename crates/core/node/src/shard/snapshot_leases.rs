@@ -86,7 +86,7 @@ impl SnapshotLeases {
             self.drop_expired(now, partition);
         }
         let memory = partition.snapshot_memory(self.tables.iter().copied());
-        let floor = FLOOR_BYTES / cx.state.map.settings.partitions as usize;
+        let floor = FLOOR_BYTES / cx.state.map.layout().group_count() as usize;
         let limit = match cx.is_short_of(cx.id(), Resource::Memory) {
             true => floor / SCARCE_DIVISOR,
             false => floor + memory.allowance,

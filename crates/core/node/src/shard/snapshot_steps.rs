@@ -67,8 +67,7 @@ impl PartitionReplica {
         let now = cx.now.instant;
         if !self.can_cut() {
             let leader = self.raft.leader().filter(|&it| it != cx.id()).or(self.raft.transferee());
-            return cx
-                .refuse(caller, NotAttempted::NotLeader { partition: Some(self.id()), leader });
+            return cx.refuse(caller, NotAttempted::not_leader(self.id(), leader));
         }
         if self.has_foreign_map(cx) || self.snapshot_steps.waiting.len() >= WAITING_MAX {
             return cx.refuse(caller, BUSY);
@@ -126,7 +125,7 @@ impl PartitionReplica {
         if self.snapshot_steps.waiting.is_empty() {
             return false;
         }
-        let (now, partition) = (cx.now.instant, Some(self.id()));
+        let (now, partition) = (cx.now.instant, Some(self.id().first_partition()));
         self.snapshot_steps.refuse(now, &NotAttempted::Unavailable { partition }, cx);
         if self.bytes_in_flight().is_none() {
             let refusal = NotAttempted::NotLeader { partition, leader: self.raft.leader() };

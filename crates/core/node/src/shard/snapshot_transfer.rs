@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kore_model::{Instant, LogIndex, NodeId, PartitionId};
+use kore_model::{Instant, LogIndex, NodeId, RaftGroupId};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
@@ -54,7 +54,7 @@ const KEEP_SLACK: Duration = Duration::from_secs(5);
 
 /// The receiver's side of one transfer, with the state that it has loaded so far.
 pub(super) struct SnapshotTransfer {
-    id: PartitionId,
+    id: RaftGroupId,
     loader: CheckpointLoader,
     /// How many senders have been tried before this one.
     tries: usize,
@@ -122,9 +122,11 @@ impl TransferThrottle {
 }
 
 impl SnapshotTransfer {
-    pub fn new(id: PartitionId, cx: &Context) -> Self {
-        let (now, loader) =
-            (cx.now.instant, CheckpointLoader::new(id, cx.state.map.settings.id_window));
+    pub fn new(id: RaftGroupId, cx: &Context) -> Self {
+        let (now, loader) = (
+            cx.now.instant,
+            CheckpointLoader::new(id, cx.state.map.layout(), cx.state.map.settings.id_window),
+        );
         Self {
             id,
             loader,
@@ -340,7 +342,7 @@ mod tests {
                 replaced_by: [(NodeId(2), 1000.0)].into(),
                 fetched: 1000,
                 cursor: Some(cursor),
-                ..SnapshotTransfer::new(PartitionId(0), cx)
+                ..SnapshotTransfer::new(RaftGroupId(0), cx)
             };
             cx.now.instant = NOW.instant + Duration::from_millis(millis);
             let throttle = TransferThrottle { clear_at: NOW.instant + Duration::from_secs(60) };

@@ -40,7 +40,7 @@ impl RecoveredPartition {
         if let Some(skipped) = self.skipped.take_if(is_stale) {
             self.drop_state(state, effects);
             self.checkpoint = None;
-            effects.extend(Effect::discard(self.applier.partition.id()));
+            effects.extend(Effect::discard(self.applier.partition.id(), state.map.layout()));
             entries.splice(..0, skipped);
         }
         for entry in entries {
@@ -58,7 +58,11 @@ impl RecoveredPartition {
 
     fn drop_state(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         rare!("replay dropped the state of a discarded replica");
-        let empty = Partition::new(self.applier.partition.id(), state.map.settings.id_window);
+        let empty = Partition::new(
+            self.applier.partition.id(),
+            state.map.layout(),
+            state.map.settings.id_window,
+        );
         self.applier.reset(empty, effects);
     }
 }

@@ -32,7 +32,8 @@ impl PartitionReplica {
         if self.own_file_read.is_none() && (must_reload || (may_unload && self.needs_unloading(cx)))
         {
             let window = cx.state.map.settings.id_window;
-            let loader = must_reload.then(|| CheckpointLoader::new(self.id(), window));
+            let loader = must_reload
+                .then(|| CheckpointLoader::new(self.id(), cx.state.map.layout(), window));
             self.read_own_file(OwnFileRead { cursor: None, loader }, cx);
         }
     }

@@ -83,7 +83,7 @@ impl NodeClock {
             self.accept_asked = None;
             cx.effects.push(Effect::ClocksJudged { are_accepted });
         }
-        let partitions = &cx.state.map.partitions;
+        let partitions = &cx.state.map.placements;
         let may_begin = || {
             cx.state.config.disk != DiskState::Damaged
                 && partitions.iter().any(|placement| placement.founders.contains(&cx.id()))

@@ -8,7 +8,7 @@ use kore_control::{
     ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal, RebuildOrder,
 };
 use kore_model::{
-    Collection, Instant, LogIndex, Name, NodeId, NotAttempted, PartitionId, Response, Term,
+    Collection, Instant, LogIndex, Name, NodeId, NotAttempted, RaftGroupId, Response, Term,
     UnknownOutcome,
 };
 use kore_partition::{epoch, first_term};
@@ -45,7 +45,7 @@ pub(super) struct ControlReplica {
     waiting: VecDeque<PendingChange>,
     /// For each table or stream that is being dropped, the partitions that are known to have logged
     /// the drop, each with the highest number that it knows.
-    drops: BTreeMap<Collection, BTreeMap<PartitionId, u32>>,
+    drops: BTreeMap<Collection, BTreeMap<RaftGroupId, u32>>,
     /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
     restored: (Term, u64),
     /// The same for the last rival map that we proposed to supersede.
@@ -190,7 +190,7 @@ impl ControlReplica {
     /// delays that for long.
     pub fn count_drops(
         &mut self,
-        partition: PartitionId,
+        partition: RaftGroupId,
         drops: Vec<Collection>,
         highest: u32,
         cx: &mut Context,
@@ -200,7 +200,7 @@ impl ControlReplica {
         for of in drops.into_iter().filter(|of| self.map.dropping.contains_key(of)) {
             let logged = self.drops.entry(of).or_default();
             logged.entry(partition).and_modify(|it| *it = highest.max(*it)).or_insert(highest);
-            if logged.len() == self.map.partitions.len() && replica.can_propose() {
+            if logged.len() == self.map.placements.len() && replica.can_propose() {
                 let highest = std::mem::take(logged).into_values().fold(0, u32::max);
                 let (token, change) =
                     (cx.state.rng.random(), self.map.change_after_drop(of, highest));
@@ -214,7 +214,7 @@ impl ControlReplica {
     pub fn answer_numbering(
         &mut self,
         to: NodeId,
-        partition: PartitionId,
+        partition: RaftGroupId,
         highest: u32,
         cx: &mut Context,
     ) {
@@ -230,7 +230,7 @@ impl ControlReplica {
     }
 
     /// Records a torn batch in the map, if we lead. The replica repeats its report until then.
-    pub fn record_tear(&mut self, partition: PartitionId, tear: u64, cx: &mut Context) {
+    pub fn record_tear(&mut self, partition: RaftGroupId, tear: u64, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         if !self.map.tears.knows(partition, tear) {
             let change = MetadataChange::RecordTear { partition, tear };

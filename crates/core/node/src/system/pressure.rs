@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Instant, NodeId, PartitionId, Resource};
+use kore_model::{Instant, NodeId, RaftGroupId, Resource};
 
 use super::announce;
 use crate::Effect;
@@ -33,7 +33,7 @@ pub(super) struct PressureReports {
     /// The resource that this node is short of.
     ours: Option<Resource>,
     /// Until when each of our [`Pressure::full_partitions`] is listed.
-    full_until: BTreeMap<PartitionId, Instant>,
+    full_until: BTreeMap<RaftGroupId, Instant>,
     repeats: Interval,
     /// When each node that is near a limit last said so.
     heard: BTreeMap<NodeId, Instant>,
@@ -67,7 +67,7 @@ impl PressureReports {
     }
 
     /// Lists the partition from the next report on.
-    pub fn note_full_partition(&mut self, partition: PartitionId, until: Instant) {
+    pub fn note_full_partition(&mut self, partition: RaftGroupId, until: Instant) {
         let latest = self.full_until.entry(partition).or_default();
         *latest = until.max(*latest);
     }

@@ -1,4 +1,4 @@
-//! One table's rows on one partition, with a hash index, an expiry index and dirty tracking for
+//! One table's rows in one Raft group, with a hash index, an expiry index and dirty tracking for
 //! checkpoints. See `journal/memory-layout.md`.
 
 mod expiries;
@@ -6,6 +6,7 @@ mod old_rows;
 mod order;
 mod page;
 mod row;
+mod sizes;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -14,7 +15,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
-use kore_model::{Row, Timestamp, Version};
+use kore_model::{Layout, Row, Timestamp, Version};
 
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
@@ -23,11 +24,14 @@ pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
 use self::order::KeyOrder;
 pub(crate) use self::order::{KeyRange, OrderedKey};
 pub(crate) use self::row::RowRef;
+pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
 
-/// The rows of one table on one partition.
-#[derive(Clone, Debug, Default)]
+/// The rows of one table on all the partitions of one Raft group.
+#[derive(Clone, Debug)]
 pub(crate) struct Table {
+    layout: Layout,
+    sizes: PartitionSizes,
     index: HashTable<IndexEntry>,
     /// It is seeded at random to resist crafted keys, so the order of `index` must never affect
     /// state or output.
@@ -83,6 +87,20 @@ impl Hash for Table {
 }
 
 impl Table {
+    pub fn new(layout: Layout) -> Self {
+        let (index, hasher, store, expiries, tombstones, order, old_rows) = Default::default();
+        let sizes = PartitionSizes::new(layout);
+        Self { layout, sizes, index, hasher, store, expiries, tombstones, order, old_rows }
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    pub fn sizes(&self) -> &PartitionSizes {
+        &self.sizes
+    }
+
     pub fn len(&self) -> usize {
         self.index.len()
     }
@@ -108,7 +126,7 @@ impl Table {
     /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
     /// and returns how many.
     pub fn build_order(&mut self, prefix: &[u8], steps_max: usize) -> usize {
-        let order = self.order.get_or_insert_with(|| KeyOrder::new(prefix).into());
+        let order = self.order.get_or_insert_with(|| KeyOrder::new(prefix, self.layout).into());
         order.build(prefix, &self.store, steps_max)
     }
 
@@ -323,7 +341,7 @@ impl Table {
 
     fn save_old_row(&mut self, key: &[u8]) {
         if let Some(mut old) = self.old_rows.take() {
-            old.save(key, self.get_with_size(key));
+            old.save(key, self.layout, self.get_with_size(key));
             self.old_rows = Some(old);
         }
     }
@@ -332,17 +350,20 @@ impl Table {
         self.save_old_row(row.key);
         let hash = KeyHash::of(row.key, &self.hasher);
         let is_match = |it: &IndexEntry| it.0 == hash && self.store.key(it.1) == row.key;
+        let mut size_before = None;
         let slot_id = match self.index.entry(hash.wide(), is_match, |(hash, _)| hash.wide()) {
             Entry::Occupied(entry) => {
                 let (_, slot_id) = entry.into_mut();
                 if let Some(expiry) = self.store.get(*slot_id).expiry() {
                     self.expiries.remove(expiry);
                 }
+                size_before = Some(self.store.size(*slot_id));
                 *slot_id = self.store.replace(*slot_id, row);
                 *slot_id
             }
             Entry::Vacant(entry) => entry.insert((hash, self.store.insert(row))).get().1,
         };
+        self.sizes.note_change(row.key, size_before, Some(self.store.size(slot_id)));
         if let Some(expiry) = row.expiry() {
             self.expiries.insert(expiry, hash);
         }
@@ -364,7 +385,7 @@ impl Table {
     fn remove(&mut self, entry @ (hash, slot_id): IndexEntry) {
         if let Some(old) = &mut self.old_rows {
             let row = self.store.get(slot_id);
-            old.save(row.key, Some((row, self.store.size(slot_id))));
+            old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
         }
         self.index.find_entry(hash.wide(), |it| *it == entry).expect("it was found").remove();
         if let Some(expiry) = self.store.get(slot_id).expiry() {
@@ -373,6 +394,7 @@ impl Table {
         if let Some(order) = &mut self.order {
             order.remove(self.store.key(slot_id));
         }
+        self.sizes.note_change(self.store.key(slot_id), Some(self.store.size(slot_id)), None);
         self.store.remove(slot_id);
         if self.index.len() < self.index.capacity() / 8 {
             self.index.shrink_to(2 * self.index.len(), |(hash, _)| hash.wide());

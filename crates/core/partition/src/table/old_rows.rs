@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use kore_model::{Timestamp, Version};
+use kore_model::{Layout, Timestamp, Version};
 use smallvec::SmallVec;
 
 use super::order::{KeyRange, OrderedKey};
@@ -95,9 +95,9 @@ impl OldRows {
     }
 
     /// Must be called before any change to the key, with its row and the row's size.
-    pub fn save(&mut self, key: &[u8], row: Option<(RowRef, usize)>) {
+    pub fn save(&mut self, key: &[u8], layout: Layout, row: Option<(RowRef, usize)>) {
         let Some(&newest) = self.marks.last() else { return };
-        let history = self.keys.entry(key.into()).or_default();
+        let history = self.keys.entry(OrderedKey::new(key, layout)).or_default();
         if history.last().is_none_or(|(mark, _)| *mark < newest) {
             let row = row.map(SavedRow::new);
             self.bytes += saved_bytes(key, row.as_ref());

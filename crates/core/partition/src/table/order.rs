@@ -11,33 +11,44 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
-use kore_model::{Key, unqualify};
+use kore_model::{Key, Layout, Scan, unqualify};
 
 use super::store::RowStore;
 
-/// A stored key. It sorts by the key's own bytes, and then by its routing key.
+/// A stored key. It sorts by its partition, then by the key's own bytes, and then by its routing key.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct OrderedKey(Box<[u8]>);
+pub(crate) struct OrderedKey {
+    rank: usize,
+    stored: Box<[u8]>,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct KeyOrder {
+    layout: Layout,
     prefix: Vec<u8>,
     keys: BTreeSet<OrderedKey>,
     /// The first page of rows that has yet to be indexed, or `None` once the index is complete.
     next_page: Option<usize>,
 }
 
-/// The keys with a prefix that come after a cursor.
+/// One partition's keys with a prefix that come after a cursor.
 pub(crate) struct KeyRange<'a> {
+    rank: usize,
     prefix: &'a [u8],
     start: Bound<OrderedKey>,
 }
 
 impl<'a> KeyRange<'a> {
-    pub fn new(prefix: &'a [u8], cursor: &[u8]) -> Self {
+    pub fn new(scan: &'a Scan, layout: Layout) -> Self {
+        let (rank, prefix) = (layout.rank(scan.partition), &*scan.prefix);
+        let key = |stored: &[u8]| OrderedKey { rank, stored: stored.into() };
         let first = Key::new("", prefix.to_vec()).qualified();
-        let (first, cursor) = (first.as_deref().unwrap_or(prefix).into(), OrderedKey::from(cursor));
-        Self { prefix, start: if cursor < first { Included(first) } else { Excluded(cursor) } }
+        let (first, cursor) = (key(first.as_deref().unwrap_or(prefix)), key(&scan.cursor));
+        Self {
+            rank,
+            prefix,
+            start: if cursor < first { Included(first) } else { Excluded(cursor) },
+        }
     }
 
     /// Bounds that start where the range does. They go on [past its end](Self::is_past).
@@ -47,25 +58,22 @@ impl<'a> KeyRange<'a> {
 
     /// Whether a key within [`Self::bounds`] comes after the range.
     pub fn is_past(&self, key: &OrderedKey) -> bool {
-        !unqualify(&key.0).0.starts_with(self.prefix)
-    }
-}
-
-impl From<&[u8]> for OrderedKey {
-    fn from(stored: &[u8]) -> Self {
-        Self(stored.into())
+        key.rank != self.rank || !unqualify(&key.stored).0.starts_with(self.prefix)
     }
 }
 
 impl OrderedKey {
+    pub fn new(stored: &[u8], layout: Layout) -> Self {
+        Self { rank: layout.rank_of_stored_key(stored), stored: stored.into() }
+    }
     pub fn stored(&self) -> &[u8] {
-        &self.0
+        &self.stored
     }
 }
 
 impl Ord for OrderedKey {
     fn cmp(&self, other: &Self) -> Ordering {
-        unqualify(&self.0).cmp(&unqualify(&other.0))
+        (self.rank, unqualify(&self.stored)).cmp(&(other.rank, unqualify(&other.stored)))
     }
 }
 
@@ -76,20 +84,20 @@ impl PartialOrd for OrderedKey {
 }
 
 impl KeyOrder {
-    pub fn new(prefix: &[u8]) -> Self {
-        Self { prefix: prefix.into(), keys: BTreeSet::new(), next_page: Some(0) }
+    pub fn new(prefix: &[u8], layout: Layout) -> Self {
+        Self { layout, prefix: prefix.into(), keys: BTreeSet::new(), next_page: Some(0) }
     }
 
     /// Notes a row that has been written or moved.
     pub fn insert(&mut self, stored: &[u8]) {
         if self.covers(stored) {
-            self.keys.insert(OrderedKey(stored.into()));
+            self.keys.insert(OrderedKey::new(stored, self.layout));
         }
     }
 
     pub fn remove(&mut self, stored: &[u8]) {
         if self.covers(stored) {
-            self.keys.remove(&OrderedKey(stored.into()));
+            self.keys.remove(&OrderedKey::new(stored, self.layout));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::Version;
+use kore_model::{Layout, Version};
 use proptest::prelude::*;
 
 use super::*;
@@ -57,7 +57,8 @@ fn save(table: &mut Table, loaded: &mut Table) {
 
 #[test]
 fn a_checkpoint_keeps_a_locked_row_though_a_later_one_has_expired() {
-    let (mut table, mut loaded) = (Table::default(), Table::default());
+    let (mut table, mut loaded) =
+        (Table::new(Layout::new(1, None)), Table::new(Layout::new(1, None)));
     for (n, key) in (1..).zip([b"locked", b"unused"]) {
         table.put(RowRef { key, version: Version(n), expires: Some(Timestamp(n)), value: b"" });
     }
@@ -70,7 +71,7 @@ fn a_checkpoint_keeps_a_locked_row_though_a_later_one_has_expired() {
 proptest! {
     #[test]
     fn a_table_and_its_checkpoint_have_the_rows_of_a_map(steps in steps()) {
-        let (mut table, mut loaded, mut map) = (Table::default(), Table::default(), Rows::new());
+        let (mut table, mut loaded, mut map) = (Table::new(Layout::new(1, None)), Table::new(Layout::new(1, None)), Rows::new());
         let mut versions = (1..).map(Version);
         for (now, (step, first, count, n)) in (1..).map(Timestamp).zip(steps) {
             let keys: Vec<_> =
@@ -107,7 +108,7 @@ proptest! {
                 }),
                 Step::MarkAllDirty => {
                     table.mark_all_dirty();
-                    loaded = Table::default();
+                    loaded = Table::new(Layout::new(1, None));
                 }
             }
             prop_assert!(rows(&table) == map);
@@ -122,7 +123,7 @@ proptest! {
     /// The index is built a little at a time, between writes that move rows to other pages.
     #[test]
     fn an_ordered_index_has_the_keys_with_its_prefix(steps in steps(), prefix in 0..3u8) {
-        let (mut table, mut versions) = (Table::default(), (1..).map(Version));
+        let (mut table, mut versions) = (Table::new(Layout::new(1, None)), (1..).map(Version));
         let prefix = &[prefix][..usize::from(prefix < 2)];
         for (now, (step, first, count, n)) in (1..).map(Timestamp).zip(steps) {
             let keys = (first..first + count).step_by(n).map(u16::to_be_bytes);
@@ -138,7 +139,8 @@ proptest! {
             }
             let mut finished = table.clone();
             finished.build_order(prefix, usize::MAX);
-            let range = KeyRange::new(prefix, &[]);
+            let scan = kore_model::Scan::new("").with_prefix(prefix.to_vec());
+let range = KeyRange::new(&scan, table.layout());
             let indexed = finished.keys_in(&range).unwrap().take_while(|key| !range.is_past(key));
             let indexed = indexed.map(|key| key.stored().to_vec());
             let wanted = rows(&table).into_keys().filter(|key| key.starts_with(prefix));

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kore_control::GroupId;
 use kore_model::group::{GroupError, GroupHeartbeat, GroupResult};
 use kore_model::{Name, NodeId, NotAttempted, PartitionId};
 use kore_wire::{CallOptions, GroupCall, GroupList, NativeGroupRequest};
@@ -69,7 +68,7 @@ impl Client {
             let mut attempt_timeout = self.attempt_timeout();
             while !missing.is_empty() {
                 let map = self.map();
-                let replicas = missing.iter().filter_map(|&it| map.placement(it.into()));
+                let replicas = missing.iter().filter_map(|&it| map.placement(map.group_of(it)));
                 let nodes: BTreeSet<NodeId> = replicas.flat_map(|it| it.holders()).collect();
                 let ask = |node| async move {
                     self.driver.grpc(node).await?.list_groups(options).await.ok()
@@ -109,7 +108,7 @@ impl Client {
         max_wait: Duration,
         is_outcome_unknown: &mut bool,
     ) -> GroupResult {
-        let (group, mut attempt_timeout) = (GroupId::from(partition), self.attempt_timeout());
+        let (group, mut attempt_timeout) = (self.map().group_of(partition), self.attempt_timeout());
         loop {
             self.driver.with(|dispatcher| dispatcher.check_login())?;
             if let Some(node) = self.driver.with(|dispatcher| dispatcher.find_leader(group)) {

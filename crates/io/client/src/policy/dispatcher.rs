@@ -268,8 +268,9 @@ impl<W> Dispatcher<W> {
     /// Decides whether to fail a new call as busy without sending it.
     fn shed(&mut self, now: Instant, pending: &PendingCall) -> Option<NotAttempted> {
         self.shedder.is_active(now).then_some(())?;
-        let group = pending.group(&self.map().catalog).ok()?;
-        let (class, _) = pending.class(self.router.leader(group)?, group)?;
+        let partition = pending.partition(&self.map().catalog).ok()?;
+        let leader = self.router.leader(self.map().group_of(partition?))?;
+        let (class, _) = pending.class(leader, partition)?;
         let is_shed = self.shedder.should_shed(class, &mut self.rng);
         is_shed.then_some(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT })
     }
@@ -309,13 +310,15 @@ impl<W> Dispatcher<W> {
                 effects,
             );
         };
-        if let Some(call) = call.as_mut().filter(|call| call.pending.is_redirect_to_home(&response))
+        if let Some(call) = call
+            .as_mut()
+            .filter(|call| call.pending.is_redirect_to_home(&response, self.map().layout()))
         {
             call.pending.must_send_to_home = true;
         } else if let Response::NotAttempted(NotAttempted::NotLeader { partition, leader }) =
             response
         {
-            let group = partition.map_or(GroupId::Control, Into::into);
+            let group = partition.map_or(GroupId::Control, |it| self.map().group_of(it));
             self.redirect(node, group, leader);
             // The node has found another home for the batch, so its stream has more partitions in
             // one of our two maps.
@@ -537,16 +540,14 @@ impl<W> Dispatcher<W> {
         if call.pending.is_map_recent_enough(self.map()) {
             response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
-        if let (CallStage::Sent { group, .. }, Some(Response::Final(_))) = (sent, &response)
-            && let (Some(home), None) = (group.partition(), call.pending.coordinator)
+        if let (CallStage::Sent { .. }, Some(Response::Final(_))) = (sent, &response)
+            && let (Some(home), None) = (call.pending.routed_to, call.pending.coordinator)
         {
             self.hot_homes.on_decided_at(home);
         }
         // When a remote coordinator is busy, the cause is the batch's home.
-        let home =
-            || call.pending.coordinator.and_then(|_| call.pending.group(&self.map().catalog).ok());
-        if let CallStage::Sent { node, group, .. } = sent
-            && let Some((class, partition)) = call.pending.class(node, home().unwrap_or(group))
+        if let CallStage::Sent { node, .. } = sent
+            && let Some((class, partition)) = call.pending.class(node, call.pending.routed_to)
         {
             match response {
                 Some(Response::NotAttempted(NotAttempted::Busy { .. })) => {
@@ -591,15 +592,17 @@ impl<W> Dispatcher<W> {
         pending: &mut PendingCall,
         effects: &mut Vec<Effect<W>>,
     ) -> Instant {
-        let Ok(group) = pending.group(&self.map().catalog) else {
+        let Ok(partition) = pending.partition(&self.map().catalog) else {
             pending.stage = CallStage::Refreshing(now);
             return self.request_map(now);
         };
+        pending.routed_to = partition;
         pending.coordinator =
-            pending.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
+            pending.batch_for_remote().zip(partition).and_then(|(batch, home)| {
                 self.hot_homes.coordinator(now, home, batch, pending.coordinator, &self.router)
             });
-        let group = pending.coordinator.map_or(group, Into::into);
+        let target = pending.coordinator.or(partition);
+        let group = target.map_or(GroupId::Control, |it| self.map().group_of(it));
         let Some(node) = self.find_leader(group) else {
             pending.has_lost_leader = true;
             return self.refreshes.next_round();
@@ -622,9 +625,7 @@ impl<W> Dispatcher<W> {
             }),
             ClientTask::Refresh => None,
         });
-        if let Some((confirmation, partition)) =
-            pending.confirmation.as_ref().zip(group.partition())
-        {
+        if let Some((confirmation, partition)) = pending.confirmation.as_ref().zip(partition) {
             effects.extend(confirmation.asked().iter().map(|&node| Effect::AskTerm {
                 node,
                 correlation_id,

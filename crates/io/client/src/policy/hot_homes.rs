@@ -61,9 +61,12 @@ impl HotHomes {
         // recently is preferred: a batch often follows a get of one of its keys, and can then carry
         // TCP's acknowledgement of that response.
         let participants = batch.keys().map(|key| catalog.partition_of_row(key));
-        let participants = participants.filter(|partition| !self.0.contains_key(partition));
+        let layout = catalog.layout();
+        let participants = participants.filter(|&it| {
+            !self.0.contains_key(&it) && layout.group_of(it) != layout.group_of(home)
+        });
         let coordinator = participants.max_by_key(|&partition| {
-            let leader = router.leader(partition.into());
+            let leader = router.leader(router.map().group_of(partition));
             (Some(partition) == earlier, leader.map(|leader| router.last_heard(leader)))
         })?;
         if now < hint.until {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
-    Batch, Catalog, CopyDate, Instant, Invalid, NodeId, NotAttempted, PRODUCERS, PartitionId,
-    Request, RequestId, Response, UnknownOutcome, limits,
+    Batch, Catalog, CopyDate, Instant, Invalid, Layout, NodeId, NotAttempted, PRODUCERS,
+    PartitionId, Request, RequestId, Response, UnknownOutcome, limits,
 };
 use kore_wire::CallOptions;
 use rand::Rng;
@@ -41,6 +41,8 @@ pub struct PendingCall {
     pub has_lost_leader: bool,
     /// The partition that the latest copy went to in place of the batch's home, if any.
     pub coordinator: Option<PartitionId>,
+    /// The [partition](Self::partition) to which the last copy was routed.
+    pub routed_to: Option<PartitionId>,
     /// A remote coordinator has responded that only the home can take this batch.
     pub must_send_to_home: bool,
     /// Set if the copy in flight is a get that the client will confirm.
@@ -98,6 +100,7 @@ impl PendingCall {
             attempts: 0,
             has_lost_leader: false,
             coordinator: None,
+            routed_to: None,
             must_send_to_home: false,
             confirmation: None,
             submitted_at: now,
@@ -113,11 +116,17 @@ impl PendingCall {
     /// Returns the Raft group to send to. It is computed for each attempt, because a stream may
     /// have been dropped and created on other partitions.
     pub fn group(&self, catalog: &Catalog) -> Result<GroupId, Invalid> {
+        let partition = self.partition(catalog)?;
+        Ok(partition.map_or(GroupId::Control, |it| catalog.layout().group_of(it).into()))
+    }
+
+    /// The partition that the call is routed to, or `None` for the control group.
+    pub fn partition(&self, catalog: &Catalog) -> Result<Option<PartitionId>, Invalid> {
         match &self.task {
             ClientTask::Request(request) if !self.is_awaiting_barrier() => {
-                catalog.route(request).map(Into::into)
+                catalog.route(request).map(Some)
             }
-            _ => Ok(GroupId::Control),
+            _ => Ok(None),
         }
     }
 
@@ -155,20 +164,25 @@ impl PendingCall {
     }
 
     /// Whether this is a remote coordinator's response that the batch must go to its home.
-    pub fn is_redirect_to_home(&self, response: &Response) -> bool {
+    pub fn is_redirect_to_home(&self, response: &Response, layout: Layout) -> bool {
         let Response::NotAttempted(NotAttempted::NotLeader { partition, .. }) = *response else {
             return false;
         };
-        self.coordinator.is_some() && partition != self.coordinator
+        let group = |partition: Option<_>| partition.map(|it| layout.group_of(it));
+        self.coordinator.is_some() && group(partition) != group(self.coordinator)
     }
 
     fn is_awaiting_barrier(&self) -> bool {
         matches!(self.map_check, MapCheck::AwaitingBarrier { .. })
     }
 
-    /// Returns the call's class for load shedding, if it were sent to this node and group.
-    pub fn class(&self, node: NodeId, group: GroupId) -> Option<(CallClass, PartitionId)> {
-        let (ClientTask::Request(request), partition) = (&self.task, group.partition()?) else {
+    /// Returns the call's class for load shedding, if it were sent to this node and partition.
+    pub fn class(
+        &self,
+        node: NodeId,
+        partition: Option<PartitionId>,
+    ) -> Option<(CallClass, PartitionId)> {
+        let (ClientTask::Request(request), partition) = (&self.task, partition?) else {
             return None;
         };
         let is_batch = matches!(**request, Request::Batch(_) | Request::Cancel(_));
@@ -243,8 +257,7 @@ impl PendingCall {
         let is_misdated =
             response == Response::Unknown(UnknownOutcome::TooOld) && self.time_to_keep().is_some();
         let response = if is_misdated {
-            let partition = self.sent_to().and_then(GroupId::partition);
-            Response::NotAttempted(NotAttempted::Unavailable { partition })
+            Response::NotAttempted(NotAttempted::Unavailable { partition: self.routed_to })
         } else {
             response
         };
@@ -286,7 +299,8 @@ impl PendingCall {
         let at = at.max(self.staggered_until.unwrap_or(at));
         let is_affordable =
             at < self.retry_cutoff && (self.has_lost_leader || is_misdated || budget.spend());
-        let failure = (!is_affordable).then(|| self.failure(self.sent_to()));
+        let failure = (!is_affordable)
+            .then(|| self.failure(self.sent_to().and(self.coordinator.or(self.routed_to))));
         self.stage = CallStage::Ready(at);
         failure
     }
@@ -361,7 +375,7 @@ impl PendingCall {
         match self.stage {
             _ if self.is_awaiting_barrier() => self.failure(None),
             CallStage::Sent { .. } => Response::Unknown(UnknownOutcome::TimedOut),
-            CallStage::Ready(_) => self.failure(self.group(catalog).ok()),
+            CallStage::Ready(_) => self.failure(self.partition(catalog).ok().flatten()),
             CallStage::Refreshing(_) => self.failure(None),
         }
     }
@@ -373,10 +387,10 @@ impl PendingCall {
         }
     }
 
-    fn failure(&self, group: Option<GroupId>) -> Response {
+    fn failure(&self, partition: Option<PartitionId>) -> Response {
         self.not_attempted_or_unknown(match &self.last_refusal {
             None | Some(NotAttempted::NotLeader { .. } | NotAttempted::Invalid(_)) => {
-                NotAttempted::Unavailable { partition: group.and_then(GroupId::partition) }
+                NotAttempted::Unavailable { partition }
             }
             Some(reason) => reason.clone(),
         })

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId, Term};
+use kore_model::{Instant, NodeId, RaftGroupId, Term};
 use kore_wire::{ClusterDescription, Leadership};
 
 /// How many nodes of a large cluster a client chooses from, when any node could answer.
@@ -18,8 +18,8 @@ const CONTACTS_MAX: usize = 8;
 pub struct Router {
     map: Arc<ClusterMap>,
     control: Route,
-    /// Indexed by partition. Empty until the partitions have been placed.
-    partitions: Vec<Route>,
+    /// Indexed by group. Empty until the partitions have been placed.
+    groups: Vec<Route>,
     health: BTreeMap<NodeId, NodeHealth>,
 }
 
@@ -48,10 +48,10 @@ impl Route {
 impl Router {
     pub fn new(map: Arc<ClusterMap>) -> Self {
         let control = Route::guess(GroupId::Control, &map);
-        let partitions = (0..map.partitions.len() as u32)
-            .map(|it| Route::guess(PartitionId(it), &map))
+        let groups = (0..map.placements.len() as u32)
+            .map(|it| Route::guess(RaftGroupId(it), &map))
             .collect();
-        Self { map, control, partitions, health: BTreeMap::new() }
+        Self { map, control, groups, health: BTreeMap::new() }
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -153,8 +153,8 @@ impl Router {
 
     pub fn learn(&mut self, description: ClusterDescription) {
         if let Some(map) = description.map.filter(|map| map.version > self.map.version) {
-            let newly_placed = self.partitions.len() as u32..map.partitions.len() as u32;
-            self.partitions.extend(newly_placed.map(|it| Route::guess(PartitionId(it), &map)));
+            let newly_placed = self.groups.len() as u32..map.placements.len() as u32;
+            self.groups.extend(newly_placed.map(|it| Route::guess(RaftGroupId(it), &map)));
             self.map = map;
             if self.map.is_large() {
                 self.avoid_silent_nodes();
@@ -173,9 +173,9 @@ impl Router {
     /// Routes round the nodes that the map has as silent. When a rack is down, finding that out for
     /// ourselves would cost a timeout for each of its nodes. A wrong guess costs one redirect.
     fn avoid_silent_nodes(&mut self) {
-        for (partition, route) in (0..).map(PartitionId).zip(&mut self.partitions) {
+        for (group, route) in (0..).map(RaftGroupId).zip(&mut self.groups) {
             if route.leader.is_some_and(|leader| self.map.is_silent(leader)) {
-                route.leader = self.map.likely_leader(partition.into());
+                route.leader = self.map.likely_leader(group.into());
             }
         }
     }
@@ -200,10 +200,10 @@ impl Router {
     }
 
     fn route(&self, group: GroupId) -> Option<&Route> {
-        group.partition().map_or(Some(&self.control), |p| self.partitions.get(p.0 as usize))
+        group.data_group().map_or(Some(&self.control), |p| self.groups.get(p.0 as usize))
     }
 
     fn route_mut(&mut self, group: GroupId) -> Option<&mut Route> {
-        group.partition().map_or(Some(&mut self.control), |p| self.partitions.get_mut(p.0 as usize))
+        group.data_group().map_or(Some(&mut self.control), |p| self.groups.get_mut(p.0 as usize))
     }
 }

@@ -10,7 +10,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
-use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, NotAttempted, StreamInfo};
 use kore_wire::{KEEP_ALIVE, PartitionStop, Push, ReadPosition, TailRequest, TailRole};
 use tokio::sync::mpsc;
@@ -109,8 +108,9 @@ impl TailTask {
         let map = self.client.map();
         let to_open = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
-                dispatcher
-                    .find_leader(map.catalog.raft_partition(&self.stream, partition).ok()?.into())
+                dispatcher.find_leader(
+                    map.group_of(map.catalog.raft_partition(&self.stream, partition).ok()?),
+                )
             })
         });
         for NewSubscription { id, node, role, from } in to_open {
@@ -194,9 +194,8 @@ impl TailTask {
     ) -> Result<(), Error> {
         let mut is_stream_unknown = false;
         for PartitionStop { partition, reason, preferred_follower: follower } in stops {
-            let group = GroupId::Partition(
-                self.client.map().catalog.raft_partition(&self.stream, partition)?,
-            );
+            let map = self.client.map();
+            let group = map.group_of(map.catalog.raft_partition(&self.stream, partition)?);
             match reason {
                 NotAttempted::Busy { .. } => {
                     let followers = self.client.driver.with(|it| it.followers(group));

@@ -84,7 +84,7 @@ fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invali
             )
         }
         Some(pb::call_response::Response::LeaderUpdates(updates)) => {
-            LinkReport::LeaderUpdates(updates.leaders.into_iter().map(Into::into).collect())
+            LinkReport::LeaderUpdates(kore_wire::Leadership::decode_all(updates.leaders))
         }
         _ => {
             let CallResponse { correlation_id, response, .. } = message.try_into()?;

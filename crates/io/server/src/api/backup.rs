@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kore_backup::protocol::{NodeRequest, NodeResponse, stored};
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal};
-use kore_model::{CutRequest, CutResponse, PartitionId, Response};
+use kore_model::{CutRequest, CutResponse, RaftGroupId, Response};
 use kore_node::Job;
 use kore_wire::{AlterCluster, CallOptions};
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ impl Api {
                 Some(map) => NodeResponse::Map(map.into()),
                 None => NodeResponse::Unavailable,
             },
-            NodeRequest::Steps(steps) if steps.len() > self.node.view.map().partitions.len() => {
+            NodeRequest::Steps(steps) if steps.len() > self.node.view.map().placements.len() => {
                 NodeResponse::Unavailable
             }
             NodeRequest::Steps(steps) => {
@@ -62,7 +62,7 @@ impl Api {
             }
             NodeRequest::ReadFile(read) => {
                 let one_block =
-                    move |node: &Node, from| checkpointer::read(read.partition, from, 1, node);
+                    move |node: &Node, from| checkpointer::read(read.group, from, 1, node);
                 self.read_files(move |node| read.answer(|from| one_block(node, from))).await
             }
             NodeRequest::HoldEvents(hold) => {
@@ -93,7 +93,7 @@ impl Api {
         (map.version >= map_version).then(|| ClusterMap::clone(&map))
     }
 
-    async fn run_step(&self, partition: PartitionId, step: CutRequest) -> CutResponse {
+    async fn run_step(&self, partition: RaftGroupId, step: CutRequest) -> CutResponse {
         let Ok(job) = Job::cut(&self.node.view.map(), partition, step) else {
             return CutResponse::Refused;
         };

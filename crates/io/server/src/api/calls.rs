@@ -13,7 +13,8 @@ use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult, GroupSubscription};
 use kore_model::start_offsets;
 use kore_model::{
-    Batch, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response, UnknownOutcome, limits,
+    Batch, EventLogId, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response,
+    UnknownOutcome, limits,
 };
 use kore_node::Job;
 use kore_wire::{
@@ -296,7 +297,8 @@ impl Api {
             Ordering::Less => return Err(BUSY.into()),
             Ordering::Equal => {}
         }
-        let job = Job::published_end(map.catalog.partition_of_group(group), id);
+        let log = EventLogId { stream: id, partition: map.catalog.partition_of_group(group) };
+        let job = Job::published_end(map.layout(), log);
         match self.node.run(job, RequestCost::of(0), clock::instant() + timeout).await {
             // Any other node redirects or forwards the heartbeat.
             Response::Offset(_) | Response::NotAttempted(NotAttempted::NotLeader { .. }) => Ok(()),

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Instant, NotAttempted, Response};
+use kore_model::{Instant, NotAttempted, RaftGroupId, Response};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -73,7 +73,8 @@ impl ForwardedRequests {
         if let Some(waiting) = groups.get(&group).filter(|it| it.bytes > 0) {
             if waiting.is_overdue(now) {
                 if overdue() >= free {
-                    return Err(NotAttempted::Unavailable { partition: group.partition() });
+                    let partition = group.data_group().map(RaftGroupId::first_partition);
+                    return Err(NotAttempted::Unavailable { partition });
                 }
             } else if waiting.bytes >= free
                 || (all >= SHORT_RATIO * free && all - overdue() >= SHORT_RATIO * free)
@@ -139,7 +140,7 @@ impl Drop for ForwardPermit<'_> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use kore_model::PartitionId;
+    use kore_model::RaftGroupId;
 
     use super::*;
 
@@ -147,7 +148,7 @@ mod tests {
     fn partitions_that_do_not_answer_share_half_of_the_pool() {
         const POOL: usize = 1000;
         let (requests, later) = (ForwardedRequests::default(), Instant(0) + 2 * OVERDUE_AFTER);
-        let groups = || (0..10).map(|it| GroupId::from(PartitionId(it)));
+        let groups = || (0..10).map(|it| GroupId::from(RaftGroupId(it)));
         groups().for_each(|group| drop(requests.admit(group, 1, POOL, Instant(0))));
         let mut held = Vec::new();
         for group in groups().cycle().take(POOL) {
@@ -155,7 +156,7 @@ mod tests {
         }
         assert_eq!(held.len(), POOL / 2);
 
-        let first = PartitionId(0).into();
+        let first = RaftGroupId(0).into();
         held.swap_remove(0).finish(&Response::NoOutcome);
         assert!(requests.admit(first, 1, POOL / 4, later).is_ok());
     }
@@ -164,10 +165,10 @@ mod tests {
     fn partitions_that_fail_together_leave_room_for_a_sound_one() {
         const POOL: usize = 1000;
         let (requests, mut held) = (ForwardedRequests::default(), Vec::new());
-        for group in (0..20).map(|it| GroupId::from(PartitionId(it))).cycle().take(2 * POOL) {
+        for group in (0..20).map(|it| GroupId::from(RaftGroupId(it))).cycle().take(2 * POOL) {
             held.extend(requests.admit(group, 1, POOL - held.len(), Instant(0)));
         }
-        let (sound, later) = (PartitionId(20).into(), Instant(0) + 2 * OVERDUE_AFTER);
+        let (sound, later) = (RaftGroupId(20).into(), Instant(0) + 2 * OVERDUE_AFTER);
         for _ in 0..POOL / 8 {
             let permit = requests.admit(sound, 1, POOL - held.len(), later);
             held.push(permit.expect("a sound partition is not refused"));
@@ -178,7 +179,7 @@ mod tests {
     #[test]
     fn overdue_requests_are_ended_when_the_pool_is_short() {
         let (requests, later) = (ForwardedRequests::default(), Instant(0) + 2 * OVERDUE_AFTER);
-        let admit = |nth, now| requests.admit(PartitionId(nth).into(), 10, 10, now).unwrap();
+        let admit = |nth, now| requests.admit(RaftGroupId(nth).into(), 10, 10, now).unwrap();
         let mut dead: Vec<_> = (0..20).map(|nth| admit(nth, Instant(0))).collect();
         let mut sound = admit(20, later);
 

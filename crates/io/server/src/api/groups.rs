@@ -4,6 +4,7 @@
 //! The coordinator has no task of its own. Whoever has an input takes the lock and carries out the
 //! effects, none of which blocks. See `docs/groups.md` and `journal/groups.md`.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use kore_groups::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, GroupCoordinator,
     Input, OffsetExpiry, TICK, UnusedGroup,
 };
-use kore_model::group::{GroupRequest, GroupResponse, GroupResult, GroupSummary};
-use kore_model::{Batch, Name, NotAttempted, PartitionId, Resource};
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, GroupSummary};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, RaftGroupId, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -111,7 +112,12 @@ impl GroupService {
             _ => None,
         };
         let user = principal.share().map(Name::from);
-        self.call(|caller| Input::Request { caller, group, request, user }).await
+        let partition = self.node.view.borrow_map().catalog.partition_of_group(&group);
+        let mut result = self.call(|caller| Input::Request { caller, group, request, user }).await;
+        if let Err(GroupError::NotAttempted(refusal)) = &mut result {
+            refusal.name_partition(partition, self.node.layout);
+        }
+        result
     }
 
     /// Checks that every replica has room for the offset rows that the request may add.
@@ -124,7 +130,7 @@ impl GroupService {
             return Ok(());
         }
         let map = self.node.view.borrow_map();
-        let placement = map.placement(map.catalog.partition_of_group(group).into());
+        let placement = map.placement(map.group_of(map.catalog.partition_of_group(group)));
         let Some(node) =
             short.into_iter().find(|&node| placement.is_some_and(|it| it.is_held_by(node)))
         else {
@@ -144,15 +150,23 @@ impl GroupService {
 
     /// Lists the groups of each partition that this node leads and can answer for now.
     pub async fn list_by_partition(&self) -> Vec<(PartitionId, Vec<GroupSummary>)> {
-        let partitions = (0..self.node.view.map().settings.partitions).map(PartitionId);
-        let led = partitions.filter(|&partition| self.node.term_led(partition).is_ok());
-        let list = |partition| async move {
-            match self.call(|caller| Input::List { caller, partition }).await {
-                Ok(GroupResponse::Listed(groups)) => Some((partition, groups)),
-                _ => None,
-            }
+        let (layout, map) = (self.node.layout, self.node.view.map());
+        let led = layout.groups().filter(|it| self.node.term_led(it.first_partition()).is_ok());
+        let list = async |partition| {
+            (partition, self.call(|caller| Input::List { caller, partition }).await)
         };
-        join_all(led.map(list).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+        for (raft_group, listed) in join_all(led.map(list).collect::<Vec<_>>()).await {
+            let Ok(GroupResponse::Listed(groups)) = listed else { continue };
+            by_partition.extend(layout.partitions_of(raft_group).map(|it| (it, Vec::new())));
+            for group in groups {
+                by_partition
+                    .entry(map.catalog.partition_of_group(&group.group))
+                    .or_default()
+                    .push(group);
+            }
+        }
+        by_partition.into_iter().collect()
     }
 
     async fn call(&self, input: impl FnOnce(GroupCaller) -> Input) -> GroupResult {
@@ -172,7 +186,7 @@ impl GroupService {
         let (map, mut effects) = (self.node.view.borrow_map(), Vec::new());
         let (_, age) = self.node.view.time();
         let expiry = age.map(|now| OffsetExpiry { now, retention: self.offsets_retention });
-        let term_led = &|partition| self.node.term_led(partition);
+        let term_led = &|group: RaftGroupId| self.node.term_led(group.first_partition());
         let view = CoordinatorView { map: &map, term_led, expiry };
         state.coordinator.step(&view, input, &mut effects);
         let this = || self.this.upgrade().expect("it is in use");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use kore_control::{Permission, RebuildOrder, Right};
-use kore_model::{Invalid, NotAttempted, PartitionId, Response};
+use kore_model::{Invalid, NotAttempted, RaftGroupId, Response};
 use kore_node::{Input, WorkerId};
 use kore_wire::pb::kore_server::Kore;
 use kore_wire::status::{to_result, to_status};
@@ -208,7 +208,7 @@ impl Kore for GrpcService {
         let (principal, known_version) =
             (self.principal(&request)?, request.get_ref().known_version);
         self.0.node.auth.charge_description(&principal, known_version).map_err(to_status)?;
-        reply(self.0.node.describe(known_version))
+        reply(self.0.node.describe(known_version).encode(self.0.node.layout))
     }
 
     async fn node_status(&self, _: Request<pb::Unit>) -> Reply<pb::NodeStatus> {
@@ -243,7 +243,7 @@ impl Kore for GrpcService {
         &self,
         request: Request<pb::ListUnsettledRequest>,
     ) -> Reply<pb::UnsettledList> {
-        let rebuilt = Arc::new(request.into_inner().rebuilt.into_iter().map(PartitionId).collect());
+        let rebuilt = Arc::new(request.into_inner().rebuilt.into_iter().map(RaftGroupId).collect());
         let mut parts = Vec::new();
         for shard in self.0.node.shards() {
             parts.extend(shard.unsettled(Arc::clone(&rebuilt)).await.into_iter().map(Into::into));

@@ -101,7 +101,7 @@ impl BrokerBackend for KafkaBackend {
     }
 
     fn leader(&self, partition: PartitionId) -> Option<NodeId> {
-        self.0.node.view.leader(partition.into())
+        self.0.node.view.leader(self.0.node.group_of(partition))
     }
 
     async fn leaders_known_to(&self, of: NodeId) -> Option<Vec<Leadership>> {

@@ -185,7 +185,7 @@ impl Api {
                 Ok(job) => {
                     hot_keys::observe(&call.request);
                     let job = job
-                        .coordinated_by(call.options.coordinator)
+                        .coordinated_by(call.options.coordinator, map.layout())
                         .unconfirmed(call.options.unconfirmed);
                     return Ok(Route::Worker { job, deadline: now + call.options.timeout });
                 }

@@ -27,7 +27,7 @@ use crate::peer::forwarder::Forwarder;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 
-/// The most readers that may be asking for a snapshot. Each has a call open to every partition.
+/// The most readers that may be asking for a snapshot. Each has a call open to every Raft group.
 const READERS_MAX: usize = 32;
 /// The least time between two cuts, each of which adds an entry to every log.
 const CUT_GAP_MIN: Duration = Duration::from_millis(10);
@@ -122,21 +122,21 @@ impl SnapshotService {
         }
     }
 
-    /// Waits until every partition has answered for the table, and returns how long that took.
+    /// Waits until every Raft group has answered for the table, and returns how long that took.
     async fn probe(&self, table: &Name, deadline: Instant) -> Result<Duration, NotAttempted> {
         let _permit = timeout_at(deadline, self.probes.acquire()).await.map_err(|_| BUSY)?;
         let (client, began) = (self.forwarder.client(), Instant::now());
         // The caller must hear which partition is down before its own deadline.
         let timeout = (deadline - began) * 9 / 10;
-        let probe = async |partition| {
-            let request = Request::Scan(SnapshotCut::probe(table.clone(), partition).into());
+        let probe = async |group| {
+            let request = Request::Scan(SnapshotCut::probe(table.clone(), group).into());
             match client.call(request, timeout).await {
                 Response::Scanned(_) => Ok(()),
                 Response::NotAttempted(why) => Err(why),
-                _ => Err(NotAttempted::Unavailable { partition: Some(partition) }),
+                _ => Err(NotAttempted::unavailable(group)),
             }
         };
-        try_join_all(partitions(&client).map(probe)).await?;
+        try_join_all(client.map().layout().groups().map(probe)).await?;
         Ok(began.elapsed())
     }
 
@@ -152,8 +152,8 @@ impl SnapshotService {
         while let Some((tables, readers)) = self.next_readers() {
             let client = self.forwarder.client();
             let round_trip = readers.iter().map(|it| it.round_trip).max().unwrap_or_default();
-            let (id, count) = (SnapshotId(rand::random()), client.map().catalog.partitions);
-            let mut cut = SnapshotCut::new(id, tables.into_iter().collect(), count, round_trip);
+            let (id, layout) = (SnapshotId(rand::random()), client.map().layout());
+            let mut cut = SnapshotCut::new(id, tables.into_iter().collect(), layout, round_trip);
             let (snapshot, rest) = loop {
                 let steps = cut.round().iter().map(|it| send(&client, it.clone(), cut.timeout()));
                 let answers = join_all(steps).await;
@@ -186,7 +186,7 @@ impl SnapshotService {
         queue.is_served.then_some((tables, readers))
     }
 
-    /// Renews the snapshot on every partition, in the background. A scan reads one partition at a
+    /// Renews the snapshot on every Raft group, in the background. A scan reads one partition at a
     /// time, so the others cannot tell that it is alive.
     fn renew(self: &Arc<Self>, id: SnapshotId, table: Name) {
         if !self.renewing.lock().insert((id, table.clone())) {
@@ -194,18 +194,14 @@ impl SnapshotService {
         }
         let (service, client) = (self.clone(), self.forwarder.client());
         tokio::spawn(async move {
-            let steps = partitions(&client).map(|partition| {
+            let steps = client.map().layout().groups().map(|group| {
                 let step = SnapshotStep::Renew(table.clone());
-                send(&client, SnapshotRequest { partition, id, step }, limits::SNAPSHOT_LEASE_MIN)
+                send(&client, SnapshotRequest { group, id, step }, limits::SNAPSHOT_LEASE_MIN)
             });
             join_all(steps).await;
             service.renewing.lock().remove(&(id, table));
         });
     }
-}
-
-fn partitions(client: &Client) -> impl Iterator<Item = PartitionId> + use<> {
-    (0..client.map().catalog.partitions).map(PartitionId)
 }
 
 async fn send(client: &Client, step: SnapshotRequest, timeout: Duration) -> Option<SnapshotAnswer> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_node::WorkerStatus;
 use kore_wire::{NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
@@ -17,7 +17,10 @@ impl Api {
         let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
         // Read this after the statuses, so that a replica that has just finished restoring has its
         // holes counted.
-        let missing = node.events.missing_events();
+        let mut missing = BTreeMap::new();
+        for (partition, count) in node.events.missing_events() {
+            *missing.entry(node.layout.group_of(partition)).or_default() += count;
+        }
         let transfers: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
         let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
         let (disk_is_hung, disk_is_full, is_stopping) =
@@ -57,9 +60,9 @@ impl Api {
 
 fn replica_status(
     replica: kore_node::LocalReplicaStatus,
-    missing: &BTreeMap<PartitionId, u64>,
+    missing: &BTreeMap<RaftGroupId, u64>,
 ) -> ReplicaStatus {
-    let missing = replica.group.partition().and_then(|partition| missing.get(&partition));
+    let missing = replica.group.data_group().and_then(|group| missing.get(&group));
     ReplicaStatus {
         group: replica.group,
         leader: replica.leader,

@@ -12,7 +12,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kore_model::{Offset, PartitionId, StreamId};
+use kore_model::{EndOffsets, RaftGroupId};
 use kore_node::{CheckpointCursor, CheckpointTask, Input, SnapshotChunk, Worker};
 use kore_storage::{CheckpointPosition, Error};
 use tracing::warn;
@@ -35,7 +35,7 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(100);
 
 /// The queues of the threads that run [`CheckpointTask`]s.
 pub struct Checkpointer {
-    queues: Vec<Sender<(PartitionId, CheckpointTask)>>,
+    queues: Vec<Sender<(RaftGroupId, CheckpointTask)>>,
     pub ledger: Arc<RewriteLedger>,
 }
 
@@ -56,7 +56,7 @@ impl Checkpointer {
         Ok(Self { queues, ledger: ledger.clone() })
     }
 
-    pub fn queue(&self, partition: PartitionId, task: CheckpointTask) {
+    pub fn queue(&self, partition: RaftGroupId, task: CheckpointTask) {
         // The plain remainder would map all of a shard's partitions to one thread.
         let thread = (partition.0 + partition.0 / 7) as usize % THREADS;
         self.queues[thread].send((partition, task)).expect("the threads run until the end");
@@ -86,11 +86,11 @@ struct CheckpointThread {
     space: Arc<DiskSpace>,
     ledger: Arc<RewriteLedger>,
     /// The writes that wait for room. Other tasks pass them, because those may make the room.
-    delayed: BTreeMap<PartitionId, CheckpointTask>,
+    delayed: BTreeMap<RaftGroupId, CheckpointTask>,
 }
 
 impl CheckpointThread {
-    fn run(mut self, tasks: &Receiver<(PartitionId, CheckpointTask)>) {
+    fn run(mut self, tasks: &Receiver<(RaftGroupId, CheckpointTask)>) {
         let mut retry_at = Instant::now();
         loop {
             let next = if self.delayed.is_empty() {
@@ -112,7 +112,7 @@ impl CheckpointThread {
         }
     }
 
-    fn run_task(&mut self, partition: PartitionId, task: CheckpointTask) {
+    fn run_task(&mut self, partition: RaftGroupId, task: CheckpointTask) {
         let input = match task {
             CheckpointTask::Reserve { bytes } => {
                 self.remove_draft(partition);
@@ -173,7 +173,7 @@ impl CheckpointThread {
         self.node.inbox(self.node.worker_of(partition.into())).post([input]);
     }
 
-    fn remove_draft(&self, partition: PartitionId) {
+    fn remove_draft(&self, partition: RaftGroupId) {
         self.node.checkpoints.remove_draft(partition).unwrap_or_else(|it| halt(it));
         self.ledger.release(partition);
     }
@@ -181,15 +181,15 @@ impl CheckpointThread {
 
 /// Writes one slice of a checkpoint. The last has `end_offsets`.
 fn save(
-    partition: PartitionId,
+    partition: RaftGroupId,
     fresh: bool,
     blocks: &[Bytes],
-    end_offsets: Option<&BTreeMap<StreamId, Offset>>,
+    end_offsets: Option<&EndOffsets>,
     node: &Node,
 ) -> Result<(), Error> {
     if let Some(ends) = end_offsets {
         // A complete checkpoint lets the log be trimmed, so its events must be on disk first.
-        let synced = ends.keys().try_for_each(|&stream| node.events.sync(stream, partition));
+        let synced = ends.keys().try_for_each(|log| node.events.sync(log.stream, log.partition));
         if is_disk_full_or_halt(synced.and_then(|()| save_map(node))) {
             return Err(Error::Full);
         }
@@ -204,7 +204,7 @@ fn save_map(node: &Node) -> Result<(), Error> {
 
 /// Reads blocks of complete checkpoints. Damage is reported to the partition's worker.
 pub fn read(
-    partition: PartitionId,
+    partition: RaftGroupId,
     from: Option<CheckpointCursor>,
     max_bytes: usize,
     node: &Node,
@@ -217,7 +217,7 @@ pub fn read(
 }
 
 /// Tells the partition's worker that its checkpoint is damaged. Any other error stops the node.
-fn report_damage(partition: PartitionId, error: Error, node: &Node) {
+fn report_damage(partition: RaftGroupId, error: Error, node: &Node) {
     if !error.is_damage() {
         halt(error);
     }
@@ -225,6 +225,6 @@ fn report_damage(partition: PartitionId, error: Error, node: &Node) {
     ask_for_new_file(partition, node);
 }
 
-fn ask_for_new_file(partition: PartitionId, node: &Node) {
+fn ask_for_new_file(partition: RaftGroupId, node: &Node) {
     node.inbox(node.worker_of(partition.into())).post([Input::CheckpointLost { partition }]);
 }

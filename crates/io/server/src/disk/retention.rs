@@ -118,7 +118,7 @@ pub fn agree_on_purges(node: &Node) {
         let settings = Settings::of(node);
         let map = node.view.map();
         let peers = |id: PartitionId| {
-            let holders = map.placement(id.into()).into_iter().flat_map(|it| it.holders());
+            let holders = map.placement(map.group_of(id)).into_iter().flat_map(|it| it.holders());
             holders.filter(|&it| it != node.id).collect()
         };
         let streams = map.catalog.streams.values().filter(|it| map.catalog.was_ever_compacted(it));

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_node::{RewriteRoom, WorkerId};
 use parking_lot::Mutex;
 
@@ -24,7 +24,7 @@ use super::maintenance::FreeSpace;
 const SCARCE_PERCENT: u64 = 80;
 
 /// The sizes of the drafts on the disk.
-pub type DraftSizes = BTreeMap<PartitionId, u64>;
+pub type DraftSizes = BTreeMap<RaftGroupId, u64>;
 
 /// The room that is reserved for drafts, and the room that the largest partition needs.
 pub struct RewriteLedger {
@@ -69,7 +69,7 @@ impl RewriteLedger {
     }
 
     /// Frees room for a write of the partition's draft. Returns false if there is none for it.
-    pub fn lend(&self, partition: PartitionId, bytes: u64) -> bool {
+    pub fn lend(&self, partition: RaftGroupId, bytes: u64) -> bool {
         self.state.lock().reserved.contains_key(&partition) && self.ballast.lock().lend(bytes)
     }
 
@@ -88,11 +88,11 @@ impl RewriteLedger {
     }
 
     /// Reserves room for a draft of a state of this size, and returns whether there was any.
-    pub fn reserve(&self, partition: PartitionId, bytes: u64, drafts: &DraftSizes) -> bool {
+    pub fn reserve(&self, partition: RaftGroupId, bytes: u64, drafts: &DraftSizes) -> bool {
         self.state.lock().reserve(partition, bytes, drafts, self.free_space())
     }
 
-    pub fn release(&self, partition: PartitionId) {
+    pub fn release(&self, partition: RaftGroupId) {
         let mut state = self.state.lock();
         if state.reserved.remove(&partition).is_some() {
             self.adjust_ballast(&state);
@@ -129,7 +129,7 @@ impl LedgerState {
 
     fn reserve(
         &mut self,
-        partition: PartitionId,
+        partition: RaftGroupId,
         bytes: u64,
         drafts: &DraftSizes,
         free: FreeSpace,
@@ -182,8 +182,8 @@ mod tests {
     fn drafts_are_begun_only_if_all_of_them_can_end() {
         let mut state = LedgerState { shared_bytes: u64::MAX, ..LedgerState::default() };
         let mut reserve = |partition, written, bytes| {
-            let drafts = [(PartitionId(0), written)].into();
-            state.reserve(PartitionId(partition), 96, &drafts, free(bytes))
+            let drafts = [(RaftGroupId(0), written)].into();
+            state.reserve(RaftGroupId(partition), 96, &drafts, free(bytes))
         };
         assert!(!reserve(0, 0, 90));
         assert!(reserve(0, 0, 100));
@@ -194,8 +194,8 @@ mod tests {
     #[test]
     fn only_a_lone_draft_may_take_the_node_nearer_to_its_limit() {
         let mut state = LedgerState { shared_bytes: 50, ..LedgerState::default() };
-        assert!(state.reserve(PartitionId(0), 96, &DraftSizes::new(), free(10_000)));
-        assert!(!state.reserve(PartitionId(1), 10, &DraftSizes::new(), free(10_000)));
+        assert!(state.reserve(RaftGroupId(0), 96, &DraftSizes::new(), free(10_000)));
+        assert!(!state.reserve(RaftGroupId(1), 10, &DraftSizes::new(), free(10_000)));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_node::Input;
 use parking_lot::Mutex;
 use tracing::{info, warn};
@@ -18,7 +18,7 @@ pub enum SpaceShortage {
     Log,
     Events,
     /// A write to this partition's file waits for room.
-    Checkpoint(PartitionId),
+    Checkpoint(RaftGroupId),
     /// Free space has fallen into the reserve, though writes still succeed. Refusing batches now
     /// leaves room for elections and for batches in progress.
     Reserve,

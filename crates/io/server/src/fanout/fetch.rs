@@ -43,7 +43,7 @@ impl Fanout {
         let partition = Some(cursor.raft_partition);
         let unavailable = NotAttempted::Unavailable { partition };
         let is_ready = match fetch.epoch {
-            _ if !node.has_replica(&node.view.map(), cursor.raft_partition.into()) => {
+            _ if !node.has_replica(&node.view.map(), node.group_of(cursor.raft_partition)) => {
                 Err(NotAttempted::NotLeader { partition, leader: None })
             }
             None => self.catch_up(&cursor).await.map(drop),
@@ -68,7 +68,7 @@ impl Fanout {
         }
         // During a move, only the replicas that are leaving may have the old events. They are out of
         // date, so a client cannot ask them itself.
-        let group = cursor.raft_partition.into();
+        let group = node.group_of(cursor.raft_partition);
         let is_moving = node.view.map().placement(group).is_some_and(|it| !it.leaving.is_empty());
         let may_ask_peers = !fetch.direct || (is_moving && fetch.epoch.is_none());
         let deadline = Instant::now() + fetch.wait;

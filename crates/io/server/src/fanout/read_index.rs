@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use kore_model::{NodeId, NotAttempted, Offset, PartitionId, Response, StreamId, Term};
+use kore_model::{EventLogId, NodeId, NotAttempted, Offset, PartitionId, Response, StreamId, Term};
 use kore_node::{Job, epoch_of_term};
 use kore_wire::{Fetch, Start};
 use parking_lot::RwLock;
@@ -74,7 +74,7 @@ impl Fanout {
     /// Whether the replica is a follower that is moving away. It gets no more entries once it is out
     /// of the Raft group, though it stays until the new replicas have all the old events.
     pub fn is_leaving(&self, partition: PartitionId) -> bool {
-        let (node, group) = (&self.node, partition.into());
+        let (node, group) = (&self.node, self.node.group_of(partition));
         node.view.borrow_map().placement(group).is_some_and(|it| it.leaving.contains(&node.id))
             && node.view.leader(group) != Some(node.id)
     }
@@ -88,8 +88,9 @@ impl Fanout {
     ) -> Option<Range<Offset>> {
         let (partition, deadline) = (cursor.raft_partition, clock::instant() + CATCH_UP_TIMEOUT);
         let run = |job| self.node.run(job, RequestCost::of(0), deadline);
-        let start = run(Job::start_offset(partition, cursor.stream));
-        let end = run(Job::published_end(partition, cursor.stream));
+        let log = EventLogId { stream: cursor.stream, partition };
+        let start = run(Job::start_offset(self.node.layout, log));
+        let end = run(Job::published_end(self.node.layout, log));
         match tokio::join!(start, end) {
             _ if self.epoch(cursor) != Some(epoch_of_term(term)) => None,
             (Response::Offset(start), Response::Offset(end)) => Some(start.min(end)..end),
@@ -116,7 +117,7 @@ impl Fanout {
     }
 
     fn leader_and_term(&self, cursor: &ReadCursor) -> Option<(NodeId, Term)> {
-        let leadership = self.node.view.leadership(cursor.raft_partition.into())?;
+        let leadership = self.node.view.leadership(self.node.group_of(cursor.raft_partition))?;
         Some((leadership.leader?, leadership.term))
     }
 

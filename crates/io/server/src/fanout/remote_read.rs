@@ -125,7 +125,7 @@ impl Fanout {
     /// The partition's other replicas, in the order in which to ask them: unresponsive peers last,
     /// and followers before the leader, which has other work.
     fn peers_to_ask(&self, cursor: &ReadCursor) -> Vec<NodeId> {
-        let (map, group) = (self.node.view.map(), cursor.raft_partition.into());
+        let (map, group) = (self.node.view.map(), self.node.group_of(cursor.raft_partition));
         let holders = map.placement(group).into_iter().flat_map(|placement| placement.holders());
         let mut peers: Vec<_> = holders.filter(|&peer| peer != self.node.id).collect();
         let (leader, mut unresponsive_peers) =

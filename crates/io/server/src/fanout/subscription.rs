@@ -188,7 +188,7 @@ impl LocalSubscription {
             Err(mut why) => {
                 // A reader that takes us for the leader would otherwise come back for ever.
                 let (node, partition) = (&self.fanout.node, subscribed.cursor.raft_partition);
-                let leader = node.view.leader(partition.into());
+                let leader = node.view.leader(node.group_of(partition));
                 if self.role == TailRole::Leader && leader != Some(node.id) {
                     why = NotAttempted::NotLeader { partition: Some(partition), leader };
                 }
@@ -220,8 +220,8 @@ impl LocalSubscription {
         let dropped = find_stream(&map, &self.name, Some(self.stream)).err();
         for slot in &mut self.partitions {
             let Some(SubscribedPartition { cursor, .. }) = slot else { continue };
-            let leader = node.view.leader(cursor.raft_partition.into());
-            let has_left = !node.has_replica(&map, cursor.raft_partition.into())
+            let leader = node.view.leader(node.group_of(cursor.raft_partition));
+            let has_left = !node.has_replica(&map, node.group_of(cursor.raft_partition))
                 || self.fanout.is_leaving(cursor.raft_partition);
             let why = match dropped.clone() {
                 Some(invalid) => invalid.into(),
@@ -242,7 +242,7 @@ impl LocalSubscription {
             let Some(SubscribedPartition { cursor, stats, .. }) = slot else { continue };
             let (partition, raft_partition) = (cursor.partition, cursor.raft_partition);
             let readers = || if self.stays_on_leader { 0 } else { self.watcher.watcher_count(nth) };
-            let leader = || node.view.leader(raft_partition.into());
+            let leader = || node.view.leader(node.group_of(raft_partition));
             stops.push(match self.role {
                 TailRole::Leader
                     if stats.should_redirect(readers, || {
@@ -346,7 +346,8 @@ impl Fanout {
     /// Picks the follower for the partition's next redirected reader. It skips slow nodes, unless
     /// the partition is hot: the fewer replicas share its readers, the slower those become.
     fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
-        let mut followers = self.node.view.map().placement(partition.into())?.replicas.clone();
+        let mut followers =
+            self.node.view.map().placement(self.node.group_of(partition))?.replicas.clone();
         let is_hot = self.node.hot_partitions.contains(partition);
         followers.retain(|&it| it != self.node.id && (is_hot || !self.node.view.is_slow(it)));
         self.follower_rotation.lock().next(partition, &followers)

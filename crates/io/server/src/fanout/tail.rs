@@ -71,7 +71,10 @@ impl Fanout {
         for position in from {
             match ReadCursor::new(&map, &name, position) {
                 Ok(cursor)
-                    if direct || self.node.has_replica(&map, cursor.raft_partition.into()) =>
+                    if direct
+                        || self
+                            .node
+                            .has_replica(&map, self.node.group_of(cursor.raft_partition)) =>
                 {
                     cursors.push(cursor);
                 }
@@ -156,7 +159,8 @@ pub fn doubt_own_map(pushes: Pushes) -> Pushes {
 /// The most connections that relaying these partitions takes: two to each node that it reads from.
 fn relay_connections(map: &ClusterMap, name: &Name, from: &[ReadPosition]) -> u32 {
     let cursors = from.iter().filter_map(|&position| ReadCursor::new(map, name, position).ok());
-    let placements = cursors.filter_map(|cursor| map.placement(cursor.raft_partition.into()));
+    let placements =
+        cursors.filter_map(|cursor| map.placement(map.group_of(cursor.raft_partition)));
     let nodes: BTreeSet<_> = placements.flat_map(|placement| placement.holders()).collect();
     2 * nodes.len().min(from.len()) as u32
 }

@@ -75,7 +75,7 @@ impl ChannelReader {
             peers.fence.check(connection.peer, connection.epoch)?;
             while let Some(body) = connection.frames.take()? {
                 let group = Envelope::peek_group(body).map_err(malformed)?;
-                let control = group.partition().is_none().then(|| Envelope::decode(body));
+                let control = group.data_group().is_none().then(|| Envelope::decode(body));
                 let control = control.transpose().map_err(malformed)?;
                 if let Some(probe) = control.as_ref().and_then(Envelope::probe) {
                     channel.on_probe(probe, peers);

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, Response, UnsettledPart};
+use kore_model::{Instant, NodeId, NotAttempted, RaftGroupId, Response, UnsettledPart};
 use kore_node::{Caller, Input, Job, WorkerId, WorkerStatus};
 use mio::unix::SourceFd;
 use mio::{Events, Poll, Registry};
@@ -76,7 +76,7 @@ pub enum InboxMessage {
     /// The response to a job that this worker registered, and that finished on another shard.
     Reply(Caller, Response),
     Status(oneshot::Sender<WorkerStatus>),
-    ListUnsettled(Arc<BTreeSet<PartitionId>>, oneshot::Sender<WorkerStatus>),
+    ListUnsettled(Arc<BTreeSet<RaftGroupId>>, oneshot::Sender<WorkerStatus>),
     /// Envelopes from one node: the next `len` bytes of [`InboxBatch::envelopes`].
     Envelopes {
         from: NodeId,
@@ -209,7 +209,7 @@ impl Inbox {
     }
 
     /// See [`Input::ListUnsettled`].
-    pub async fn unsettled(&self, rebuilt: Arc<BTreeSet<PartitionId>>) -> Vec<UnsettledPart> {
+    pub async fn unsettled(&self, rebuilt: Arc<BTreeSet<RaftGroupId>>) -> Vec<UnsettledPart> {
         let (sender, status) = oneshot::channel();
         self.post_message(InboxMessage::ListUnsettled(rebuilt, sender));
         status.await.expect("a worker answers").unsettled

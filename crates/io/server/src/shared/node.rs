@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, Invalid, NodeId, NotAttempted, PartitionId, Response, Term};
+use kore_model::{
+    Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
+};
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use kore_wire::ClusterDescription;
@@ -33,13 +35,14 @@ const CURRENT_MAP_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// view of the cluster.
 pub struct Node {
     pub id: NodeId,
+    pub layout: Layout,
     /// The address of the last peer to say that this node is retired.
     pub retired_by: watch::Sender<Option<String>>,
     /// The node has printed `ready`.
     pub was_ready: AtomicBool,
     /// Indexed by [`WorkerId`].
     pub inboxes: &'static [Inbox],
-    /// The worker of each partition. After a migration it may be one that forwards to the right
+    /// The worker of each Raft group. After a migration it may be one that forwards to the right
     /// worker.
     workers: Box<[AtomicU16]>,
     pub view: Arc<LocalView>,
@@ -79,12 +82,13 @@ impl Node {
         security: Arc<Security>,
     ) -> io::Result<Self> {
         let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
-        let partitions = (0..map.settings.partitions).map(PartitionId);
-        let workers = partitions.map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
+        let layout = map.layout();
+        let workers = layout.groups().map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
         let view = Arc::new(LocalView::new(map));
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
+            layout,
             retired_by: watch::Sender::new(None),
             was_ready: false.into(),
             // They are leaked, so that each call in flight can refer to one without a reference
@@ -111,14 +115,18 @@ impl Node {
         })
     }
 
+    pub fn group_of(&self, partition: PartitionId) -> GroupId {
+        self.layout.group_of(partition).into()
+    }
+
     pub fn worker_of(&self, group: GroupId) -> WorkerId {
-        match group.partition().and_then(|id| self.workers.get(id.0 as usize)) {
+        match group.data_group().and_then(|id| self.workers.get(id.0 as usize)) {
             Some(worker) => WorkerId(worker.load(Relaxed).into()),
             None => WorkerId::of(group, self.shards().len()),
         }
     }
 
-    pub fn set_worker(&self, partition: PartitionId, worker: WorkerId) {
+    pub fn set_worker(&self, partition: RaftGroupId, worker: WorkerId) {
         self.workers[partition.0 as usize].store(worker.0 as u16, Relaxed);
     }
 
@@ -189,7 +197,7 @@ impl Node {
 
     /// The term in which this node believes that it leads the partition.
     pub fn term_led(&self, partition: PartitionId) -> Result<Term, NotAttempted> {
-        match self.view.leadership(partition.into()) {
+        match self.view.leadership(self.group_of(partition)) {
             Some(known) if known.leader == Some(self.id) => Ok(known.term),
             other => {
                 let leader = other.and_then(|known| known.leader);
@@ -222,8 +230,7 @@ impl Node {
     /// Whether the partitions have been placed, and each replica here knows of a leader.
     pub fn is_ready(&self) -> bool {
         let map = self.view.map();
-        let partitions = (0..map.settings.partitions).map(|p| PartitionId(p).into());
-        let mut groups = partitions.chain([GroupId::Control]);
+        let mut groups = map.groups().map(|(group, _)| group);
         map.is_formed()
             && groups.all(|g| !self.has_replica(&map, g) || self.view.leader(g).is_some())
     }

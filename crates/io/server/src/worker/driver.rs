@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{EventsChange, Instant, NodeId, PartitionId, Response};
+use kore_model::{EventsChange, Instant, NodeId, PartitionId, RaftGroupId, Response};
 use kore_node::{
-    Caller, Effect, Envelope, EpochOrder, Input, JobKind, Now, WalPosition, WalSpan, Worker,
+    Caller, Effect, Envelope, EpochOrder, Input, Job, JobKind, Now, WalPosition, WalSpan, Worker,
     WorkerId, WorkerStatus,
 };
 use kore_storage::WalReader;
@@ -50,8 +50,8 @@ pub struct WorkerDriver {
     disks: DiskHandles,
     runtimes: Runtimes,
     /// The jobs in progress, indexed by the low half of their [`Caller`]: who waits for each, its
-    /// kind, and when it was queued.
-    jobs: Slab<(ReplyTo, JobKind, Instant)>,
+    /// kind and partition, and when it was queued.
+    jobs: Slab<(ReplyTo, JobKind, PartitionId, Instant)>,
     statuses: Slab<oneshot::Sender<WorkerStatus>>,
 }
 
@@ -85,7 +85,7 @@ impl WorkerDriver {
         {
             halt(Error::SavedMap(cause));
         }
-        let ours = |&partition: &PartitionId| node.worker_of(partition.into()) == id;
+        let ours = |&partition: &RaftGroupId| node.worker_of(partition.into()) == id;
         for partition in node.checkpoints.partitions().into_iter().filter(ours) {
             let blocks = node.checkpoints.load(partition).unwrap_or_else(|error| halt(error));
             let blocks = blocks.map(|block| block.unwrap_or_else(|error| halt(error)));
@@ -138,16 +138,21 @@ impl WorkerDriver {
 
     /// Returns the [`Caller`] for a new job, whose response will go to `reply_to`. The high half is
     /// this worker's ID.
-    pub fn register_job(&mut self, reply_to: ReplyTo, kind: JobKind, queued: Instant) -> Caller {
-        Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert((reply_to, kind, queued)) as u64)
+    pub fn register_job(&mut self, reply_to: ReplyTo, job: &Job, queued: Instant) -> Caller {
+        let index = self.jobs.insert((reply_to, job.kind(), job.partition(), queued));
+        Caller((self.id.0 as u64) << u32::BITS | index as u64)
     }
 
     /// Routes a job's response. If its partition has migrated here, the response goes back to the
     /// worker that registered the job.
-    pub fn reply(&mut self, caller: Caller, response: Response, out: &mut OutputBuffers) {
+    pub fn reply(&mut self, caller: Caller, mut response: Response, out: &mut OutputBuffers) {
         match WorkerId((caller.0 >> u32::BITS) as usize) {
             ours if ours == self.id => {
-                let (reply_to, kind, queued) = self.jobs.remove(caller.0 as u32 as usize);
+                let (reply_to, kind, partition, queued) =
+                    self.jobs.remove(caller.0 as u32 as usize);
+                if let Response::NotAttempted(refusal) = &mut response {
+                    refusal.name_partition(partition, self.node.layout);
+                }
                 metrics::answered(kind, &response, clock::instant() - queued);
                 out.reply(reply_to, response);
             }
@@ -170,7 +175,7 @@ impl WorkerDriver {
         let (is_system, mut count) = (self.id == WorkerId::SYSTEM, 0);
         while !bytes.is_empty() {
             match Envelope::take(&mut bytes) {
-                Ok(envelope) if is_system == envelope.group().partition().is_none() => {
+                Ok(envelope) if is_system == envelope.group().data_group().is_none() => {
                     self.step(now, Input::Peer { from, envelope });
                 }
                 _ => {

@@ -104,7 +104,7 @@ impl WorkerTask {
                     driver.step(now, input)
                 }
                 InboxMessage::Job { job, queued, deadline, reply_to } => {
-                    let caller = driver.register_job(reply_to, job.kind(), queued);
+                    let caller = driver.register_job(reply_to, &job, queued);
                     driver.step(now, Input::Job { caller, job, deadline });
                 }
                 InboxMessage::Reply(caller, response) => driver.reply(caller, response, out),

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use parking_lot::Mutex;
 
 pub use self::frame::CheckpointPosition;
@@ -43,11 +43,11 @@ pub struct Checkpoints {
 #[derive(Debug, Default)]
 struct State {
     /// For each partition, the end of the last complete checkpoint in its file.
-    checkpoint_ends: BTreeMap<PartitionId, CheckpointPosition>,
+    checkpoint_ends: BTreeMap<RaftGroupId, CheckpointPosition>,
     /// For each partition, where its next block goes: in its file, or in a draft.
-    write_positions: BTreeMap<PartitionId, CheckpointPosition>,
+    write_positions: BTreeMap<RaftGroupId, CheckpointPosition>,
     /// For each partition, the number of the last file in which a read found damage.
-    damaged: BTreeMap<PartitionId, u64>,
+    damaged: BTreeMap<RaftGroupId, u64>,
     /// The highest file number in use.
     last_file: u64,
 }
@@ -102,14 +102,14 @@ impl Checkpoints {
     }
 
     /// The partitions that have a file.
-    pub fn partitions(&self) -> Vec<PartitionId> {
+    pub fn partitions(&self) -> Vec<RaftGroupId> {
         self.state.lock().checkpoint_ends.keys().copied().collect()
     }
 
     /// Durably truncates the file after its last valid checkpoint, and returns its blocks.
     pub fn load(
         &self,
-        partition: PartitionId,
+        partition: RaftGroupId,
     ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
         let (path, start) = (file_path(partition), self.state.lock().checkpoint_ends[&partition]);
         let file = self.disk.open(&path)?;
@@ -139,7 +139,7 @@ impl Checkpoints {
     /// [`Self::remove_draft`].
     pub fn save(
         &self,
-        partition: PartitionId,
+        partition: RaftGroupId,
         starts_new_file: bool,
         blocks: &[Bytes],
         ends_checkpoint: bool,
@@ -188,7 +188,7 @@ impl Checkpoints {
     /// start rewriting the file from the beginning.
     pub fn read(
         &self,
-        partition: PartitionId,
+        partition: RaftGroupId,
         from: Option<CheckpointPosition>,
         max_bytes: usize,
     ) -> Result<Option<(Vec<Bytes>, CheckpointPosition)>> {
@@ -208,12 +208,12 @@ impl Checkpoints {
     }
 
     /// The size of the complete checkpoints in the partition's file.
-    pub fn file_bytes(&self, partition: PartitionId) -> u64 {
+    pub fn file_bytes(&self, partition: RaftGroupId) -> u64 {
         self.state.lock().checkpoint_ends.get(&partition).map_or(0, |end| end.offset)
     }
 
     /// The size of each draft that is being written.
-    pub fn draft_bytes(&self) -> BTreeMap<PartitionId, u64> {
+    pub fn draft_bytes(&self) -> BTreeMap<RaftGroupId, u64> {
         let state = self.state.lock();
         let drafts = state.write_positions.iter().filter(|&(partition, at)| {
             state.checkpoint_ends.get(partition).is_none_or(|end| end.file != at.file)
@@ -222,7 +222,7 @@ impl Checkpoints {
     }
 
     /// Deletes the partition's draft, if it has one. If it had, the next save must start a new file.
-    pub fn remove_draft(&self, partition: PartitionId) -> Result<()> {
+    pub fn remove_draft(&self, partition: RaftGroupId) -> Result<()> {
         if self.draft_bytes().contains_key(&partition) {
             self.state.lock().write_positions.remove(&partition);
         }
@@ -234,7 +234,7 @@ impl Checkpoints {
 
     /// Durably deletes the partition's file and its draft. If a power cut brought the file back, it
     /// could be taken for that of a later replica.
-    pub fn remove(&self, partition: PartitionId) -> Result<()> {
+    pub fn remove(&self, partition: RaftGroupId) -> Result<()> {
         let mut state = self.state.lock();
         state.checkpoint_ends.remove(&partition);
         state.write_positions.remove(&partition);
@@ -249,7 +249,7 @@ impl Checkpoints {
     }
 
     /// Creates a draft with the next file number, and returns the position of its first frame.
-    fn create_draft(&self, partition: PartitionId) -> Result<CheckpointPosition> {
+    fn create_draft(&self, partition: RaftGroupId) -> Result<CheckpointPosition> {
         let number = {
             let mut state = self.state.lock();
             state.last_file += 1;
@@ -314,10 +314,10 @@ fn read_valid_frame(
     frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })
 }
 
-fn file_path(partition: PartitionId) -> String {
+fn file_path(partition: RaftGroupId) -> String {
     format!("{DIRECTORY}/{:05}.checkpoint", partition.0)
 }
 
-fn draft_path(partition: PartitionId) -> String {
+fn draft_path(partition: RaftGroupId) -> String {
     format!("{DIRECTORY}/{:05}.draft", partition.0)
 }

@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_storage::{Checkpoints, Error, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::log::{chunks, noise};
 
-const PARTITION: PartitionId = PartitionId(7);
+const PARTITION: RaftGroupId = RaftGroupId(7);
 
 #[derive(Clone, Debug)]
 enum Step {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::Offset;
+use kore_model::{Offset, RaftGroupId};
 use kore_storage::{Checkpoints, Error, EventStore, MemoryDisk, WalHealth};
 
 use crate::events::{FIRST, STREAM, TINY, append, check};
@@ -27,12 +27,15 @@ fn the_log_does_not_go_on_after_a_flush_that_is_only_cached() {
 fn a_checkpoint_that_is_only_cached_is_not_loaded() {
     let disk = MemoryDisk::new();
     let open = || Checkpoints::open(Arc::new(disk.clone())).unwrap();
-    let load = || open().load(FIRST).unwrap().map(Result::unwrap).collect::<Vec<Bytes>>();
+    let load = || open().load(RaftGroupId(0)).unwrap().map(Result::unwrap).collect::<Vec<Bytes>>();
     let files = open();
-    files.save(FIRST, true, &[noise(0, 600)], true).unwrap();
-    files.save(FIRST, false, &[noise(1, 600)], true).unwrap();
+    files.save(RaftGroupId(0), true, &[noise(0, 600)], true).unwrap();
+    files.save(RaftGroupId(0), false, &[noise(1, 600)], true).unwrap();
     disk.fail_next_sync_and_keep_cache();
-    assert!(matches!(files.save(FIRST, false, &[noise(2, 600)], true), Err(Error::Sync { .. })));
+    assert!(matches!(
+        files.save(RaftGroupId(0), false, &[noise(2, 600)], true),
+        Err(Error::Sync { .. })
+    ));
 
     let loaded = load();
     disk.crash(0);

@@ -4,13 +4,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_storage::BadSector::{Permanent, Remapped};
 use kore_storage::{Checkpoints, Error, MemoryDisk, Result, WalHealth, identity};
 
 use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
-
-const PARTITION: PartitionId = PartitionId(7);
 
 /// The first byte of every sector of every file.
 fn sectors(disk: &MemoryDisk) -> Vec<(String, u64)> {
@@ -68,15 +66,15 @@ fn a_bad_sector_in_a_checkpoint_is_reported_once_and_leaves_an_earlier_one() {
     let (whole, blocks) = (MemoryDisk::new(), Vec::from_iter((0..8).map(|seed| noise(seed, 300))));
     let (files, _) = load(&whole);
     for (index, pair) in blocks.chunks(2).enumerate() {
-        files.save(PARTITION, index == 0, pair, true).unwrap();
+        files.save(RaftGroupId(0), index == 0, pair, true).unwrap();
     }
     for (path, byte) in sectors(&whole) {
         let disk = whole.copy();
         let (files, _) = load(&disk);
         disk.break_sector(&path, byte, Permanent);
-        match files.read(PARTITION, None, usize::MAX) {
+        match files.read(RaftGroupId(0), None, usize::MAX) {
             Ok(found) => assert_eq!(found.unwrap().0, blocks),
-            Err(_) => assert!(files.read(PARTITION, None, usize::MAX).unwrap().is_none()),
+            Err(_) => assert!(files.read(RaftGroupId(0), None, usize::MAX).unwrap().is_none()),
         }
         let (_, loaded) = load(&disk);
         assert!(blocks.starts_with(&loaded) && loaded.len() % 2 == 0);

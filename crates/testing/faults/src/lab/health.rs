@@ -32,7 +32,7 @@ impl Lab {
                 let before = library.describe().await?;
                 sleep(STILLNESS).await;
                 let map = library.describe().await?;
-                let is_done = map.partitions.iter().all(|placement| placement.leaving.is_empty());
+                let is_done = map.placements.iter().all(|placement| placement.leaving.is_empty());
                 // Not the map's version, as the load creates streams all the time.
                 let is_still = map.groups().eq(before.groups()) && map.members == before.members;
                 ensure!(is_done && is_still, "the members or the placement are still changing");
@@ -168,7 +168,7 @@ impl Lab {
 /// The nodes that hold each partition.
 pub fn placement(map: &ClusterMap, cluster: &Cluster) -> Vec<Vec<usize>> {
     let node_of = |member| cluster.node_at(&map.members[member].address);
-    map.partitions
+    map.placements
         .iter()
         .map(|placed| placed.replicas.iter().filter_map(node_of).collect())
         .collect()

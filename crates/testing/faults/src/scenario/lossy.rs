@@ -120,7 +120,9 @@ async fn record_replicas(clients: &Clients, name: &Name, round: u32) -> Result<(
         for partition in (0..stream.partitions).map(StreamPartition) {
             let carrier = map.catalog.raft_partition(stream, partition)?;
             let mut replicas = status.replicas.iter();
-            let Some(replica) = replicas.find(|it| it.group == carrier.into()) else { continue };
+            let Some(replica) = replicas.find(|it| it.group == map.group_of(carrier)) else {
+                continue;
+            };
             let events = wait::until("a replica is read", || read(node, name, partition)).await?;
             clients.recorder.write(&Record::Replica(Replica {
                 node: node.address.as_str().into(),

@@ -23,7 +23,7 @@ pub async fn run(cluster: &mut Cluster, admin: &Client, drivers: &[Driver]) -> R
     let mut left: BTreeSet<_> = drivers.iter().map(|it| &it.name).collect();
     for round in 0..ROUNDS_MAX {
         let status = await_recovery(admin).await?;
-        let leader = status.leaders().get(&partition.into()).copied();
+        let leader = status.leaders().get(&status.map.group_of(partition)).copied();
         let Some(leader) = status.members.iter().find(|it| Some(it.node) == leader) else {
             continue;
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use kore_backup::{Manifest, Options, Repository, Restore, Verified, restored_map};
-use kore_model::{Append, Batch, Event, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Append, Batch, Event, Key, Request, RequestId, Response};
 use object_store::memory::InMemory;
 use tracing::info;
 
@@ -237,8 +237,8 @@ impl Backups {
         let written = block_on(async {
             let (restore, mut all) =
                 (Restore::begin(&self.repository, manifest, &map, disks)?, vec![]);
-            for partition in (0..map.settings.partitions).map(PartitionId) {
-                all.push(restore.write_partition(partition).await?);
+            for group in map.layout().groups() {
+                all.push(restore.write_group(group).await?);
             }
             restore.finish().and(Verified::check_cut(manifest, all))
         });

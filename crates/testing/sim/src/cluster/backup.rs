@@ -43,7 +43,7 @@ impl Cluster {
     }
 
     pub(crate) fn read_file(&mut self, host: HostId, read: ReadFile) -> NodeResponse {
-        let (process, partition, mut is_lost) = (self.running(host), read.partition, false);
+        let (process, partition, mut is_lost) = (self.running(host), read.group, false);
         let response = read.answer(|from| {
             let from = from.map(|it| CheckpointPosition { file: it.file, offset: it.offset });
             let read = process.checkpointer.files.read(partition, from, 1);

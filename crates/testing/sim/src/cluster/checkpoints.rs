@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_node::{CheckpointCursor, CheckpointTask as Task, Input, SnapshotChunk, Worker};
 use kore_storage::{CheckpointPosition, Checkpoints, Error, EventStore};
 
@@ -16,11 +16,11 @@ use super::{Cluster, Due, HostId, Process};
 pub(super) struct Checkpointer {
     pub files: Checkpoints,
     /// The first is under way.
-    tasks: VecDeque<(PartitionId, Task)>,
+    tasks: VecDeque<(RaftGroupId, Task)>,
 }
 
 /// The blocks of each file, and the map that was saved with them.
-type Files = (Vec<(PartitionId, Vec<Bytes>)>, Option<Vec<u8>>);
+type Files = (Vec<(RaftGroupId, Vec<Bytes>)>, Option<Vec<u8>>);
 
 impl Checkpointer {
     /// Does the first task, and returns the chunk that it read, if any.
@@ -30,7 +30,7 @@ impl Checkpointer {
             Task::Reserve { .. } => self.files.remove_draft(partition).map(|()| None),
             Task::Write { fresh, ref blocks, ref end_offsets } => {
                 let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
-                streams.try_for_each(|&stream| events.sync(stream, partition))?;
+                streams.try_for_each(|log| events.sync(log.stream, log.partition))?;
                 if end_offsets.is_some() {
                     self.files.save_map(map.version, || Worker::encode_map(map))?;
                 }
@@ -85,7 +85,7 @@ impl Cluster {
         opened.inspect_err(|error| self.halt(host, error)).ok()
     }
 
-    pub(super) fn queue(&mut self, host: HostId, partition: PartitionId, task: Task) {
+    pub(super) fn queue(&mut self, host: HostId, partition: RaftGroupId, task: Task) {
         let tasks = &mut self.running(host).checkpointer.tasks;
         tasks.push_back((partition, task));
         if tasks.len() == 1 {

@@ -86,7 +86,9 @@ impl Cluster {
                         ours.delete_before(hole.stream, hole.partition, hole.offsets.end);
                     }
                     // As the server does, if every other holder runs and retention has passed it.
-                    let Some(placement) = map.placement(hole.partition.into()) else { break };
+                    let Some(placement) = map.placement(map.group_of(hole.partition)) else {
+                        break;
+                    };
                     let holders = placement.holders();
                     let peers = holders.map(|node| self.host_of(node)).filter(|&it| it != host);
                     let starts =

@@ -244,6 +244,11 @@ impl Cluster {
         self.network.resolve(by.into(), self.host_of(node))
     }
 
+    /// The same as [`Self::leaders`], for the partition's group.
+    pub fn leaders_of(&self, partition: PartitionId) -> Vec<HostId> {
+        self.leaders(self.map().group_of(partition))
+    }
+
     /// The running hosts that believe they lead the group, the one with the latest term first.
     pub fn leaders(&self, group: GroupId) -> Vec<HostId> {
         let claim = |host| Some((self[host].process()?.term_led(group)?, host));

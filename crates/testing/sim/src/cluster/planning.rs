@@ -93,7 +93,8 @@ impl Cluster {
         if answers && self.rng.percent(20) {
             self.fill_holes(host);
         }
-        let short = self.partitions_missing_events(host);
+        let short = self.partitions_missing_events(host).into_iter();
+        let short: Vec<_> = short.map(|it| self.map().group_of(it)).collect();
         let is_demoted = self.slowness(host).is_some();
         let report = |replica: LocalReplicaStatus| ReplicaReport {
             is_demoted,
@@ -102,7 +103,7 @@ impl Cluster {
             has_learners: !replica.learners.is_empty(),
             is_complete: replica.waiting_for.is_empty()
                 && !replica.restoring
-                && !replica.group.partition().is_some_and(|it| short.contains(&it)),
+                && !short.contains(&replica.group),
             // As if the load were heavy enough to be worth balancing.
             requests: replica.requests * 1000,
             voters: replica.voters,

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CopyDate, NodeId, PartitionId, Resource, Slowness, Term, Timestamp, UnsettledPart,
+    ClockStatus, CopyDate, NodeId, PartitionId, RaftGroupId, Resource, Slowness, Term, Timestamp,
+    UnsettledPart,
 };
 use kore_node::{
     Caller, DiskLocation, DiskState, Effect, Epoch, Incarnation, Input, LocalReplicaStatus,
@@ -210,7 +211,7 @@ impl Cluster {
     pub fn unsettled(
         &mut self,
         host: HostId,
-        rebuilt: &BTreeSet<PartitionId>,
+        rebuilt: &BTreeSet<RaftGroupId>,
     ) -> Vec<UnsettledPart> {
         let input = || Input::ListUnsettled { caller: Caller(0), rebuilt: rebuilt.clone().into() };
         self.ask_workers(host, WorkerId(1), input).into_iter().flat_map(|it| it.unsettled).collect()

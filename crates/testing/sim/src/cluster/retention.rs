@@ -30,7 +30,11 @@ impl Cluster {
         let passes: Vec<_> =
             store.plan_compaction(now, retention).map(|it| it.expect(SOUND)).collect();
         let peers = |id: PartitionId| {
-            let holders = process.map.placement(id.into()).into_iter().flat_map(|it| it.holders());
+            let holders = process
+                .map
+                .placement(process.map.group_of(id))
+                .into_iter()
+                .flat_map(|it| it.holders());
             holders.filter(|&it| it != process.node).collect()
         };
         let questions = store.agree_on_purges(now, retention, peers);

@@ -137,7 +137,7 @@ impl Thread {
         world: &mut World,
     ) {
         let partition = world.cluster.map().catalog.partition_of_group(group);
-        let host = faults.rng.pick_if_any(&world.cluster.leaders(partition.into()));
+        let host = faults.rng.pick_if_any(&world.cluster.leaders_of(partition));
         let timeout_ms = if matches!(request, GroupRequest::Join(_) | GroupRequest::Sync(_)) {
             3000
         } else {

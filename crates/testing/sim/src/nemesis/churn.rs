@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, NodeState, PlacementChange};
-use kore_model::{NodeId, PartitionId};
+use kore_model::{NodeId, RaftGroupId};
 use tracing::info;
 
 use super::{Fault, Nemesis};
@@ -19,7 +19,8 @@ impl Nemesis {
     /// Gives a partition back to the founders that have left it, or first takes it from them. The
     /// volume of a present replica is then often late.
     pub(super) fn move_to_founder(&mut self, cluster: &mut Cluster, span: Duration) {
-        let group = PartitionId(self.rng.within(0..cluster.shape().settings.partitions)).into();
+        let group =
+            RaftGroupId(self.rng.within(0..cluster.shape().settings.layout().group_count())).into();
         let Some(placement) = cluster.map().placement(group).cloned() else { return };
         let has_left = placement.founders.iter().any(|&node| !placement.is_held_by(node));
         if !has_left {

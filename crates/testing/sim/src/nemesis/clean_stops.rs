@@ -46,7 +46,7 @@ impl Nemesis {
     /// A host stops while one peer is away, and its disk is copied. It runs again while either peer
     /// is away, and then gets the copy back, and the other peer goes away.
     pub(super) fn begin_clean_stop_trap(&mut self, cluster: &mut Cluster) {
-        let placement = self.rng.pick(&cluster.map().partitions.iter().collect::<Vec<_>>());
+        let placement = self.rng.pick(&cluster.map().placements.iter().collect::<Vec<_>>());
         let mut cast: Vec<_> = placement.replicas.iter().map(|&it| cluster.host_of(it)).collect();
         let first = self.rng.within(0..cast.len());
         cast.rotate_left(first);

@@ -14,7 +14,7 @@ mod scenarios;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{PartitionId, Resource};
+use kore_model::{RaftGroupId, Resource};
 use kore_node::MemoryRoom;
 use tracing::info;
 
@@ -273,7 +273,8 @@ impl Nemesis {
 
     /// Chooses a victim, which is a leader more often than not.
     fn victim(&mut self, cluster: &Cluster) -> HostId {
-        let partition = PartitionId(self.rng.within(0..cluster.shape().settings.partitions));
+        let partition =
+            RaftGroupId(self.rng.within(0..cluster.shape().settings.layout().group_count()));
         let leader = cluster.leaders(partition.into()).first().copied();
         let anyone = self.rng.pick(&cluster.hosts().collect::<Vec<_>>());
         leader.filter(|_| self.rng.percent(60)).unwrap_or(anyone)

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_node::Envelope;
 use tracing::info;
 
@@ -15,8 +15,8 @@ use crate::{Cluster, Delivery, HostId};
 impl Nemesis {
     /// One replica misses what two others commit. Of those, one forgets it and one goes away.
     pub(super) fn begin_old_disk_trap(&mut self, cluster: &mut Cluster) {
-        let partition = self.rng.within(0..cluster.shape().settings.partitions);
-        let replicas = cluster.map().partitions[partition as usize].replicas.iter();
+        let partition = self.rng.within(0..cluster.map().layout().group_count());
+        let replicas = cluster.map().placements[partition as usize].replicas.iter();
         let mut cast: Vec<_> = replicas.map(|&node| cluster.host_of(node)).collect();
         cast.rotate_left(self.rng.within(0..3));
         let [forgets, knows, misses] = cast[..] else { return };
@@ -104,7 +104,8 @@ impl Nemesis {
     /// Pauses a leader while it is replaced. When it resumes, it hears from everyone but its own
     /// followers.
     pub(super) fn wake_deposed_leader(&mut self, cluster: &mut Cluster) {
-        let partition = PartitionId(self.rng.within(0..cluster.shape().settings.partitions));
+        let partition =
+            RaftGroupId(self.rng.within(0..cluster.shape().settings.layout().group_count()));
         let Some(&host) = cluster.leaders(partition.into()).first() else { return };
         let sleep = self.rng.millis(1000..2000);
         cluster.pause(host);

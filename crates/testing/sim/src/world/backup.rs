@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{CutRequest, Event, Key, PartitionId, Request, Response, StreamId};
+use kore_model::{CutRequest, Event, Key, PartitionId, RaftGroupId, Request, Response, StreamId};
 use kore_node::{Caller, Job};
 
 use super::{OpenJob, World};
@@ -28,7 +28,7 @@ impl World {
     }
 
     /// The answer comes as a [`super::WorldEvent::CutAnswered`], unless the process ends first.
-    pub(crate) fn send_step(&mut self, host: HostId, id: PartitionId, step: CutRequest) -> Caller {
+    pub(crate) fn send_step(&mut self, host: HostId, id: RaftGroupId, step: CutRequest) -> Caller {
         let job = Job::cut(self.cluster.map(), id, step).expect("the partition exists");
         let caller = self.cluster.submit(host, job, CALL_TIMEOUT);
         self.jobs.insert(caller, OpenJob::at(host));
@@ -55,7 +55,7 @@ impl World {
     pub(crate) fn stored_events(&self) -> BTreeMap<(StreamId, PartitionId), Vec<Event>> {
         let (map, mut all) = (self.cluster.map(), BTreeMap::new());
         for stream in map.catalog.streams.values() {
-            for (partition, placement) in (0..).map(PartitionId).zip(&map.partitions) {
+            for (partition, placement) in map.partitions() {
                 let hosts = placement.holders().map(|node| self.cluster.host_of(node));
                 let copies = hosts.map(|host| self.cluster.stored(host, (stream.id, partition)));
                 let (bytes, _) = copies.max_by_key(|(_, end)| *end).expect("it has a replica");

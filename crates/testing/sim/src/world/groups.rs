@@ -8,7 +8,7 @@ use kore_groups::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupCaller, GroupCoordinator, Input, TICK,
 };
 use kore_model::group::{GroupRequest, GroupResult};
-use kore_model::{Name, NotAttempted, PartitionId};
+use kore_model::{Name, NotAttempted, RaftGroupId};
 use kore_node::{Incarnation, Job};
 use tracing::debug;
 
@@ -69,10 +69,8 @@ impl World {
             self.history.groups.arrived(caller, now);
         }
         let process = self.cluster[host].process().expect("it is running");
-        let term_led = |partition: PartitionId| {
-            let not_attempted =
-                NotAttempted::NotLeader { partition: Some(partition), leader: None };
-            process.term_led(partition.into()).ok_or(not_attempted)
+        let term_led = |group: RaftGroupId| {
+            process.term_led(group.into()).ok_or(NotAttempted::not_leader(group, None))
         };
         let coordinator = self.coordinators.entry(host);
         let coordinator = coordinator.or_insert_with(|| GroupCoordinator::new(self.rng.bits()));

@@ -89,7 +89,7 @@ impl World {
                 // The planner may have begun a move since the cluster was at rest, and a newcomer
                 // has nothing yet.
                 let [at_rest, now] =
-                    [&map, self.cluster.map()].map(|it| &it.partitions[raft_partition.0 as usize]);
+                    [&map, self.cluster.map()].map(|it| it.placement_of(raft_partition));
                 let holder = at_rest.replicas.iter().copied().find(|&node| now.is_held_by(node));
                 let holder = holder.unwrap_or(now.replicas[0]);
                 let (_, stored) =
@@ -324,7 +324,7 @@ impl World {
         for host in self.cluster.hosts() {
             require!(self.cluster.has_sound_log(host), "{host} is down, or still damaged");
         }
-        require!(groups.len() == map.partitions.len() + 1, "a group has no replica");
+        require!(groups.len() == map.placements.len() + 1, "a group has no replica");
         let ends: Vec<_> = match self.cluster.has_lost_writes {
             false => self.ends().collect(),
             true => self.published_ends(&groups),
@@ -334,7 +334,7 @@ impl World {
             let (is_named, is_compacted) =
                 (named.is_some(), named.is_some_and(|it| it.retention.compaction.is_some()));
             let mut first_copy = None;
-            for (host, _) in groups[&partition.into()].iter().filter(|_| is_named) {
+            for (host, _) in groups[&map.group_of(partition)].iter().filter(|_| is_named) {
                 self.cluster.fill_holes(*host);
                 let (copy, Offset(stored)) = self.cluster.stored(*host, stream_partition);
                 require!(
@@ -358,7 +358,7 @@ impl World {
             }
             // Where an operator has deleted up to a gap, the rest must still be equal.
             if is_named && !is_compacted && self.cluster.without_whole_copy.contains(&partition) {
-                let hosts = || groups[&partition.into()].iter().map(|(host, _)| *host);
+                let hosts = || groups[&map.group_of(partition)].iter().map(|(host, _)| *host);
                 let starts = hosts().map(|host| self.cluster.first_stored(host, stream_partition));
                 let start = starts.max().expect("a group has a replica");
                 let rests = hosts().map(|it| self.cluster.stored_from(it, stream_partition, start));
@@ -383,8 +383,9 @@ impl World {
         let mut ends = Vec::new();
         for (group, replicas) in groups {
             let published = &self.published[replicas[0].0.0];
+            let partitions = self.cluster.map().partitions_of(*group);
             for stream_partition in
-                streams().filter_map(|stream| Some((stream.id, group.partition()?)))
+                partitions.flat_map(|it| streams().map(move |stream| (stream.id, it)))
             {
                 ends.push((
                     stream_partition,

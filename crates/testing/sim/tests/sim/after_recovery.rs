@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange, RebuildOrder, RecoveryStep};
-use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, Event, Key, NodeId, PartitionId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_sim::lost_majority::{plan, recover};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 use kore_storage::Disk;
@@ -12,7 +14,7 @@ use kore_storage::Disk;
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
-const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
 const A_WHILE: Duration = Duration::from_secs(3);
 const CHECKPOINT_PERIOD_MAX: Duration = Duration::from_secs(120);
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Append, Batch, Event, Key, PartitionId, Request, RequestId, StreamPartition};
+use kore_model::{Append, Batch, Event, Key, RaftGroupId, Request, RequestId, StreamPartition};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 use rayon::prelude::*;
 
@@ -59,7 +59,7 @@ fn disk_snapshots_from_different_moments_tear_a_batch_which_is_reported_until_it
     };
     assert!(world.cluster.status(HostId(1)).iter().any(|replica| replica.torn_batches > 0));
     world.run_for(std::time::Duration::from_secs(1))?;
-    assert!((0..5).any(|it| world.cluster.map().tears.is_torn(kore_model::PartitionId(it))));
+    assert!((0..5).any(|it| world.cluster.map().tears.is_torn(kore_model::RaftGroupId(it))));
     restart(&mut world)?;
     assert_eq!(reporters(&mut world), 3);
     assert!(!crate::health::health(&mut world).is_healthy());
@@ -97,7 +97,7 @@ fn a_truncated_replica_that_has_restarted_again_keeps_the_state_at_a_cut() -> Ju
 
 /// A leader restarts with entries that never commit, and then becomes the only replica. Returns its host.
 fn with_one_truncated_replica() -> Judgement<(World, HostId)> {
-    const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+    const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
     let mut world = World::new(Shape::plain(3, 1), 1)?;
     world.recover()?;
     let host = world.cluster.leaders(GROUP)[0];

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{
-    Add, Batch, CopyDate, Expect, Key, PartitionId, Request, RequestId, Response, limits,
+    Add, Batch, CopyDate, Expect, Key, PartitionId, RaftGroupId, Request, RequestId, Response,
+    limits,
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, OperationId, Shape, TABLE, World};
 
@@ -88,7 +89,7 @@ fn a_date_that_is_ahead_is_refused_or_keeps_its_id_for_longer() -> Judgement {
     let (date, operation) = (date_of(&world), world.history.begin(Request::Batch(payment)));
     is_refused(&mut world, operation, 0, date + keep)?;
     let date = date_of(&world) + SECOND * 9 / 10;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     world.send_dated_copy(leader, operation, date);
     world.run_for(keep + SECOND * 6 / 10)?;
     world.send_dated_copy(leader, operation, date);
@@ -113,7 +114,7 @@ fn commit(world: &mut World, batch: Batch) -> Judgement<OperationId> {
 }
 
 fn is_refused(world: &mut World, operation: OperationId, home: u32, date: CopyDate) -> Judgement {
-    world.send_dated_copy(world.cluster.leaders(PartitionId(home).into())[0], operation, date);
+    world.send_dated_copy(world.cluster.leaders(RaftGroupId(home).into())[0], operation, date);
     world.run_for(SECOND)?;
     let answer = world.history.last_answer(operation);
     assert!(matches!(answer, Some(Response::NotAttempted(_))), "{answer:?}");
@@ -137,7 +138,7 @@ fn an_operator_frees_the_values_that_outcomes_keep_and_no_retry_is_applied() -> 
     run(&mut world, "delete", FOR_EVER, Batch::new().delete(large))?;
     let bytes = |world: &mut World| {
         let replicas = (0..3).flat_map(|host| world.cluster.status(kore_sim::HostId(host)));
-        replicas.filter(|it| it.group == PartitionId(0).into()).map(|it| it.bytes).max().unwrap()
+        replicas.filter(|it| it.group == RaftGroupId(0).into()).map(|it| it.bytes).max().unwrap()
     };
     assert!(bytes(&mut world) > VALUE_BYTES as u64);
     forget(&mut world, Forget::Values, Duration::ZERO)?;
@@ -218,7 +219,7 @@ fn a_long_calls_copy_is_not_applied_after_its_id_was_given_up() -> Judgement {
     let other = Batch::new().add(key(), Add::unbounded(10));
     let other = other.with_id(RequestId::chosen("pay/8".into(), 600 * SECOND));
     let operation = world.history.begin(Request::Batch(other));
-    world.send_dated_copy(world.cluster.leaders(PartitionId(0).into())[0], operation, date);
+    world.send_dated_copy(world.cluster.leaders(RaftGroupId(0).into())[0], operation, date);
     world.run_for(SECOND)?;
     assert_eq!(balance(&mut world)?, "11");
     Ok(())

@@ -4,7 +4,8 @@
 //! The simulator itself fails a run in which a node says that a time has come which has not.
 
 use kore_model::{
-    Batch, ClockState, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId, Response,
+    Batch, ClockState, GeneratedId, Key, NotAttempted, PartitionId, RaftGroupId, Request,
+    RequestId, Response,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Shape, TABLE, World, wall_clock};
 
@@ -156,7 +157,7 @@ fn a_remote_coordinator_calls_no_id_from_the_future() -> Judgement {
 
     set_clocks(&mut world, 3, 0);
     world.run_for(SECOND)?;
-    let leader = world.cluster.leaders(coordinator.into())[0];
+    let leader = world.cluster.leaders_of(coordinator)[0];
     world.send_remote_copy(leader, operation, coordinator, SECOND);
     world.run_for(SECOND)?;
     let go_home = NotAttempted::NotLeader { partition: Some(home), leader: None };
@@ -169,7 +170,7 @@ fn a_remote_coordinator_calls_no_id_from_the_future() -> Judgement {
 fn a_leader_whose_wall_clock_keeps_jumping_serves() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     world.run_for(3 * SECOND)?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let get = world.history.begin(Request::Get(Key::new(TABLE, "lease")));
     for step in 1..100 {
         world.cluster.set_clock(leader, step * 2000);

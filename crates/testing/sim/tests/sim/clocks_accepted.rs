@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{ClockState, Key, PartitionId, Request, Response};
+use kore_model::{ClockState, Key, RaftGroupId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
 use crate::leases::{
@@ -51,8 +51,8 @@ fn accepting_the_clocks_while_a_leader_is_paused_prolongs_no_lifetime() -> Judge
 }
 
 fn accept_while_the_leader_is_paused(world: &mut World, has_put: bool) -> Judgement {
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
-    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+    let replicas = world.cluster.map().placements[0].replicas.clone();
     let hosts = replicas.iter().map(|&it| world.cluster.host_of(it));
     let followers = Vec::from_iter(hosts.filter(|&it| it != leader));
     world.cluster.kill(followers[0]);
@@ -85,7 +85,7 @@ fn a_leader_that_is_paused_as_a_doubt_is_accepted_shows_no_expired_key() -> Judg
         restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
         let made = world.now();
         put(&mut world, "lease", MINUTE)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
         leases::begin_a_put(&mut world)?;
         world.cluster.pause(leader);
@@ -106,7 +106,7 @@ fn a_leader_that_is_paused_as_a_doubt_is_accepted_ends_no_key_early() -> Judgeme
         world.run_for(3 * SECOND)?;
         restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
         world.cluster.pause(leader);
         world.run_for(5 * SECOND)?;
@@ -141,7 +141,7 @@ fn is_shown_after_a_set_back(seed: u64, do_all_fail: bool, accepts: u32) -> Judg
     let made = world.now();
     put(&mut world, "lease", MINUTE)?;
     set_clocks(&mut world, 7, -HOUR_MS);
-    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let replicas = world.cluster.map().placements[0].replicas.clone();
     let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
     let other = world.cluster.hosts().find(|it| !hosts.contains(it)).unwrap();
     world.run_for(SECOND)?;
@@ -169,7 +169,7 @@ fn nodes_that_restart_remember_a_leap_for_the_replicas_that_missed_it() -> Judge
     let made = world.now();
     put(&mut world, "lease", MINUTE)?;
     set_clocks(&mut world, 7, -HOUR_MS);
-    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let replicas = world.cluster.map().placements[0].replicas.clone();
     let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
     let others = Vec::from_iter(world.cluster.hosts().filter(|it| !hosts.contains(it)));
     world.run_for(SECOND)?;
@@ -198,7 +198,7 @@ fn a_stop_ages_the_keys_of_a_partition_that_has_no_leader_until_the_clocks_are_a
         put(&mut world, "lease", 3 * MINUTE)?;
         set_clocks(&mut world, 7, error_ms);
         confirm_lifetimes(&mut world)?;
-        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let replicas = world.cluster.map().placements[0].replicas.clone();
         let away = Vec::from_iter(replicas[1..].iter().map(|&it| world.cluster.host_of(it)));
         let others = Vec::from_iter(world.cluster.hosts().filter(|it| !away.contains(it)));
         world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
@@ -223,7 +223,7 @@ fn setting_the_time_forward_while_every_replica_is_off_ends_no_key_early() -> Ju
         let mut world = an_hour_behind(seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
-        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let replicas = world.cluster.map().placements[0].replicas.clone();
         let away = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
         let other = world.cluster.hosts().find(|it| !away.contains(it)).unwrap();
         away.iter().for_each(|&host| world.cluster.cut_power(host));
@@ -244,7 +244,7 @@ fn a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it() -> Judgemen
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         let [paused, other, down] = [0, 1, 2].map(|it| HostId((leader.0 + seed as usize + it) % 3));
         begin_to_accept(&mut world, other, down)?;
         world.cluster.pause(paused);
@@ -296,7 +296,7 @@ fn accepting_the_clocks_at_a_machine_that_wakes_cut_off_prolongs_no_key() -> Jud
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         world.cluster.network.cut(leader, HostId((leader.0 + 2) % 3));
         pause_the_leader(&mut world, SECOND / 5)?;
         world.cluster.try_to_accept_clocks(leader);
@@ -322,7 +322,7 @@ fn expires_in_time_after_an_outage(is_accepted: bool) -> Judgement<bool> {
     world.run_for(3 * SECOND)?;
     let end = world.now() + MINUTE;
     put(&mut world, "lease", MINUTE)?;
-    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let replicas = world.cluster.map().placements[0].replicas.clone();
     let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
     let other = world.cluster.hosts().find(|it| !hosts.contains(it)).unwrap();
     world.run_for(SECOND)?;

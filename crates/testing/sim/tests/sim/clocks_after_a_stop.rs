@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Batch, ClockState, Expect, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId,
-    Response, Scan,
+    Batch, ClockState, Expect, GeneratedId, Key, NotAttempted, PartitionId, RaftGroupId, Request,
+    RequestId, Response, Scan,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
@@ -252,7 +252,7 @@ fn a_key_that_is_put_just_after_a_short_stop_says_when_it_expires() -> Judgement
         let mut world = World::new(Shape::plain(5, 1), seed)?;
         synchronise(&mut world, true);
         world.run_for(3 * SECOND)?;
-        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let replicas = world.cluster.map().placements[0].replicas.clone();
         let back = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
         world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
         world.run_for(20 * SECOND)?;
@@ -373,7 +373,7 @@ fn a_rebooted_leader_that_waits_for_the_time_is_unavailable_and_not_busy() -> Ju
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     // The partition's replicas wait for the fourth node, which may know the time.
     (0..3).for_each(|host| world.cluster.start(HostId(host)));
-    let leaders = |world: &World| world.cluster.leaders(PartitionId(0).into());
+    let leaders = |world: &World| world.cluster.leaders(RaftGroupId(0).into());
     world.run_until(2 * SECOND, |world| !leaders(world).is_empty())?;
     let response = world.ask(leaders(&world)[0], Request::Get(Key::new(TABLE, "key")), SECOND)?;
     let unavailable = NotAttempted::Unavailable { partition: Some(PartitionId(0)) };

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, Expect, GeneratedId, Key, PartitionId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_sim::{
     CALL_TIMEOUT, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
 };
@@ -26,7 +28,7 @@ fn two_partitions(seed: u64) -> Judgement<(World, [Key; 2])> {
 }
 
 fn leader(world: &World, partition: PartitionId) -> HostId {
-    world.cluster.leaders(partition.into())[0]
+    world.cluster.leaders_of(partition)[0]
 }
 
 fn at_home(world: &World, batch: Batch) -> Request {
@@ -55,8 +57,8 @@ fn no_part_of_a_batch_is_applied_until_its_leaders_time_is_checked() -> Judgemen
     for unchecked in [HOME, AWAY] {
         let (mut world, [here, there]) = two_partitions(0)?;
         world.cluster.network.intercept(move |packet| {
-            let is_check =
-                packet.envelope.is_read_index() && packet.envelope.group() == unchecked.into();
+            let is_check = packet.envelope.is_read_index()
+                && packet.envelope.group() == RaftGroupId(unchecked.0).into();
             if is_check { Delivery::Drop } else { Delivery::Pass }
         });
         let request = at_home(&world, Batch::new().put(here, "").put(there, ""));
@@ -84,8 +86,11 @@ fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judge
         let hold_back = |world: &mut World| {
             world.cluster.network.intercept(move |Packet { from, to, envelope }| {
                 let is_its = [Some(*from), Some(*to)].contains(&node);
-                let is_cut =
-                    if is_its { envelope.is_heartbeat() } else { envelope.group() == AWAY.into() };
+                let is_cut = if is_its {
+                    envelope.is_heartbeat()
+                } else {
+                    envelope.group() == RaftGroupId(AWAY.0).into()
+                };
                 if is_cut { Delivery::Drop } else { Delivery::Pass }
             })
         };

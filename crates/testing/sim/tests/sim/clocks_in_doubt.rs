@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Batch, ClockState, Expect, Key, PartitionId, Request, RequestId, Response, Scan,
+    Add, Batch, ClockState, Expect, Key, RaftGroupId, Request, RequestId, Response, Scan,
     ScanDetail,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
@@ -87,7 +87,7 @@ fn a_key_that_is_put_in_doubt_is_not_found_after_a_gap_that_may_have_ended_it() 
 #[test]
 fn a_scan_that_waits_while_the_clocks_are_accepted_finds_no_key_in_doubt() -> Judgement {
     let mut world = with_a_late_key()?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let scan = world.history.begin(Request::Scan(Scan::new(TABLE).into()));
     world.send_copy(leader, scan, MINUTE);
     accept(&mut world)?;
@@ -104,7 +104,7 @@ fn a_scan_that_waits_while_the_clocks_are_accepted_finds_no_key_in_doubt() -> Ju
 fn a_get_that_waits_while_the_time_is_set_back_finds_no_key_in_doubt() -> Judgement {
     let mut world = with_a_late_key()?;
     accept(&mut world)?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let get = world.history.begin(Request::Get(Key::new(TABLE, "late")));
     world.send_copy(leader, get, MINUTE);
     set_clocks(&mut world, 3, -HOUR_MS);
@@ -124,7 +124,7 @@ fn requests_that_wait_for_a_key_in_doubt_hold_up_no_others() -> Judgement {
         commit(&mut world, keys.fold(Batch::new(), |batch, key| batch.put(key, "")))?;
     }
     accept(&mut world)?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let scan = |prefix: &'static str| {
         Request::Scan(Scan::new(TABLE).with_prefix(prefix).with_detail(ScanDetail::Count).into())
     };
@@ -251,7 +251,7 @@ fn pause_until_the_doubt_ends(seeds: u64, at_first: fn(&mut World, HostId)) -> J
         reboot_two_of_three(&mut world, 5 * SECOND)?;
         let made = world.now();
         put(&mut world, "lease", MINUTE)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         world.cluster.pause(leader);
         world.run_for(15 * SECOND)?;
         let follower = HostId(1 - leader.0);

@@ -272,7 +272,7 @@ fn no_key_is_found_late_if_the_operator_says_that_all_machines_were_paused() -> 
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         set_clocks(&mut world, 7, 0);
         confirm_lifetimes(&mut world)?;
-        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let replicas = world.cluster.map().placements[0].replicas.clone();
         let replicas = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
         let other = world.cluster.hosts().find(|it| !replicas.contains(it)).unwrap();
         replicas[..[0, 2, 3][seed as usize % 3]].iter().for_each(|&it| world.cluster.kill(it));

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Add, Batch, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Add, Batch, Expect, GeneratedId, Key, PartitionId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
 use crate::leases::{
@@ -110,8 +112,8 @@ fn accepting_the_clocks_in_a_majoritys_pause_shortens_no_lifetime() -> Judgement
         let mut world = an_hour_behind(seed)?;
         put(&mut world, "before", 80 * SECOND)?;
         world.run_for(5 * SECOND)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
-        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+        let replicas = world.cluster.map().placements[0].replicas.clone();
         let hosts = replicas.iter().map(|&it| world.cluster.host_of(it));
         let followers = Vec::from_iter(hosts.filter(|&it| it != leader));
         set_clocks(&mut world, 7, error_ms);
@@ -166,7 +168,7 @@ fn a_woken_follower_that_restarts_alone_shortens_no_lifetime() -> Judgement {
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(7, 1), seed)?;
         let ([leader, follower], woke, answer) = claim_at_a_paused_majority(&mut world)?;
-        let replicas = world.cluster.map().partitions[0].replicas.clone();
+        let replicas = world.cluster.map().placements[0].replicas.clone();
         let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
         hosts.iter().filter(|&&it| it != follower).for_each(|&it| world.cluster.kill(it));
         world.run_for(10 * SECOND)?;
@@ -219,7 +221,7 @@ fn one_paused_follower_prolongs_no_lifetime_though_the_leader_dies() -> Judgemen
     for seed in 0..10 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         let follower = HostId((leader.0 + 1 + seed as usize % 2) % 3);
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         world.run_for(SECOND / 20)?;
@@ -284,7 +286,7 @@ fn a_pause_of_under_a_second_moves_no_expiry() -> Judgement {
         put(&mut world, "lease", HOUR)?;
         let get = Request::Get(Key::new(TABLE, "lease"));
         let (before, pause) = (world.call(get.clone(), CALL_TIMEOUT)?, SECOND / 3);
-        let holders = world.cluster.map().partitions[0].holders();
+        let holders = world.cluster.map().placements[0].holders();
         let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
         replicas.iter().for_each(|&host| world.cluster.pause(host));
         world.run_for(pause)?;
@@ -345,7 +347,7 @@ fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl(
     for (seed, case) in (0..5).flat_map(|seed| (0..4).map(move |case| (seed, case))) {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         let follower = HostId((leader.0 + 1) % 3);
         if case == 0 || case == 3 {
             world.cluster.kill(follower);
@@ -374,7 +376,7 @@ fn a_key_that_a_running_follower_checked_expires_on_time_after_its_leaders_pause
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
-        let leader = world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         world.cluster.kill(HostId((leader.0 + 1) % 3));
         world.run_for(SECOND)?;
         put(&mut world, "lease", MINUTE)?;
@@ -432,8 +434,8 @@ fn a_key_that_is_put_between_two_pauses_does_not_wait() -> Judgement {
 /// Pauses the machines of the leader and of a follower for 30 s. Returns those two, just woken.
 fn pause_a_majority(world: &mut World) -> Judgement<[HostId; 2]> {
     world.run_for(3 * SECOND)?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
-    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+    let replicas = world.cluster.map().placements[0].replicas.clone();
     let follower = replicas.iter().map(|&it| world.cluster.host_of(it)).find(|&it| it != leader);
     let paused = [leader, follower.unwrap()];
     paused.into_iter().for_each(|host| world.cluster.pause(host));

@@ -35,7 +35,7 @@ fn transfer(world: &mut World, rng: &mut SimRng) -> OperationId {
         .escrow(account(payer), Add { floor: Some(0), ..Add::unbounded(-amount) })
         .add(account(1 - payer), Add::unbounded(amount));
     let operation = world.history.begin(at_home(world, batch, home, rng));
-    world.send_copy(world.cluster.leaders(home.into())[0], operation, TIMEOUT);
+    world.send_copy(world.cluster.leaders_of(home)[0], operation, TIMEOUT);
     operation
 }
 

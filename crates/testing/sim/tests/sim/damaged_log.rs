@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const HOSTS: [HostId; 3] = [HostId(0), HostId(1), HostId(2)];
@@ -11,7 +11,7 @@ const A_WHILE: Duration = Duration::from_secs(5);
 #[test]
 fn a_leader_that_cannot_read_back_an_entry_sends_a_checkpoint() -> Judgement {
     let mut world = world()?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let follower = HOSTS[(leader.0 + 1) % 3];
     world.cluster.kill(follower);
     write(&mut world)?;

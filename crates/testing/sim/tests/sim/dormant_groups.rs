@@ -32,7 +32,7 @@ impl Story {
     /// Has each group commit, or fetch what it has committed, and returns the groups that fetched.
     fn round(&mut self, groups: &[usize], has_fault: bool) -> Judgement<Vec<usize>> {
         let Self { world, rng, names, committed } = self;
-        let Some(&host) = world.cluster.leaders(HOME.into()).first() else {
+        let Some(&host) = world.cluster.leaders_of(HOME).first() else {
             return world.run_for(Duration::from_millis(200)).map(|()| Vec::new());
         };
         let mut callers = Vec::new();

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Endpoint, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,7 +44,7 @@ fn a_call_that_is_ended_early_is_not_attempted_only_if_it_never_commits() -> Jud
                     response.is_some()
                 })?;
                 let ended = world.now();
-                (0..PARTITIONS).for_each(|it| world.expire_calls(0, PartitionId(it).into()));
+                (0..PARTITIONS).for_each(|it| world.expire_calls(0, RaftGroupId(it).into()));
                 let response = response.map_or_else(|| world.finish(call), Ok)?;
                 assert!(
                     world.now() < ended + Duration::from_millis(1),

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response, Term};
+use kore_model::{Batch, Key, PartitionId, RaftGroupId, Request, RequestId, Response, Term};
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
 const PARTITION: PartitionId = PartitionId(0);
-const P0: GroupId = GroupId::Partition(PARTITION);
+const P0: GroupId = GroupId::Data(RaftGroupId(0));
 const A_WHILE: Duration = Duration::from_secs(5);
 /// Less than it takes a leader to notice that it is alone.
 const A_MOMENT: Duration = Duration::from_millis(50);

@@ -10,7 +10,7 @@ use kore_model::group::{
 };
 use kore_model::{
     AbortReason, Append, Batch, CommittedOffset, Event, Generation, Name, Offset, OffsetCommit,
-    PartitionCommit, PartitionId, RequestId, Response, StreamPartition,
+    PartitionCommit, PartitionId, RaftGroupId, RequestId, Response, StreamPartition,
 };
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
 
@@ -32,7 +32,7 @@ impl Story {
     }
 
     fn coordinator(&self) -> HostId {
-        self.0.cluster.leaders(self.partition().into())[0]
+        self.0.cluster.leaders_of(self.partition())[0]
     }
 
     fn send(&mut self, request: GroupRequest) -> GroupCaller {
@@ -104,7 +104,7 @@ impl Story {
         assert!(self.ask(heartbeat("old"))?.is_ok());
         let home = StreamPartition((self.partition().0 + 1) % 3);
         let (coordinator, world) = (self.coordinator(), &mut self.0);
-        let (from, home_group) = (world.cluster[coordinator].node(), PartitionId(home.0).into());
+        let (from, home_group) = (world.cluster[coordinator].node(), RaftGroupId(home.0).into());
         world.cluster.network.intercept(move |packet| {
             let is_vote = Some(packet.from) == from && packet.envelope.group() == home_group;
             if is_vote && packet.envelope.commit_message().is_some() {

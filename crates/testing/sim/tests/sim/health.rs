@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, NodeState};
 use kore_health::{ClusterHealth, ProblemCause, assess, own_problems};
-use kore_model::{Batch, Key, NodeId, NotAttempted, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, NodeId, NotAttempted, RaftGroupId, Request, RequestId, Response};
 use kore_node::WorkerStatus;
 use kore_sim::{
     CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
@@ -16,7 +16,7 @@ use crate::leases::{self, MINUTE, SECOND};
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
-const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
 /// The oldest that status's evidence can be, and a little more.
 const NOTICE: Duration = Duration::from_millis(2200);
 const LONG: Duration = Duration::from_secs(10);
@@ -211,7 +211,7 @@ fn a_voter_that_is_leaving_still_counts() -> Judgement {
         MetadataChange::SetNodeState { node: leaver, state: NodeState::Draining },
         CALL_TIMEOUT,
     )?;
-    world.expect("the move begins", |it| !it.cluster.map().partitions[0].leaving.is_empty())?;
+    world.expect("the move begins", |it| !it.cluster.map().placements[0].leaving.is_empty())?;
     recovers(&mut world)?;
     world.cluster.set_at_disk_limit(C, true);
     put(&mut world)?;

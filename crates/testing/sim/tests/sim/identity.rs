@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Expect, Key, NodeId, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{
     CALL_TIMEOUT, Delivery, Endpoint, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World,
 };
@@ -17,7 +17,7 @@ const F: HostId = HostId(5);
 const G: HostId = HostId(6);
 const H: HostId = HostId(7);
 const I: HostId = HostId(8);
-const P0: GroupId = GroupId::Partition(PartitionId(0));
+const P0: GroupId = GroupId::Data(RaftGroupId(0));
 const A_WHILE: Duration = Duration::from_secs(5);
 
 fn claim(world: &World, key: &'static str) -> Request {
@@ -130,15 +130,15 @@ fn a_claim_has_one_winner_though_a_node_is_cloned() -> Judgement {
 }
 
 fn start_move(world: &mut World, to: [u32; 3]) -> Judgement {
-    let after = world.cluster.map().partitions[0].moves;
+    let after = world.cluster.map().placements[0].moves;
     let change = PlacementChange { group: P0, after, to: to.map(NodeId).into() };
     world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
-    world.expect("the move has begun", |world| world.cluster.map().partitions[0].moves > after)
+    world.expect("the move has begun", |world| world.cluster.map().placements[0].moves > after)
 }
 
 /// The simulator runs no planner here.
 fn finish_move(world: &mut World) -> Judgement {
-    let moves = world.cluster.map().partitions[0].moves;
+    let moves = world.cluster.map().placements[0].moves;
     world.alter_cluster(MetadataChange::FinishMoves(vec![(P0, moves)]), CALL_TIMEOUT).map(drop)
 }
 
@@ -489,7 +489,7 @@ fn a_second_copy_does_not_go_on_once_the_peer_of_the_first_has_died() -> Judgeme
     world.run_for(A_WHILE)?;
     world.cluster.network.cut(B, clone);
     world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(_) if packet.to == NodeId(2) => Delivery::Drop,
+        GroupId::Data(_) if packet.to == NodeId(2) => Delivery::Drop,
         _ => Delivery::Pass,
     });
     world.run_for(2 * A_WHILE)?;

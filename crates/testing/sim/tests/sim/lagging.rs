@@ -9,14 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{
-    Batch, Catalog, GeneratedId, Key, NodeId, PartitionId, Request, RequestId, Resource, Response,
+    Batch, Catalog, GeneratedId, Key, NodeId, PartitionId, RaftGroupId, Request, RequestId,
+    Resource, Response,
 };
 use kore_node::{CheckpointCursor, LocalReplicaStatus, MemoryRoom};
 use kore_sim::{
     CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
 };
 
-pub const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+pub const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
 pub const LOG_BYTES: u64 = 64 << 10;
 pub const ROW_BYTES: usize = 1000;
 /// Several times what the log holds. Later writes go round them again.

@@ -77,7 +77,7 @@ fn replaces_nothing_in_a_network_partition(world: &mut World, traffic: &mut Traf
     world.cluster.network.heal();
     let all_answer = |it: &Cluster| it.map().nodes().all(|(_, it)| it.is_available());
     run_until(world, traffic, "all were back", all_answer)?;
-    assert!(world.cluster.map().partitions.iter().all(|it| it.moves == 0));
+    assert!(world.cluster.map().placements.iter().all(|it| it.moves == 0));
     assert_eq!(control_leader(&world.cluster), leader);
     Ok(())
 }
@@ -94,7 +94,7 @@ fn repairs_the_loss_of_the_control_leaders_rack(
     println!("every group had a leader within {took:?}");
     run_until(world, traffic, "the rack was replaced", |cluster| {
         let map = cluster.map();
-        let moving = map.partitions.iter().filter(|it| !it.leaving.is_empty()).count();
+        let moving = map.placements.iter().filter(|it| !it.leaving.is_empty()).count();
         assert!(moving <= 256, "{moving} partitions are moving");
         map.holders().into_iter().all(|node| !lost.contains(&cluster.host_of(node)))
     })

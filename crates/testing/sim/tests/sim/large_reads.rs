@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kore_model::{
-    AbortReason, Batch, Expect, Key, NotAttempted, PartitionId, Request, RequestId, Response,
-    limits,
+    AbortReason, Batch, Expect, Key, NotAttempted, PartitionId, RaftGroupId, Request, RequestId,
+    Response, limits,
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -17,8 +17,8 @@ const NODES: u64 = 3;
 #[test]
 fn participants_share_a_budget() -> Judgement {
     let mut world = cluster(limits::VALUE_BYTES - 1000)?;
-    world.cluster.network.intercept(|packet| match packet.envelope.group().partition() {
-        Some(PartitionId(0)) => kore_sim::Delivery::Drop,
+    world.cluster.network.intercept(|packet| match packet.envelope.group().data_group() {
+        Some(RaftGroupId(0)) => kore_sim::Delivery::Drop,
         _ => kore_sim::Delivery::Pass,
     });
     for away in 1..PARTITIONS {

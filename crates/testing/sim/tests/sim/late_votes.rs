@@ -41,7 +41,7 @@ fn a_partition_without_a_leader_is_unavailable() -> Judgement {
 fn settled(nodes: u32) -> Judgement<World> {
     let mut world = World::new(Shape::plain(nodes, 2), 0)?;
     world.run_for(Duration::from_secs(10))?;
-    assert_eq!(world.cluster.leaders(HOME.into()), [A]);
+    assert_eq!(world.cluster.leaders_of(HOME), [A]);
     Ok(world)
 }
 

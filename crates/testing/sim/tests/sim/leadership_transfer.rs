@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -49,7 +49,7 @@ fn no_batch_waits_for_a_timer_during_a_leadership_transfer() -> Judgement {
             });
         }
         assert!(slowest < RESEND_TIMEOUT / 2, "with seed {seed} a batch took {slowest:?}");
-        assert!((0..12).all(|p| world.cluster.leaders(PartitionId(p).into()) != [A]));
+        assert!((0..12).all(|p| world.cluster.leaders(RaftGroupId(p).into()) != [A]));
     }
     Ok(())
 }
@@ -62,7 +62,7 @@ fn three_keys(name: Bytes) -> Request {
 
 fn a_transfers_its_leadership(trouble: fn(&mut Cluster)) -> Judgement {
     let leads =
-        |host| move |world: &mut World| world.cluster.leaders(PartitionId(0).into()) == [host];
+        |host| move |world: &mut World| world.cluster.leaders(RaftGroupId(0).into()) == [host];
     let mut world = World::new(Shape { segment_bytes: 4096, ..Shape::plain(3, 1) }, 0)?;
     world.run_for(LONG)?;
     assert!(leads(A)(&mut world));

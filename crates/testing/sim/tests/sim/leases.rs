@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Batch, ClockState, Expect, GeneratedId, Key, PartitionId, Request, RequestId, Response,
-    Timestamp,
+    Batch, ClockState, Expect, GeneratedId, Key, PartitionId, RaftGroupId, Request, RequestId,
+    Response, Timestamp,
 };
 use kore_sim::{
     CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
@@ -29,16 +29,16 @@ pub fn begin_a_put(world: &mut World) -> Judgement {
     let id = RequestId::chosen(world.history.next_id().label(0), SECOND);
     let put = Batch::new().put_with_ttl(Key::new(TABLE, "brief"), "", SECOND / 1000).with_id(id);
     let operation = world.history.begin(Request::Batch(put));
-    world.send_copy(world.cluster.leaders(PartitionId(0).into())[0], operation, CALL_TIMEOUT);
+    world.send_copy(world.cluster.leaders(RaftGroupId(0).into())[0], operation, CALL_TIMEOUT);
     await_a_check(world)
 }
 
 /// Returns once a follower has checked the leader's time, and its answer is on the way.
 pub fn await_a_check(world: &mut World) -> Judgement {
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let leader = world.cluster[leader].process().expect("it leads").node;
     world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
-        let is_check = envelope.is_read_index() && envelope.group() == PartitionId(0).into();
+        let is_check = envelope.is_read_index() && envelope.group() == RaftGroupId(0).into();
         if is_check && *to == leader { Delivery::Copy } else { Delivery::Pass }
     });
     world.expect("a follower answers", |world| !world.cluster.network.held.is_empty())?;
@@ -50,7 +50,7 @@ pub fn await_a_check(world: &mut World) -> Judgement {
 /// Kills a follower, and after `notice` pauses the leader's machine for 30 s. Returns the leader,
 /// which has just woken.
 pub fn pause_the_leader(world: &mut World, notice: Duration) -> Judgement<HostId> {
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     world.cluster.kill(HostId((leader.0 + 1) % 3));
     world.run_for(notice)?;
     world.cluster.pause(leader);
@@ -73,7 +73,7 @@ pub fn reboot_two_of_three(world: &mut World, down: Duration) -> Judgement {
 /// The lifetimes so far are confirmed, so their rows never wait. The partition then gets a new leader.
 pub fn confirm_lifetimes(world: &mut World) -> Judgement {
     world.run_for(SECOND)?;
-    let leader = world.cluster.leaders(PartitionId(0).into())[0];
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     world.cluster.kill(leader);
     world.cluster.start(leader);
     world.run_for(8 * SECOND)

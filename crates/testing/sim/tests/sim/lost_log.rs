@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, Event, Key, NodeId, PartitionId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
-const P0: GroupId = GroupId::Partition(PartitionId(0));
+const P0: GroupId = GroupId::Data(RaftGroupId(0));
 const A_MOMENT: Duration = Duration::from_millis(300);
 const SECOND: Duration = Duration::from_secs(1);
 const SEEDS: u64 = 5;
@@ -333,7 +335,7 @@ fn pending(seed: u64) -> Judgement<World> {
 
 fn pay_without_the_third(world: &mut World) -> Judgement {
     world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(_) if packet.to == NodeId(3) => Delivery::Drop,
+        GroupId::Data(_) if packet.to == NodeId(3) => Delivery::Drop,
         _ => Delivery::Pass,
     });
     commit(world, "paid")?;

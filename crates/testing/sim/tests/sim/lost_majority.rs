@@ -8,8 +8,8 @@ use kore_control::{
     GroupId, MetadataChange, NodeState, RecoveryBlocked, RecoveryPlan, SurvivorReport,
 };
 use kore_model::{
-    Batch, Event, Key, LogIndex, NodeId, PartitionId, RecoveryStatus, Request, RequestId, Response,
-    Term,
+    Batch, Event, Key, LogIndex, NodeId, PartitionId, RaftGroupId, RecoveryStatus, Request,
+    RequestId, Response, Term,
 };
 use kore_sim::lost_majority::{plan, recover};
 use kore_sim::{
@@ -51,7 +51,7 @@ fn a_sole_founder_returns(restarts: usize) -> Judgement {
     set_state(&mut world, A, NodeState::Draining)?;
     write(&mut world, 20)?;
     world.run_for(CHECKPOINT_PERIOD_MAX + 5 * A_WHILE)?;
-    assert!(!world.cluster.map().partitions[0].is_held_by(NodeId(1)));
+    assert!(!world.cluster.map().placements[0].is_held_by(NodeId(1)));
 
     world.cluster.network.intercept(|packet| {
         let is_cut = packet.to == NodeId(1) && packet.envelope.group() != GroupId::Control;
@@ -60,7 +60,7 @@ fn a_sole_founder_returns(restarts: usize) -> Judgement {
     set_state(&mut world, A, NodeState::Active)?;
     set_state(&mut world, D, NodeState::Draining)?;
     world.run_for(2 * A_WHILE)?;
-    assert!(world.cluster.map().partitions[0].is_held_by(NodeId(1)));
+    assert!(world.cluster.map().placements[0].is_held_by(NodeId(1)));
     for _ in 0..restarts {
         world.cluster.kill(A);
         world.cluster.start(A);
@@ -219,7 +219,7 @@ fn a_batch_that_the_recovery_tears_is_listed_with_its_key() -> Judgement {
     world.begin_call(0, operation, CALL_TIMEOUT);
     world.run_for(A_WHILE)?;
     world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(PartitionId(0))
+        GroupId::Data(RaftGroupId(0))
             if packet.to == NodeId(3) && packet.envelope.commit_message().is_none() =>
         {
             Delivery::Drop
@@ -249,7 +249,7 @@ fn no_plan_passes_over_a_node_that_may_have_more() -> Judgement {
     let mut world = World::new(shape, 0)?;
     (1..5).for_each(|host| world.cluster.cut_power(HostId(host)));
     let mut why = |lost| plan(&mut world, &lost).unwrap_err().to_string();
-    let silent = RecoveryBlocked::Silent { node: NodeId(2), group: PartitionId(0).into() };
+    let silent = RecoveryBlocked::Silent { node: NodeId(2), group: RaftGroupId(0).into() };
     assert_eq!(why(nodes([3, 4, 5])), silent.to_string());
     assert_eq!(why(nodes([1, 2])), RecoveryBlocked::StillAnswers(NodeId(1)).to_string());
     Ok(())
@@ -259,7 +259,7 @@ fn no_plan_passes_over_a_node_that_may_have_more() -> Judgement {
 #[test]
 fn a_leader_that_has_just_lost_its_majority_does_not_hide_that() -> Judgement {
     let mut world = World::new(Shape { segment_bytes: 1 << 20, ..Shape::plain(3, 1) }, 0)?;
-    let group = PartitionId(0).into();
+    let group = RaftGroupId(0).into();
     write(&mut world, 10)?;
     let leader = world.cluster.leaders(group)[0];
     let followers = [A, B, C].into_iter().filter(|&host| host != leader);
@@ -281,7 +281,7 @@ fn a_leader_that_has_just_lost_its_majority_does_not_hide_that() -> Judgement {
 #[test]
 fn a_group_that_has_a_leader_ignores_an_order() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
-    let group = PartitionId(0).into();
+    let group = RaftGroupId(0).into();
     let follower = if world.cluster.leaders(group) == [A] { B } else { A };
     let term =
         world.cluster.status(follower).into_iter().find(|it| it.group == group).unwrap().term;
@@ -306,7 +306,7 @@ fn a_leader_whose_quorum_is_restoring_obeys_an_order_beside_a_complete_follower(
 }
 
 fn recover_while_c_restores(replicas: u32, lost: BTreeSet<NodeId>) -> Judgement {
-    let (mut shape, group) = (Shape::plain(replicas, 1), PartitionId(0).into());
+    let (mut shape, group) = (Shape::plain(replicas, 1), RaftGroupId(0).into());
     shape.settings.replicas = replicas;
     let mut world = World::new(Shape { segment_bytes: 8 << 10, log_bytes: 16 << 10, ..shape }, 0)?;
     world.cluster.kill(C);
@@ -412,7 +412,7 @@ fn world_with_a_late_member() -> Judgement<(World, HostId)> {
 #[test]
 fn a_plan_does_not_believe_the_voters_that_a_damaged_log_reports() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
-    let (map, group) = (world.cluster.map().clone(), PartitionId(0).into());
+    let (map, group) = (world.cluster.map().clone(), RaftGroupId(0).into());
     let report = |voters: &[u32], index, is_incomplete| SurvivorReport {
         term: Term(1),
         leader: None,

@@ -7,8 +7,8 @@ use kore_commit::Message;
 use kore_control::{GroupId, MetadataChange};
 use kore_model::group::{GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
 use kore_model::{
-    Batch, Catalog, CommittedOffset, Key, NotAttempted, Offset, PartitionId, Request, RequestId,
-    Response, Retention, Scan, StreamPartition,
+    Batch, Catalog, CommittedOffset, Key, NotAttempted, Offset, PartitionId, RaftGroupId, Request,
+    RequestId, Response, Retention, Scan, StreamPartition,
 };
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -22,7 +22,7 @@ fn a_drop_is_acknowledged_only_once_no_partition_serves_the_table() -> Judgement
         world.alter_cluster(MetadataChange::CreateTable { name: "t".into() }, CALL_TIMEOUT)?
     ));
     world.run_for(Duration::from_secs(2))?;
-    let deaf = world.cluster.leaders(PartitionId(3).into())[0];
+    let deaf = world.cluster.leaders(RaftGroupId(3).into())[0];
     let node = world.cluster[deaf].node();
     world.cluster.network.intercept(move |packet| {
         let is_news = packet.envelope.group() == GroupId::Control && Some(packet.to) == node;
@@ -49,7 +49,7 @@ fn no_batch_commits_to_a_table_after_its_drop_is_acknowledged() -> Judgement {
     let batch = Batch::new().put(key(TABLE, P0), "paid").put(key("t", P1), "paid");
     let batch = Batch { home: Some(P0), ..batch.with_id(RequestId::chosen("a".into(), FOR_EVER)) };
     let operation = world.history.begin(Request::Batch(batch));
-    world.send_copy(world.cluster.leaders(P0.into())[0], operation, CALL_TIMEOUT);
+    world.send_copy(world.cluster.leaders_of(P0)[0], operation, CALL_TIMEOUT);
     world.expect("the batch has voted", |world| !world.cluster.network.held.is_empty())?;
 
     let drop = MetadataChange::DropTable { name: "t".into() };
@@ -120,7 +120,7 @@ fn with_a_coordinator_that_missed_the_remaking() -> Judgement<(World, HostId)> {
     let create = MetadataChange::CreateStream { name, partitions: None, retention };
     assert!(is_done(world.alter_cluster(create.clone(), CALL_TIMEOUT)?));
     world.run_for(Duration::from_secs(1))?;
-    let coordinator = world.cluster.leaders(P0.into())[0];
+    let coordinator = world.cluster.leaders_of(P0)[0];
     assert!(ask_group(&mut world, coordinator, commit(7))?.is_ok());
     remake_unheard(world, MetadataChange::DropStream { name: "s".into() }, create)
 }
@@ -156,7 +156,7 @@ fn remake_unheard(
     drop: MetadataChange,
     create: MetadataChange,
 ) -> Judgement<(World, HostId)> {
-    let deaf = world.cluster.leaders(P0.into())[0];
+    let deaf = world.cluster.leaders_of(P0)[0];
     let node = world.cluster[deaf].node();
     world.cluster.pause(deaf);
     world.cluster.network.intercept(move |packet| {
@@ -170,7 +170,7 @@ fn remake_unheard(
     assert!(is_done(world.alter_cluster(create, CALL_TIMEOUT)?));
     world.cluster.resume(deaf);
     world.run_for(Duration::from_secs(1))?;
-    let leads = |cluster: &kore_sim::Cluster| cluster.leaders(P0.into()) == [deaf];
+    let leads = |cluster: &kore_sim::Cluster| cluster.leaders_of(P0) == [deaf];
     world.wait_until("it leads again", Duration::from_secs(60), leads)?;
     Ok((world, deaf))
 }

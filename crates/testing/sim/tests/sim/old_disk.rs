@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange};
-use kore_model::{NodeId, PartitionId, Request, Response};
+use kore_model::{NodeId, RaftGroupId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, Delivery, DiskDamage, HostId, Judgement, Shape, World};
 
 use crate::order::{A_MOMENT, boot, commit, order, replica, status, stop_cleanly, terminate};
@@ -166,7 +166,7 @@ fn the_write_moves(loss: Loss, reboots: bool) -> Judgement {
     let mut world = World::new(shape, 0)?;
     commit(&mut world, "pending")?;
     world.run_for(3 * A_MOMENT)?;
-    let leader = world.cluster.leaders(GroupId::Partition(PartitionId(0)))[0];
+    let leader = world.cluster.leaders(GroupId::Data(RaftGroupId(0)))[0];
     let [a, b, c, d] = [1, 2, 3, 4].map(|next| HostId((leader.0 + next) % 5));
     let copies = [a, b, leader].map(|host| world.cluster.copy_disk(host));
     [c, d].into_iter().for_each(|misses| world.cluster.network.cut(leader, misses));

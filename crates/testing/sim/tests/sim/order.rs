@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Event, Key, RaftGroupId, Request, RequestId, Response};
 use kore_node::LocalReplicaStatus;
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, STREAM, TABLE, World};
 
-pub const P0: GroupId = GroupId::Partition(PartitionId(0));
+pub const P0: GroupId = GroupId::Data(RaftGroupId(0));
 /// Several heartbeats.
 pub const A_MOMENT: Duration = Duration::from_millis(300);
 

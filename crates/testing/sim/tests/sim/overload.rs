@@ -17,7 +17,7 @@ const STEPS: usize = 3000;
 fn a_queue_at_the_participants_does_not_fill_with_resends() -> Judgement {
     let mut world = World::new(Shape::plain(3, 3), 0)?;
     world.run_for(Duration::from_secs(10))?;
-    assert_eq!(world.cluster.leaders(HOME.into()), [HostId(0)]);
+    assert_eq!(world.cluster.leaders_of(HOME), [HostId(0)]);
     world.cluster.network.intercept(|packet| match packet.envelope.commit_message() {
         Some(Message::Prepare { .. }) => Delivery::Hold,
         _ => Delivery::Pass,

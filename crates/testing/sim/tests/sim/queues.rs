@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Batch, Key, NotAttempted, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, Key, NotAttempted, PartitionId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const PARTITIONS: u32 = 24;
@@ -27,7 +29,7 @@ fn while_no_vote_arrives() -> Judgement {
     for homes in [PARTITIONS, 1] {
         let mut world = cluster()?;
         world.cluster.network.intercept(|packet| match packet.envelope.group() {
-            GroupId::Partition(PartitionId(1)) => Delivery::Drop,
+            GroupId::Data(RaftGroupId(1)) => Delivery::Drop,
             _ => Delivery::Pass,
         });
         flood(&mut world, homes)?;
@@ -46,7 +48,7 @@ fn while_no_vote_arrives() -> Judgement {
 fn a_home_with_stuck_batches_commits_others() -> Judgement {
     let mut world = cluster()?;
     world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(PartitionId(1)) => Delivery::Drop,
+        GroupId::Data(RaftGroupId(1)) => Delivery::Drop,
         _ => Delivery::Pass,
     });
     for round in 0..12 {
@@ -76,7 +78,7 @@ fn a_home_with_lock_waiters_commits_others() -> Judgement {
         world.cluster.status(HostId(0)).iter().any(|it| it.intents > 0)
     })?;
     world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(PartitionId(1)) => Delivery::Drop,
+        GroupId::Data(RaftGroupId(1)) => Delivery::Drop,
         _ => Delivery::Pass,
     });
     for round in 0..12 {

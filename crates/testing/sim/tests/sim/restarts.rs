@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Batch, GeneratedId, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, GeneratedId, Key, NodeId, PartitionId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_node::{LocalReplicaStatus, Urgency};
 use kore_sim::lost_majority::recover;
 use kore_sim::{
@@ -22,7 +24,7 @@ const B: HostId = HostId(1);
 const C: HostId = HostId(2);
 const D: HostId = HostId(3);
 const E: HostId = HostId(4);
-const P1: GroupId = GroupId::Partition(PartitionId(1));
+const P1: GroupId = GroupId::Data(RaftGroupId(1));
 
 const SEEDS: u64 = 10;
 const A_WHILE: Duration = Duration::from_secs(5);
@@ -858,7 +860,7 @@ fn finish(world: World) -> Judgement {
 
 /// Finishes any move, as the planner would.
 fn finish_only(mut world: World) -> Judgement<World> {
-    let replicas = world.cluster.map().partitions[0].replicas.clone();
+    let replicas = world.cluster.map().placements[0].replicas.clone();
     let mut hosts: Vec<_> = replicas.into_iter().map(|it| world.cluster.host_of(it)).collect();
     hosts.sort_unstable();
     wait_for_voters(&mut world, &hosts)?;
@@ -887,13 +889,13 @@ fn wait_for_voters_at(world: &mut World, voters: &[HostId], hosts: &[HostId]) ->
 }
 
 fn start_move(world: &mut World, to: &[HostId]) -> Judgement {
-    let after = world.cluster.map().partitions[0].moves;
+    let after = world.cluster.map().placements[0].moves;
     let to = to.iter().copied().map(node).collect();
     alter(world, MetadataChange::StartMoves(vec![PlacementChange { group: P0, after, to }]))
 }
 
 fn finish_move(world: &mut World) -> Judgement {
-    let moves = world.cluster.map().partitions[0].moves;
+    let moves = world.cluster.map().placements[0].moves;
     alter(world, MetadataChange::FinishMoves(vec![(P0, moves)]))
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use kore_control::{MetadataChange, StreamChange};
 use kore_model::{
-    Batch, Compaction, Event, GeneratedId, Header, Offset, PartitionId, Request, RequestId,
-    Response, Retention, StreamId,
+    Batch, Compaction, Event, GeneratedId, Header, Offset, PartitionId, RaftGroupId, Request,
+    RequestId, Response, Retention, StreamId,
 };
 use kore_sim::{
     CALL_TIMEOUT, CallId, Cluster, Delivery, FOR_EVER, HostId, Judgement, OperationId, Packet,
@@ -257,7 +257,7 @@ impl Reboot {
     ) -> Judgement<Self> {
         story.set(TRIMMED, Retention { age: 18 * SECOND, ..SHORT })?;
         let world = &mut story.world;
-        let holders = world.cluster.map().partitions[0].holders();
+        let holders = world.cluster.map().placements[0].holders();
         let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
         let rebooted = &replicas[..rebooted];
         rebooted.iter().for_each(|&host| halt(&mut world.cluster, host));
@@ -304,7 +304,7 @@ impl Reboot {
         let network = &mut self.story.world.cluster.network;
         network.heal();
         network.intercept(|Packet { envelope, .. }| {
-            if envelope.group() == PartitionId(0).into() { Delivery::Drop } else { Delivery::Pass }
+            if envelope.group() == RaftGroupId(0).into() { Delivery::Drop } else { Delivery::Pass }
         });
         self.story.world.run_for(8 * SECOND)
     }
@@ -538,7 +538,7 @@ impl Waking {
     fn set_up(seed: u64) -> Judgement<(Story, [HostId; 3])> {
         let mut story = Story::new(seed)?;
         story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
-        let leader = story.world.cluster.leaders(PartitionId(0).into())[0];
+        let leader = story.world.cluster.leaders(RaftGroupId(0).into())[0];
         Ok((story, [0, 1, 2].map(|it| HostId((leader.0 + it) % 3))))
     }
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 use kore_sim::{HostId, Judgement, Shape, World};
 
 const A: HostId = HostId(0);
-const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
 /// Half of Raft's timeout.
 const SOON: Duration = Duration::from_millis(300);
 const HICCUP: Duration = Duration::from_millis(400);
@@ -35,7 +35,7 @@ fn the_survivors_share_what_a_node_led() -> Judgement {
     world.run_for(LONG)?;
     world.cluster.kill(A);
     world.run_for(SOON)?;
-    let leaders = (0..12).flat_map(|p| world.cluster.leaders(PartitionId(p).into()));
+    let leaders = (0..12).flat_map(|p| world.cluster.leaders(RaftGroupId(p).into()));
     assert_eq!(leaders.filter(|&host| host == HostId(1)).count(), 6);
     Ok(())
 }

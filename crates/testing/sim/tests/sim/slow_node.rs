@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Bottleneck, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Bottleneck, Key, NodeId, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -139,7 +139,7 @@ fn expect_no_demotion(world: &mut World, nodes: usize) -> Judgement {
 }
 
 fn led_by_a(world: &World) -> usize {
-    let groups = (0..PARTITIONS).map(|it| PartitionId(it).into()).chain([GroupId::Control]);
+    let groups = (0..PARTITIONS).map(|it| RaftGroupId(it).into()).chain([GroupId::Control]);
     groups.filter(|&group| world.cluster.leaders(group).contains(&A)).count()
 }
 
@@ -154,7 +154,7 @@ fn a_leader_answers_without_waiting_for_its_own_disk_and_a_power_cut_loses_nothi
     for _ in 0..5 {
         assert!(time_to_commit(&mut world, &["a"])? < QUICK);
     }
-    assert_eq!(world.cluster.leaders(PartitionId(0).into()), [A]);
+    assert_eq!(world.cluster.leaders(RaftGroupId(0).into()), [A]);
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     world.recover()
 }
@@ -181,7 +181,7 @@ fn a_leader_that_is_ahead_of_its_disk_makes_no_checkpoint_of_that() -> Judgement
     for _ in 0..300 {
         time_to_commit(&mut world, &["a"])?;
     }
-    assert_eq!(world.cluster.leaders(PartitionId(0).into()), [A]);
+    assert_eq!(world.cluster.leaders(RaftGroupId(0).into()), [A]);
     world.recover()
 }
 
@@ -238,6 +238,6 @@ fn a_returning_follower_is_sent_its_backlog_at_a_pace_and_then_gets_its_leaders(
         most = most.max(sent.take());
     }
     assert!((1 << 20..12 << 20).contains(&most), "{most} bytes in 20 ms, of 40 MB");
-    assert_eq!(world.cluster.leaders(PartitionId(0).into()), [A]);
+    assert_eq!(world.cluster.leaders(RaftGroupId(0).into()), [A]);
     Ok(())
 }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kore_model::{
-    Batch, Key, PartitionId, Request, RequestId, Response, Scan, SnapshotAnswer, SnapshotId,
-    SnapshotRequest, SnapshotStep,
+    Batch, Key, PartitionId, RaftGroupId, Request, RequestId, Response, Scan, SnapshotAnswer,
+    SnapshotId, SnapshotRequest, SnapshotStep,
 };
 use kore_sim::{CALL_TIMEOUT, CallId, Delivery, Judgement, Shape, TABLE, World};
 
@@ -83,7 +83,7 @@ fn a_scan_of_one_partition_is_not_starved_by_overlapping_batches() -> Judgement 
 }
 
 fn step(world: &mut World, id: u64, step: SnapshotStep) -> Judgement<SnapshotAnswer> {
-    let request = SnapshotRequest { partition: HOME, id: SnapshotId(id), step };
+    let request = SnapshotRequest { group: RaftGroupId(0), id: SnapshotId(id), step };
     match world.call(Request::Snapshot(request.into()), CALL_TIMEOUT)? {
         Response::Snapshot(answer) => Ok(*answer),
         other => panic!("{other:?}"),

@@ -35,7 +35,7 @@ pub fn cut_off(world: &mut World) {
 /// It hears every heartbeat, and none of its partition's entries.
 pub fn lagging(world: &mut World) {
     world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GroupId::Partition(_) if packet.to == NODE_C => Delivery::Drop,
+        GroupId::Data(_) if packet.to == NODE_C => Delivery::Drop,
         _ => Delivery::Pass,
     });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange, PlacementChange};
-use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Event, Key, NodeId, RaftGroupId, Request, RequestId, Response};
 use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
 use kore_sim::{
@@ -15,7 +15,7 @@ const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 const C: HostId = HostId(2);
 const D: HostId = HostId(3);
-const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
 const A_WHILE: Duration = Duration::from_secs(3);
 
 /// The new voters have taken over. The old disks of A and B are trusted, and the partition's messages
@@ -356,7 +356,7 @@ fn start_move<const N: usize>(
     is_held: fn(&Packet) -> bool,
 ) -> Judgement {
     hold(world, is_held);
-    let after = world.cluster.map().partitions[0].moves;
+    let after = world.cluster.map().placements[0].moves;
     let change = PlacementChange { group: GROUP, after, to: to.map(NodeId).into() };
     world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT).map(drop)
 }
@@ -399,7 +399,7 @@ fn heal_and_expect(world: &mut World, value: &str) -> Judgement {
     held.into_iter().for_each(|packet| world.cluster.deliver(packet));
     world.cluster.hosts().for_each(|host| world.cluster.start(host));
     world.run_for(3 * A_WHILE)?;
-    let moves = world.cluster.map().partitions[0].moves;
+    let moves = world.cluster.map().placements[0].moves;
     world.alter_cluster(MetadataChange::FinishMoves(vec![(GROUP, moves)]), CALL_TIMEOUT)?;
     world.converge()?;
     expect(world, value)

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataChange};
-use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row, Term};
+use kore_model::{Batch, Event, Key, RaftGroupId, Request, RequestId, Response, Row, Term};
 use kore_sim::{CALL_TIMEOUT, DiskCopy, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
 
 pub const A: HostId = HostId(0);
 pub const B: HostId = HostId(1);
 pub const C: HostId = HostId(2);
-pub const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+pub const GROUP: GroupId = GroupId::Data(RaftGroupId(0));
 /// Enough writes that a small log is checkpointed and trimmed.
 pub const MANY: usize = 200;
 pub const SMALL_LOG: u64 = 64 << 10;

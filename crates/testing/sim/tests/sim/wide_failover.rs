@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Key, PartitionId, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const NODES: u32 = 8;
@@ -21,7 +21,7 @@ fn a_coordinator_elsewhere_does_not_wait_for_a_timer_when_a_participant_is_kille
         world.run_for(LONG)?;
         // The first is the home. Its leader has no replica of the second.
         let keys = [4, 0].map(|partition| key_in(&world, partition));
-        let home = world.cluster.leaders(PartitionId(4).into())[0];
+        let home = world.cluster.leaders(RaftGroupId(4).into())[0];
         for nth in 0..=20 {
             if nth == 20 {
                 world.cluster.kill(A);
@@ -51,12 +51,12 @@ fn an_idle_cluster_tells_nobody() -> Judgement {
     world.cluster.network.intercept(move |packet| {
         let group = packet.envelope.group();
         let is_stranger = !map.placement(group).unwrap().is_held_by(packet.to);
-        count.set(count.get() + u32::from(group.partition().is_some() && is_stranger));
+        count.set(count.get() + u32::from(group.data_group().is_some() && is_stranger));
         Delivery::Pass
     });
     world.cluster.kill(A);
     world.run_for(LONG)?;
-    assert_eq!((world.cluster.leaders(PartitionId(0).into()).len(), told.get()), (1, 0));
+    assert_eq!((world.cluster.leaders(RaftGroupId(0).into()).len(), told.get()), (1, 0));
     Ok(())
 }
 

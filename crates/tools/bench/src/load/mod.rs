@@ -321,7 +321,7 @@ async fn connect_everywhere(seeds: &Seeds) -> Result<Client, kore_client::Error>
     if map.is_large() {
         return Ok(client);
     }
-    let leaders = map.partitions.iter().map(|placement| placement.replicas.first());
+    let leaders = map.placements.iter().map(|placement| placement.replicas.first());
     let led: BTreeMap<_, _> = leaders.zip((0..).map(StreamPartition)).collect();
     try_join_all(led.into_values().map(|partition| client.end_offset(STREAM, partition))).await?;
     Ok(client)

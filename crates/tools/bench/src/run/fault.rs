@@ -5,7 +5,6 @@ use std::fs::write;
 use std::time::Duration;
 
 use kore_client::{ClusterStatus, ReplicaStatus};
-use kore_control::GroupId;
 use kore_local::{Cluster, network};
 use kore_model::Instant;
 use parking_lot::Mutex;
@@ -134,10 +133,11 @@ impl Run<'_> {
         let status = self.client.status().await;
         let leaders = status.leaders();
         let hot = payloads.hot_partition();
-        let victim = leaders.get(&GroupId::Partition(hot)).ok_or(Error::NoHotLeader)?;
+        let victim = leaders.get(&status.map.group_of(hot)).ok_or(Error::NoHotLeader)?;
         let address = &status.map.members.get(victim).ok_or(Error::NoHotLeader)?.address;
         let led = leaders.iter().filter(|&(_, leader)| leader == victim);
-        let led = struck.get_or_init(|| led.filter_map(|(group, _)| group.partition()).collect());
+        let led = struck
+            .get_or_init(|| led.flat_map(|(&group, _)| status.map.partitions_of(group)).collect());
         let others = led.len() - 1;
         self.progress.say(format_args!("{address} leads the hot partition and {others} others."));
         Ok(address.clone())
@@ -233,7 +233,7 @@ pub fn has_caught_up(address: &str, earlier: &ClusterStatus, now: &ClusterStatus
             && !replica.restoring
             && applied.get(&replica.group).is_some_and(|&most| replica.applied_index >= most)
     };
-    let placements = now.map.partitions.iter().chain([&now.map.control]);
+    let placements = now.map.placements.iter().chain([&now.map.control]);
     let due = placements.filter(|placement| placement.replicas.contains(&status.node)).count();
     // Until the node's former self is out of a group, that group can spare no other member.
     let replicas = now.members.iter().flat_map(|member| &member.status).flat_map(|s| &s.replicas);

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_client::{Client, ClusterStatus, MemberStatus, NodeStatus};
-use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -82,7 +81,7 @@ impl<'a> FaultWatcher<'a> {
             // An update that a fault held up must still count as having touched the failed node.
             if self.outages.last().is_none_or(|outage| outage.at + IMPACT_WINDOW < asked) {
                 let leaders = status.leaders();
-                let leader = |it| leaders.get(&GroupId::Partition(PartitionId(it))).copied();
+                let leader = |it| leaders.get(&status.map.group_of(PartitionId(it))).copied();
                 *self.shared.leaders.lock() =
                     (0..status.map.catalog.partitions).map(leader).collect();
             }
@@ -99,7 +98,7 @@ impl<'a> FaultWatcher<'a> {
             return;
         }
         let led = earlier.leaders().into_iter().filter(|&(_, leader)| leader == was.node);
-        let led: Vec<_> = led.filter_map(|(group, _)| group.partition()).collect();
+        let led: Vec<_> = led.flat_map(|(group, _)| earlier.map.partitions_of(group)).collect();
         self.progress.say(format_args!("{address} has failed. It led {} partitions.", led.len()));
         let absence = Absence { outage: self.outages.len(), last_silent: *at, last_closed: None };
         self.absences.insert(address.clone(), absence);

@@ -102,7 +102,7 @@ impl Run<'_> {
 }
 
 pub fn is_one_pass(status: &NodeStatus) -> bool {
-    let partitions = status.replicas.iter().filter_map(|replica| replica.group.partition());
+    let partitions = status.replicas.iter().filter_map(|replica| replica.group.data_group());
     status.transfers_finished <= partitions.count() as u64 && status.transfers_restarted == 0
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytesize::ByteSize;
 use kore_backup::{Error, Manifest, Options, Repository, Verified};
 use kore_control::ClusterId;
-use kore_model::{Name, PartitionId};
+use kore_model::{Name, RaftGroupId};
 use kore_objects::IfMissing;
 use kore_progress::Progress;
 use serde::Serialize;
@@ -138,9 +138,9 @@ impl Verb {
                 let repository = &location.open(IfMissing::Fail, outages.stall_timeout)?;
                 let began = Instant::now();
                 let manifest = &runtime.block_on(find(repository, name))?;
-                let all: Vec<_> = (0..manifest.settings.partitions).map(PartitionId).collect();
+                let all: Vec<_> = manifest.settings.layout().groups().collect();
                 let verify = |id| runtime.block_on(kore_backup::verify(repository, manifest, id));
-                let verified = read_partitions("verifying", &all, verify)?;
+                let verified = read_groups("verifying", &all, verify)?;
                 output.print(&Sound(Contents::new(manifest, verified, began)?))?;
             }
         }
@@ -256,10 +256,10 @@ async fn list(repository: &Repository) -> Result<List, Error> {
 
 /// Calls `read` for each partition on several threads, and returns the results in order. It stops
 /// at the first error.
-pub fn read_partitions(
+pub fn read_groups(
     doing: &str,
-    partitions: &[PartitionId],
-    read: impl Fn(PartitionId) -> Result<Verified, Error> + Sync,
+    partitions: &[RaftGroupId],
+    read: impl Fn(RaftGroupId) -> Result<Verified, Error> + Sync,
 ) -> Result<Vec<Verified>, Error> {
     let (next, done, bytes) = (AtomicUsize::new(0), AtomicU64::new(0), AtomicU64::new(0));
     let (progress, began, of) = (Progress::new(), Instant::now(), partitions.len() as u64);
@@ -306,7 +306,7 @@ impl Contents {
             events: sum(|it| it.events),
             seconds: began.elapsed().as_secs_f64(),
         };
-        if all.len() == manifest.settings.partitions as usize {
+        if all.len() == manifest.settings.layout().group_count() as usize {
             Verified::check_cut(manifest, all)?;
         }
         Ok(contents)

@@ -137,7 +137,8 @@ async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome
 
 async fn reachable_replicas(client: &Client, partition: PartitionId) -> String {
     let (client, map) = (client.with_timeout(STATUS_TIMEOUT), client.map());
-    let replicas = map.placement(partition.into()).into_iter().flat_map(|placed| &placed.replicas);
+    let replicas =
+        map.placement(map.group_of(partition)).into_iter().flat_map(|placed| &placed.replicas);
     let members = replicas.filter_map(|node| map.members.get(node));
     let answers = join_all(members.map(|member| client.node_status(&member.address))).await;
     let reachable = answers.iter().filter(|it| it.as_ref().err().is_none_or(is_denied)).count();

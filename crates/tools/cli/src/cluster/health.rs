@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use kore_client::{ClusterStatus, MemberStatus, NodeStatus, ReplicaStatus, ResourceUsage};
-use kore_control::{ClusterMember, GroupId, NodeState};
+use kore_control::{ClusterMap, ClusterMember, GroupId, NodeState};
 use kore_health::{Problem, ProblemCause};
 use kore_model::NodeId;
 use serde::Serialize;
@@ -105,13 +105,11 @@ impl Health {
         let health = status.health();
         let leaders = &health.leaders;
         let mut led = BTreeMap::<NodeId, usize>::new();
-        for (_, &leader) in leaders.iter().filter(|(group, _)| group.partition().is_some()) {
-            *led.entry(leader).or_default() += 1;
+        for (&group, &leader) in leaders {
+            *led.entry(leader).or_default() += status.map.partitions_of(group).count();
         }
         let leads = |node| led.get(&node).copied().unwrap_or(0);
-        let node = |member: &MemberStatus| {
-            Node::of(member, &status.map.members[&member.node], leads(member.node))
-        };
+        let node = |member: &MemberStatus| Node::of(member, &status.map, leads(member.node));
         Self {
             cluster: status.map.cluster.to_string(),
             healthy: health.is_healthy(),
@@ -194,11 +192,9 @@ fn rack_row(rack: &str, nodes: &[&Node]) -> [String; 9] {
 }
 
 impl Node {
-    fn of(
-        member: &MemberStatus,
-        ClusterMember { rack, state, .. }: &ClusterMember,
-        leads: usize,
-    ) -> Self {
+    fn of(member: &MemberStatus, map: &ClusterMap, leads: usize) -> Self {
+        let ClusterMember { rack, state, .. } = &map.members[&member.node];
+        let held = |replica: &ReplicaStatus| map.partitions_of(replica.group);
         let status = member.status.as_ref().ok();
         let waits = |replica: &ReplicaStatus| !replica.waiting_for.is_empty();
         let state = match status {
@@ -213,10 +209,11 @@ impl Node {
             address: member.address.clone(),
             rack: rack.clone(),
             state,
-            replicas: status.map(|status| partitions(status).count()),
+            replicas: status.map(|status| status.replicas.iter().flat_map(held).count()),
             leads: status.map(|_| leads),
-            keys: status.map(|status| partitions(status).map(|replica| replica.keys).sum()),
-            intents: status.map(|status| partitions(status).map(|replica| replica.intents).sum()),
+            keys: status.map(|status| data_replicas(status).map(|replica| replica.keys).sum()),
+            intents: status
+                .map(|status| data_replicas(status).map(|replica| replica.intents).sum()),
             memory: status.map(|status| status.memory),
             disk: status.map(|status| status.disk),
         }
@@ -242,7 +239,7 @@ fn share(ResourceUsage { used, limit, .. }: ResourceUsage) -> String {
     format!("{} of {}", ByteSize(used), ByteSize(limit))
 }
 
-fn partitions(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> {
+fn data_replicas(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> {
     status.replicas.iter().filter(|replica| replica.group != GroupId::Control)
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use kore_client::{Client, ClusterStatus, Error};
 use kore_control::{GroupId, RecoveryBlocked, RecoveryPlan, RecoveryStep};
-use kore_model::{NodeId, NotAttempted, PartitionId, UnsettledBatch, UnsettledPart};
+use kore_model::{NodeId, NotAttempted, RaftGroupId, UnsettledBatch, UnsettledPart};
 use tokio::time::sleep;
 
 use super::members::find;
@@ -48,7 +48,7 @@ struct Recovery<'a> {
     client: &'a Client,
     lost: BTreeSet<NodeId>,
     groups: BTreeSet<GroupId>,
-    partitions: BTreeSet<PartitionId>,
+    partitions: BTreeSet<RaftGroupId>,
     /// What the other partitions held before any was rebuilt. They settle it as soon as one is.
     unsettled_elsewhere: Option<Vec<UnsettledPart>>,
     /// Since when groups that were not in the plan have needed a rebuild, if any do.
@@ -78,7 +78,7 @@ impl Recover {
         }
 
         let groups: BTreeSet<_> = plan.rebuilds.into_keys().collect();
-        let partitions = groups.iter().filter_map(|group| group.partition()).collect();
+        let partitions = groups.iter().filter_map(|group| group.data_group()).collect();
         let mut recovery = Recovery {
             client,
             lost,
@@ -166,7 +166,7 @@ impl Recovery<'_> {
         let up = status.members.iter().filter(|member| member.status.is_ok());
         let asked = up.map(|it| self.client.list_unsettled(&status.map, it.node, &self.partitions));
         let mut parts = try_join_all(asked).await?.concat();
-        parts.retain(|part| self.partitions.contains(&part.partition) == on_rebuilt);
+        parts.retain(|part| self.partitions.contains(&part.group) == on_rebuilt);
         Ok(parts)
     }
 }

@@ -20,8 +20,9 @@ pub struct PlanReport {
 
 #[derive(Serialize)]
 struct Rebuild {
-    /// `None` for the control group.
+    /// The first of `partitions`, or `None` for the control group.
     partition: Option<PartitionId>,
+    partitions: Vec<PartitionId>,
     /// `None` if nothing of the group is left.
     survivor: Option<NodeId>,
     last_index: LogIndex,
@@ -59,7 +60,8 @@ impl PlanReport {
             let mut replicas = member.flat_map(|it| &it.status).flat_map(|it| &it.replicas);
             let replica = replicas.find(|replica| replica.group == group);
             Rebuild {
-                partition: group.partition(),
+                partition: status.map.partitions_of(group).next(),
+                partitions: status.map.partitions_of(group).collect(),
                 survivor: replica.map(|_| planned.survivor),
                 last_index: planned.last_entry.1,
                 keys: replica
@@ -84,8 +86,9 @@ impl Rebuild {
         if self.missing_events > 0 {
             loss += &format!("; {} old events that it lacks", self.missing_events);
         }
+        let partitions = Vec::from_iter(self.partitions.iter().map(ToString::to_string));
         [
-            self.partition.map_or("control".into(), |it| it.to_string()),
+            if partitions.is_empty() { "control".into() } else { partitions.join(",") },
             or_dash(self.survivor),
             self.last_index.to_string(),
             or_dash(self.partition.and(self.keys)),
@@ -113,7 +116,7 @@ impl Outcome {
         let describe = |(batch, it): (String, UnsettledBatch)| InDoubt {
             batch,
             committed: it.is_committed,
-            unconfirmed: it.unconfirmed,
+            unconfirmed: partitions_of(it.unconfirmed.into_iter().map(GroupId::from), map),
             writes: it.writes.into_iter().map(|(id, key)| (table(id), JsonBytes(key))).collect(),
             events: it.events.into_iter().map(|(id, at)| (stream(id), at.0)).collect(),
         };
@@ -121,12 +124,16 @@ impl Outcome {
             fenced: lost.iter().copied().collect(),
             rebuilt: AffectedGroups {
                 control: groups.contains(&GroupId::Control),
-                partitions: groups.iter().filter_map(|group| group.partition()).collect(),
+                partitions: partitions_of(groups.iter().copied(), map),
             },
             settled: settled.len(),
             in_doubt: in_doubt.into_iter().map(describe).collect(),
         }
     }
+}
+
+fn partitions_of(groups: impl Iterator<Item = GroupId>, map: &ClusterMap) -> Vec<PartitionId> {
+    BTreeSet::from_iter(groups.flat_map(|it| map.partitions_of(it))).into_iter().collect()
 }
 
 impl fmt::Display for PlanReport {

@@ -70,7 +70,7 @@ pub async fn find(
     let mut gaps = Vec::new();
     for &id in partitions {
         let mut stored = BTreeMap::<_, Vec<_>>::new();
-        for node in map.partitions[id.0 as usize].holders() {
+        for node in map.placement_of(id).holders() {
             let ask = async {
                 let connection = client.backup_connection(map, node).await?;
                 connection.call(encode(&NodeRequest::Stored(id))).await

@@ -172,7 +172,8 @@ async fn a_coordinator_does_not_call_a_partition_unknown_on_the_word_of_its_own_
     let (map, members) = (kore.client.map(), kore.client.status().await.members);
     let voters = &map.placement(kore_control::GroupId::Control).unwrap().replicas;
     let voter_outside = |group: String| {
-        let replicas = &map.placement(map.catalog.partition_of_group(&group).into())?.replicas;
+        let replicas =
+            &map.placement(map.group_of(map.catalog.partition_of_group(&group)))?.replicas;
         Some((voters.iter().position(|it| !replicas.contains(it))?, group))
     };
     let (outside, group) = (0..100).map(|n| format!("g{n}")).find_map(voter_outside).unwrap();
@@ -324,7 +325,7 @@ async fn only_a_reader_that_must_know_every_partition_needs_the_control_group() 
     kore.settle().await;
     let map = kore.client.describe().await.unwrap();
     let is_on_last = |partition| {
-        let replicas = &map.placement(kore_control::GroupId::from(partition)).unwrap().replicas;
+        let replicas = &map.placement(map.group_of(partition)).unwrap().replicas;
         map.members[&replicas[0]].address == kore.nodes.address(2)
     };
     // Streams begin on different partitions, and so do groups.

@@ -76,7 +76,7 @@ async fn back_up(
     let options = Options { concurrency: 1, ..Options::new("backup") };
     let manifest = kore_backup::create(&source, map, &repository, &options).await?;
     let mut events = 0;
-    for partition in (0..manifest.settings.partitions).map(kore_model::PartitionId) {
+    for partition in manifest.settings.layout().groups() {
         events += kore_backup::verify(&repository, &manifest, partition).await?.events;
     }
     Ok(events)

@@ -83,7 +83,7 @@ async fn pipelined_fetches_of_a_megabyte_of_offsets() {
     let mut kore = start(3).await;
     kore.settle().await;
     let map = kore.client.map();
-    let placement = map.placement(map.catalog.partition_of_group("g").into()).unwrap();
+    let placement = map.placement(map.group_of(map.catalog.partition_of_group("g"))).unwrap();
     let leader = kore.nodes.node_at(&map.members[&placement.replicas[0]].address).unwrap();
     until("the offsets are stored", async || reset(&kore, "g", 4000).await.is_ok()).await;
     let fetch = message("g", NativeGroupRequest::FetchOffsets(Vec::new()));
@@ -108,7 +108,7 @@ async fn pipelined_fetches_of_a_megabyte_of_offsets() {
 async fn a_follower_near_its_limit_bounds_offsets_too() {
     let mut kore = start(3).await;
     let map = kore.client.map();
-    let placement = map.placement(map.catalog.partition_of_group("g").into()).unwrap();
+    let placement = map.placement(map.group_of(map.catalog.partition_of_group("g"))).unwrap();
     let follower = placement.replicas[1..]
         .iter()
         .filter_map(|it| kore.nodes.node_at(&map.members[it].address))

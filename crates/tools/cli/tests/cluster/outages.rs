@@ -94,7 +94,7 @@ async fn requests_for_many_dead_partitions_give_way_to_a_sound_one() {
     kore.settle().await;
     let map = kore.client.map();
     let holds = |partition: u32, node| {
-        let replicas = &map.partitions[partition as usize].replicas;
+        let replicas = &map.placement_of(PartitionId(partition)).replicas;
         replicas.iter().any(|it| map.members[it].address == kore.nodes.address(node))
     };
     let put = |partition| {

@@ -115,9 +115,9 @@ async fn a_partition_that_is_down_fails_only_the_scans_that_need_it() {
     let mut kore = Kore::start(5).await;
     kore.settle().await;
     let map = kore.client.describe().await.unwrap();
-    let down = &map.partitions[2].replicas[..2];
+    let down = &map.placements[2].replicas[..2];
     let is_up = |partition: PartitionId| {
-        let replicas = &map.partitions[partition.0 as usize].replicas;
+        let replicas = &map.placement_of(partition).replicas;
         replicas.iter().filter(|it| down.contains(it)).count() < 2
     };
     let mut merchants = (0..).map(|number| format!("merchant/{number}"));

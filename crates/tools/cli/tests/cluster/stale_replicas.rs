@@ -194,7 +194,7 @@ async fn readers_get_old_and_new_events_while_a_partition_moves_to_other_nodes()
         let answers = status.members.into_iter().filter_map(|it| it.status.ok());
         let mut replicas = answers.flat_map(|it| it.replicas);
         replicas.any(|it| {
-            it.group.partition().is_some() && it.serving && it.voters.iter().all(|it| it.0 > 3)
+            it.group.data_group().is_some() && it.serving && it.voters.iter().all(|it| it.0 > 3)
         })
     })
     .await;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use kore_model::{Event, FinalOutcome, PartitionId, Term};
+use kore_model::{Event, FinalOutcome, RaftGroupId, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::world::{Step, World, fingerprint};
@@ -32,9 +32,9 @@ struct State {
     sent: usize,
     /// The outcomes that callers had when the backup began.
     acknowledged: Vec<Option<FinalOutcome>>,
-    log_ends: BTreeMap<PartitionId, (Term, u64)>,
+    log_ends: BTreeMap<RaftGroupId, (Term, u64)>,
     /// Each partition as it will be restored, with its events.
-    cuts: BTreeMap<PartitionId, PartitionCut>,
+    cuts: BTreeMap<RaftGroupId, PartitionCut>,
     /// `None` until every partition has been cut.
     is_sound: Option<bool>,
 }
@@ -58,18 +58,18 @@ impl PartialEq for PartitionCut {
 enum Action {
     Cluster(Step),
     Send,
-    AskLogEnd(PartitionId),
-    Cut(PartitionId),
+    AskLogEnd(RaftGroupId),
+    Cut(RaftGroupId),
 }
 
 impl State {
-    fn log_end(&self, id: PartitionId) -> (Term, u64) {
+    fn log_end(&self, id: RaftGroupId) -> (Term, u64) {
         let Replica { partition, tail, .. } = self.world.cluster.leader(id);
         (partition.term(), partition.index().0 + tail.len() as u64)
     }
 
     /// The state after all that the leader has proposed, under the leader of a later term.
-    fn cut(&mut self, id: PartitionId) {
+    fn cut(&mut self, id: RaftGroupId) {
         let mut cluster = self.world.cluster.clone();
         cluster.elect(id, cluster.leader(id).tail.len());
         let mut events = self.world.streams.get(&id).cloned().unwrap_or_default();
@@ -144,7 +144,7 @@ impl Model for BackupModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let is_void = |(&id, &end): (&PartitionId, &(Term, u64))| {
+        let is_void = |(&id, &end): (&RaftGroupId, &(Term, u64))| {
             self.checks_log_end && !state.cuts.contains_key(&id) && state.log_end(id) != end
         };
         if state.is_sound.is_some() || state.log_ends.iter().any(is_void) {

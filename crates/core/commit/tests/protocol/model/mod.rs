@@ -13,7 +13,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
-use kore_model::{Batch, GeneratedId, PartitionId, RequestId, Timestamp};
+use kore_model::{Batch, GeneratedId, PartitionId, RaftGroupId, RequestId, Timestamp};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::promises::{Outcome, Promise};
@@ -26,9 +26,9 @@ use crate::notation;
 struct Scenario {
     batches: Vec<Batch>,
     /// The copies that are sent at the start: which batch, and to what home.
-    sends: Vec<(usize, PartitionId)>,
+    sends: Vec<(usize, RaftGroupId)>,
     /// For each batch, the leader that coordinates it in place of its home's, if any.
-    coordinators: Vec<Option<PartitionId>>,
+    coordinators: Vec<Option<RaftGroupId>>,
     /// The batches keep to this many, from the first.
     partitions: usize,
     faults: u8,
@@ -62,13 +62,13 @@ impl Scenario {
 
     /// Has the last batch, and its retries, coordinated by another partition's leader.
     fn via(mut self, coordinator: u32) -> Self {
-        *self.coordinators.last_mut().expect("a batch is sent") = Some(PartitionId(coordinator));
+        *self.coordinators.last_mut().expect("a batch is sent") = Some(RaftGroupId(coordinator));
         self
     }
 
     /// Sends the last batch to one more home.
     fn copy_to(mut self, home: u32) -> Self {
-        self.sends.push((self.batches.len() - 1, PartitionId(home)));
+        self.sends.push((self.batches.len() - 1, RaftGroupId(home)));
         self
     }
 
@@ -80,12 +80,14 @@ impl Scenario {
         Self { timeout: Some(timeout), ..self }
     }
 
-    fn home(&self, batch: usize) -> PartitionId {
-        self.batches[batch].home.expect("a batch is sent to a home")
+    fn home(&self, batch: usize) -> RaftGroupId {
+        notation::CATALOG
+            .layout()
+            .group_of(self.batches[batch].home.expect("a batch is sent to a home"))
     }
 
-    fn plan(&self, batch: usize, home: PartitionId) -> BatchPlan {
-        let batch = Batch { home: Some(home), ..self.batches[batch].clone() };
+    fn plan(&self, batch: usize, home: RaftGroupId) -> BatchPlan {
+        let batch = Batch { home: Some(home.first_partition()), ..self.batches[batch].clone() };
         BatchPlan::new(&notation::CATALOG, &batch).expect("the batch is valid")
     }
 
@@ -114,7 +116,7 @@ impl Model for Scenario {
         let start = |slow| {
             let mut world = World { slow: Some(slow), ..World::new(self) };
             if self.has_deposed {
-                world.cluster.elect(PartitionId(0), 0);
+                world.cluster.elect(RaftGroupId(0), 0);
             }
             for &(batch, home) in &self.sends {
                 world.submit(self, batch, home, self.timeout);

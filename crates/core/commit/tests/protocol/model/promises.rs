@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Batch, Event, EventOffset, FinalOutcome, Key, Mutation, PartitionId, Row};
+use kore_model::{
+    Batch, Event, EventLogId, EventOffset, FinalOutcome, Key, Mutation, RaftGroupId, Row,
+};
 use kore_partition::{LocalRead, RowKey};
 
 use super::Scenario;
@@ -44,7 +46,7 @@ pub enum Promise {
 pub struct Outcome {
     outcomes: Vec<Option<ReceiptSummary>>,
     values: Vec<Option<Bytes>>,
-    streams: BTreeMap<PartitionId, Vec<Event>>,
+    streams: BTreeMap<RaftGroupId, Vec<Event>>,
 }
 
 /// What a committed batch read, and where its events went.
@@ -143,9 +145,12 @@ fn lacks(world: &World, batch: &Batch) -> bool {
     let mut unpublished = batch.events.iter().filter(|it| !is_published(world, &it.event));
     batch.writes.iter().any(|write| get(world, &write.key) == Some(None))
         || unpublished.any(|append| {
-            let partition = PartitionId(append.partition.expect("the notation names it").0);
+            let partition = RaftGroupId(append.partition.expect("the notation names it").0);
             let partition = &world.cluster.leader(partition).partition;
-            partition.end_offset(STREAM, partition.position()) != LocalRead::Wait
+            partition.end_offset(
+                EventLogId { stream: STREAM, partition: partition.id().first_partition() },
+                partition.position(),
+            ) != LocalRead::Wait
         })
 }
 
@@ -155,7 +160,10 @@ fn is_published(world: &World, event: &Event) -> bool {
 
 /// `None` if a get that began now would have to wait.
 fn get(world: &World, key: &Key) -> Option<Option<Row>> {
-    let partition = &world.cluster.leader(CATALOG.partition_of_key(&key.bytes)).partition;
+    let partition = &world
+        .cluster
+        .leader(CATALOG.layout().group_of(CATALOG.partition_of_key(&key.bytes)))
+        .partition;
     match partition.get(
         &RowKey { table: TABLE, bytes: key.bytes.clone() },
         partition.position(),

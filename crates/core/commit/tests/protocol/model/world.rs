@@ -6,7 +6,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use kore_commit::Message;
-use kore_model::{Event, FinalOutcome, PartitionId, Response};
+use kore_model::{Event, FinalOutcome, RaftGroupId, Response};
 use kore_partition::Unordered;
 
 use super::Scenario;
@@ -20,7 +20,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     Deliver(Envelope),
-    Commit(PartitionId),
+    Commit(RaftGroupId),
     /// From a quiescent state: allow no more faults, and run to the end.
     Heal,
 
@@ -29,7 +29,7 @@ pub enum Step {
     Repeat(Envelope),
     DeliverToDeposed(Envelope),
     /// The new leader has this many of the commands that had not committed.
-    Elect(PartitionId, usize),
+    Elect(RaftGroupId, usize),
     /// The leader's timers go off twice, this far apart.
     Pause(LeaderId, Duration),
     Retry(usize),
@@ -41,9 +41,9 @@ pub struct World {
     pub network: Unordered<Vec<Envelope>>,
     /// What each batch's callers know.
     pub callers: Vec<CallerState>,
-    pub streams: BTreeMap<PartitionId, Vec<Event>>,
+    pub streams: BTreeMap<RaftGroupId, Vec<Event>>,
     /// The log that commits only by a step. The others commit each proposal at once.
-    pub slow: Option<PartitionId>,
+    pub slow: Option<RaftGroupId>,
     pub faults: u8,
     pub is_healed: bool,
     pub broken: Option<Promise>,
@@ -123,7 +123,7 @@ impl World {
         &mut self,
         scenario: &Scenario,
         batch: usize,
-        home: PartitionId,
+        home: RaftGroupId,
         timeout: Option<Duration>,
     ) {
         self.callers[batch].unanswered += 1;
@@ -135,7 +135,7 @@ impl World {
     }
 
     /// Has the partition's deposed leader resign, if it has one.
-    pub fn resign_deposed(&mut self, partition: PartitionId) {
+    pub fn resign_deposed(&mut self, partition: RaftGroupId) {
         if self.cluster.leaders.contains_key(&LeaderId::Deposed(partition)) {
             self.cluster.resign(partition);
             self.drain_outputs();
@@ -168,7 +168,7 @@ impl World {
         self.broken = self.broken.or((!is_kept).then_some(promise));
     }
 
-    fn uncommitted(&self, partition: PartitionId) -> usize {
+    fn uncommitted(&self, partition: RaftGroupId) -> usize {
         self.cluster.leader(partition).tail.len()
     }
 

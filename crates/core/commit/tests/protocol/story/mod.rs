@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
-use kore_model::{Batch, GeneratedId, PartitionId, RequestId};
+use kore_model::{Batch, GeneratedId, RaftGroupId, RequestId};
 use kore_partition::{Collection, PartitionCommand};
 
 use self::reads::Read;
@@ -34,7 +34,7 @@ struct Story {
     in_flight: Vec<Envelope>,
     ever_sent: Vec<Envelope>,
     held: Vec<String>,
-    stalled: BTreeSet<PartitionId>,
+    stalled: BTreeSet<RaftGroupId>,
     batches: BTreeMap<String, Batch>,
     /// The name under which each caller's reply is printed.
     callers: Vec<String>,
@@ -138,10 +138,10 @@ impl Story {
         Ok(())
     }
 
-    fn generate_id(&self, partition: PartitionId) -> RequestId {
+    fn generate_id(&self, partition: RaftGroupId) -> RequestId {
         RequestId::Generated(GeneratedId::new(
             self.cluster.time(),
-            partition,
+            partition.first_partition(),
             self.batches.len() as u64,
         ))
     }
@@ -154,7 +154,7 @@ impl Story {
         timeout: Duration,
     ) -> Result<()> {
         let batch = self.batches.get(name).ok_or("no such batch")?;
-        let batch = Batch { home: Some(to.partition()), ..batch.clone() };
+        let batch = Batch { home: Some(to.partition().first_partition()), ..batch.clone() };
         let plan = BatchPlan::new(&notation::CATALOG, &batch)?;
         let copies = self.callers.iter().filter(|it| it.trim_end_matches('\'') == name).count();
         let caller = self.caller(format!("{name}{}", "'".repeat(copies)));

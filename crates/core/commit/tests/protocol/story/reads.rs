@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{PartitionId, Response};
+use kore_model::{EventLogId, RaftGroupId, Response};
 use kore_partition::{ApplyPosition, LocalRead, ReadTime, RowKey};
 
 use super::{Story, TIMEOUT, format};
@@ -12,7 +12,7 @@ use crate::notation::{self, Result, STREAM};
 
 pub(super) struct Read {
     word: String,
-    partition: PartitionId,
+    partition: RaftGroupId,
     /// With none, the stream's end is wanted.
     key: Option<RowKey>,
     began: ApplyPosition,
@@ -41,14 +41,22 @@ impl Story {
             Some(key) => partition
                 .get(key, read.began, ReadTime { now: self.cluster.time(), ..ReadTime::default() })
                 .map(Response::Row),
-            None => partition.end_offset(STREAM, read.began).map(Response::Offset),
+            None => partition
+                .end_offset(
+                    EventLogId { stream: STREAM, partition: partition.id().first_partition() },
+                    read.began,
+                )
+                .map(Response::Offset),
         };
         let said = match lookup {
             LocalRead::Wait => return Some(read),
             LocalRead::Found(response) => format::response(&response),
             LocalRead::Dropped => "was dropped".into(),
             LocalRead::Lock => {
-                let plan = BatchPlan::read(read.partition, read.key.expect("only a get locks"));
+                let plan = BatchPlan::read(
+                    notation::CATALOG.layout(),
+                    read.key.expect("only a get locks"),
+                );
                 let caller = self.caller(read.word.clone());
                 self.cluster.submit(LeaderId::Leader(read.partition), caller, plan, TIMEOUT);
                 "takes a lock".into()

@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use humantime::Duration;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 
 use crate::cluster::LeaderId;
 
@@ -92,7 +92,7 @@ pub enum Step {
 pub struct LeaderName(pub LeaderId);
 
 impl LeaderName {
-    pub fn partition(self) -> PartitionId {
+    pub fn partition(self) -> RaftGroupId {
         let (LeaderId::Leader(partition) | LeaderId::Deposed(partition)) = self.0;
         partition
     }
@@ -103,8 +103,8 @@ impl FromStr for LeaderName {
 
     fn from_str(word: &str) -> Result<Self, Self::Err> {
         match word.split_once('p') {
-            Some(("", number)) => Ok(Self(LeaderId::Leader(PartitionId(number.parse()?)))),
-            Some(("old-", number)) => Ok(Self(LeaderId::Deposed(PartitionId(number.parse()?)))),
+            Some(("", number)) => Ok(Self(LeaderId::Leader(RaftGroupId(number.parse()?)))),
+            Some(("old-", number)) => Ok(Self(LeaderId::Deposed(RaftGroupId(number.parse()?)))),
             _ => Err(format!("`{word}` is no leader").into()),
         }
     }

@@ -19,8 +19,8 @@ use kore_control::{
     MetadataProposal,
 };
 use kore_model::{
-    Batch, Instant, Key, NodeId, NotAttempted, PartitionId, Receipt, Request, RequestId, Response,
-    Term, Timestamp, UnknownOutcome,
+    Batch, Instant, Key, NodeId, NotAttempted, PartitionId, RaftGroupId, Receipt, Request,
+    RequestId, Response, Term, Timestamp, UnknownOutcome,
 };
 use kore_wire::{Call, ClusterDescription, Leadership};
 
@@ -112,7 +112,7 @@ impl Story {
 
     fn description(&self, node: NodeId) -> Option<ClusterDescription> {
         let &(leader, term) = self.beliefs.get(&node)?;
-        let groups = (0..6).map(|p| PartitionId(p).into()).chain([GroupId::Control]);
+        let groups = (0..6).map(|p| RaftGroupId(p).into()).chain([GroupId::Control]);
         let leaders = groups.map(|group| Leadership { group, leader, term }).collect();
         let map = Some(Arc::new(self.map.clone()));
         let (time, date) = (self.time, self.time.map(|time| kore_model::CopyDate::new(0, time)));
@@ -120,7 +120,7 @@ impl Story {
     }
 
     fn send_leader_update(&mut self, node: NodeId, leader: NodeId, term: Term) {
-        let leaders = vec![Leadership { group: P0.into(), leader: Some(leader), term }];
+        let leaders = vec![Leadership { group: self.map.group_of(P0), leader: Some(leader), term }];
         self.step(Input::LeaderUpdates { node, leaders });
     }
 

@@ -142,7 +142,7 @@ impl ClientConnection {
             && let Some(pending) = self.responses.pop().or_else(|| new_responses.next())
         {
             if let Some(leaders) = node.view.leader_updates_since(&mut self.elections_sent) {
-                framed::put_leader_updates(leaders, buffer);
+                framed::put_leader_updates(leaders, node.layout, buffer);
             }
             let hot = node.hot_partitions.announced_since(&mut self.hot_announcements_sent);
             if !hot.is_empty() {

@@ -8,7 +8,7 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
 use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
-use kore_model::{Event, NotAttempted, PartitionId, Retention, StreamPartition, Timestamp};
+use kore_model::{Event, NotAttempted, RaftGroupId, Retention, StreamPartition, Timestamp};
 use kore_wire::pb;
 
 use super::wire::*;
@@ -192,7 +192,7 @@ async fn a_former_leader_sends_its_client_to_look_again_and_serves_it_if_it_stay
     kore.settle().await;
     kore.nodes.kill(0);
     kore.client.append(STREAM, kore.event_on(0, "paid")).await.unwrap();
-    let stand_in = kore.client.status().await.leaders()[&PartitionId(0).into()];
+    let stand_in = kore.client.status().await.leaders()[&RaftGroupId(0).into()];
     let mut wire = Wire::to(&kore, stand_in.0 as usize - 1).await;
     let idle = fetch(&[(0, 1)]).with_max_wait_ms(0);
     assert_eq!(result(wire.fetch(&idle).await[0].error_code), Ok(()));

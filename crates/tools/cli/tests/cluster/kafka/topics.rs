@@ -7,7 +7,7 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::*;
 use kore_local::Options;
-use kore_model::PartitionId;
+use kore_model::RaftGroupId;
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -68,7 +68,7 @@ async fn every_node_names_the_true_leaders_even_of_partitions_that_it_lacks() {
 
     kore.nodes.kill(2);
     until("it names the successor, and no longer lists the dead", async || {
-        let leader = kore.client.status().await.leaders().remove(&PartitionId(2).into());
+        let leader = kore.client.status().await.leaders().remove(&RaftGroupId(2).into());
         let answer = wire.call(12, &about(&[STREAM])).await;
         let named = answer.topics[0].partitions[2].leader_id.0;
         leader.is_some_and(|leader| leader.0 as i32 == named) && answer.brokers.len() == 4

@@ -8,7 +8,6 @@ use std::thread::{available_parallelism, panicking};
 
 use bytes::Bytes;
 use kore_client::{Client, ClientBuilder, Fetch, Record, ReplicaStatus, Start};
-use kore_control::GroupId;
 use kore_local::{Cluster, Options};
 use kore_model::{Event, Key, Offset, PartitionId, Retention, StreamPartition};
 use kore_wire::pb::kore_client::KoreClient;
@@ -115,7 +114,7 @@ impl Kore {
 
     pub async fn replica(&self, node: usize, partition: u32) -> ReplicaStatus {
         let status = self.client.node_status(self.nodes.address(node)).await.unwrap();
-        let group = GroupId::from(PartitionId(partition));
+        let group = self.client.map().group_of(PartitionId(partition));
         status.replicas.into_iter().find(|replica| replica.group == group).unwrap()
     }
 
@@ -146,7 +145,7 @@ impl Kore {
             let first = |group| map.placement(group).map(|placement| placement.replicas[0]);
             let takes_part = |replica: &ReplicaStatus| replica.waiting_for.is_empty();
             let mut answers = status.members.iter().map(|member| member.status.as_ref());
-            leaders.len() == map.partitions.len() + 1
+            leaders.len() == map.placements.len() + 1
                 && leaders.iter().all(|(&group, &leader)| first(group) == Some(leader))
                 && answers.all(|answer| answer.is_ok_and(|it| it.replicas.iter().all(takes_part)))
         })

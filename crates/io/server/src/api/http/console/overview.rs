@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, NodeState};
-use kore_health::{ClusterHealth, ProblemCause};
-use kore_model::{Key, Name, NodeId, PartitionId};
+use kore_health::{ClusterHealth, Problem, ProblemCause};
+use kore_model::{Key, Name, NodeId, RaftGroupId};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::{NodeStatus, ReplicaStatus, ResourceUsage};
 use serde::Serialize;
@@ -94,7 +94,7 @@ pub struct GroupRow {
 
 #[derive(Clone, Serialize)]
 struct UndecidedRow {
-    partition: PartitionId,
+    partition: RaftGroupId,
     batches: u64,
     oldest_ms: u64,
 }
@@ -117,10 +117,10 @@ struct SampleIndex<'a> {
     rates: &'a ClusterRates,
     health: ClusterHealth,
     /// The replica of each partition that has applied the most.
-    freshest: BTreeMap<PartitionId, &'a ReplicaStatus>,
+    freshest: BTreeMap<RaftGroupId, &'a ReplicaStatus>,
     answered: BTreeSet<NodeId>,
     /// For each node, the partitions in which it does not yet count as a full copy.
-    behind: BTreeMap<NodeId, BTreeSet<PartitionId>>,
+    behind: BTreeMap<NodeId, BTreeSet<RaftGroupId>>,
 }
 
 impl ConsoleOverview {
@@ -175,7 +175,7 @@ impl<'a> SampleIndex<'a> {
             | ProblemCause::CatchingUp { node }
             | ProblemCause::NoMemoryToCatchUp { node } = problem.cause
             {
-                behind.entry(node).or_default().extend(&problem.groups.partitions);
+                behind.entry(node).or_default().extend(groups_of(problem, &sample.status.map));
             }
         }
         let answered = statuses(sample).map(|status| status.node).collect();
@@ -184,8 +184,8 @@ impl<'a> SampleIndex<'a> {
 
     fn nodes(&self) -> Vec<NodeRow> {
         let mut leads = BTreeMap::<NodeId, usize>::new();
-        for (_, &leader) in self.health.leaders.iter().filter(|it| it.0.partition().is_some()) {
-            *leads.entry(leader).or_default() += 1;
+        for (&group, &leader) in &self.health.leaders {
+            *leads.entry(leader).or_default() += self.map.partitions_of(group).count();
         }
         let faults = self.worst_fault_by_node();
         let rows = self.sample.status.members.iter().map(|answer| {
@@ -203,7 +203,9 @@ impl<'a> SampleIndex<'a> {
                     _ => faults.get(&node).map_or("up", String::as_str),
                 }),
                 leads: status.map(|_| leads.get(&node).copied().unwrap_or(0)),
-                replicas: status.map(|status| partitions_of(status).count()),
+                replicas: status.map(|status| {
+                    status.replicas.iter().flat_map(|it| self.map.partitions_of(it.group)).count()
+                }),
                 memory: status.map(|status| status.memory),
                 disk: status.map(|status| status.disk),
                 committed: rates.map(|it| it.committed),
@@ -232,14 +234,14 @@ impl<'a> SampleIndex<'a> {
     fn partitions(&self) -> Vec<PartitionTile> {
         let affected = |by: fn(&ProblemCause) -> bool| -> BTreeSet<_> {
             let problems = self.health.problems.iter().filter(|it| by(&it.cause));
-            problems.flat_map(|it| &it.groups.partitions).collect()
+            problems.flat_map(|it| groups_of(it, self.map)).collect()
         };
         let stopped =
             affected(|it| matches!(it, ProblemCause::NoMajority { .. } | ProblemCause::NoLeader));
         let short = affected(|it| {
             matches!(it, ProblemCause::NotFollowing { .. } | ProblemCause::UnderReplicated)
         });
-        let tiles = (0..).map(PartitionId).zip(&self.map.partitions).map(|(id, placement)| {
+        let tiles = (0..).map(RaftGroupId).zip(&self.map.placements).map(|(id, placement)| {
             // A leader that has lost its quorum takes a moment to notice, so do not show it.
             let leader = self.health.leaders.get(&id.into()).filter(|_| !stopped.contains(&id));
             let is_short = |node| {
@@ -350,6 +352,10 @@ impl<'a> SampleIndex<'a> {
     }
 }
 
-fn partitions_of(status: &NodeStatus) -> impl Iterator<Item = (PartitionId, &ReplicaStatus)> {
-    status.replicas.iter().filter_map(|replica| Some((replica.group.partition()?, replica)))
+fn partitions_of(status: &NodeStatus) -> impl Iterator<Item = (RaftGroupId, &ReplicaStatus)> {
+    status.replicas.iter().filter_map(|replica| Some((replica.group.data_group()?, replica)))
+}
+
+fn groups_of(problem: &Problem, map: &ClusterMap) -> impl Iterator<Item = RaftGroupId> {
+    problem.groups.partitions.iter().map(|&it| map.layout().group_of(it))
 }

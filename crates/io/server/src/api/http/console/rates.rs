@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, PartitionId};
+use kore_model::{Instant, NodeId, RaftGroupId};
 use kore_wire::NodeStatus;
 use kore_wire::pb::NodeActivity;
 use serde::Serialize;
@@ -34,7 +34,7 @@ pub struct ClusterRates {
     pub nodes: BTreeMap<NodeId, RequestRates>,
     pub cpu_cores: BTreeMap<NodeId, f64>,
     pub snapshot_bytes: BTreeMap<NodeId, f64>,
-    pub requests: BTreeMap<PartitionId, f64>,
+    pub requests: BTreeMap<RaftGroupId, f64>,
 }
 
 impl ClusterRates {
@@ -74,7 +74,7 @@ impl ClusterRates {
             old.replicas.iter().map(|it| (it.group, it.requests)).collect();
         for replica in &new.replicas {
             if let Some((partition, before)) =
-                replica.group.partition().zip(before.get(&replica.group))
+                replica.group.data_group().zip(before.get(&replica.group))
             {
                 let requests = replica.requests.saturating_sub(*before) as f64 / seconds;
                 *self.requests.entry(partition).or_default() += requests;

@@ -1,0 +1,30 @@
+//! Counts a table's rows by partition, so that a count of one partition reads no row.
+
+use kore_model::{Layout, PartitionId};
+use smallvec::{SmallVec, smallvec};
+
+/// The number of rows, and their size as stored, on each of a Raft group's partitions.
+#[derive(Clone, Debug)]
+pub(crate) struct PartitionSizes {
+    layout: Layout,
+    by_rank: SmallVec<[(usize, usize); 1]>,
+}
+
+impl PartitionSizes {
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, by_rank: smallvec![(0, 0); layout.partitions_per_group()] }
+    }
+
+    pub fn of(&self, partition: PartitionId) -> (usize, usize) {
+        self.by_rank[self.layout.rank(partition)]
+    }
+
+    /// Notes the size of the key's row before a change and after it. `None` stands for no row.
+    pub fn note_change(&mut self, key: &[u8], before: Option<usize>, after: Option<usize>) {
+        if before != after {
+            let (rows, bytes) = &mut self.by_rank[self.layout.rank_of_stored_key(key)];
+            *rows = *rows + usize::from(after.is_some()) - usize::from(before.is_some());
+            *bytes = *bytes + after.unwrap_or(0) - before.unwrap_or(0);
+        }
+    }
+}
