@@ -76,7 +76,7 @@ Request IDs, producers' rows and events still move in every case, as nobody is s
 - *A slew is harmless.* Forward, it ends a key early by a thousandth of its TTL. Cluster time is now set forward in steps, which age nothing.
 - *Any two majorities share a node.* Nodes vote among their neighbours. Three of seven that were paused together were each other's majority, and stayed 2 s behind for good. An event then aged
   by those 2 s when its leader changed. Now no vote ends before a time that another majority has agreed on. The price is that fast monotonic clocks on most of one node's neighbours
-  pull the whole cluster. Two majorities that cannot hear each other are [still open](bugs/bug-650-two-majorities-with-two-times.md).
+  pull the whole cluster. Two majorities that cannot hear each other need [companions](bugs/bug-650-two-majorities-with-two-times.md).
 
 ## Attacks that failed
 

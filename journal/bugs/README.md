@@ -341,5 +341,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-552-deletion-by-an-old-id](bug-552-deletion-by-an-old-id.md) | DeleteTopics with a dropped topic's ID deleted the topic that had its name. | The node waits for the latest map. | Fixed. |
 | [bug-553-records-of-a-dropped-topic](bug-553-records-of-a-dropped-topic.md) | DeleteRecords succeeded and deleted nothing, at a node that had missed a drop. | The leader confirms the topic's ID. | Fixed. |
 | [bug-554-overtaken-deletion](bug-554-overtaken-deletion.md) | A deletion by ID that is overtaken deleted the next topic of that name. | The drop carries the ID. | Fixed. |
-| [bug-650-two-majorities-with-two-times](bug-650-two-majorities-with-two-times.md) | Lifetimes that a paused majority confirmed end early, if a second majority ran on apart from it. | None yet. | Open. |
+| [bug-650-two-majorities-with-two-times](bug-650-two-majorities-with-two-times.md) | Lifetimes that a paused majority confirmed end early, if a second majority ran on apart from it. | A leap is disputed unless a machine of our own last majority ran through the pause. | Fixed. |
 | [bug-651-saved-time-behind-the-log](bug-651-saved-time-behind-the-log.md) | After a stall and a power cut, a log's time stands still, and new keys are found late. | The leader tells its node what the log knows of the time. | Stands. |

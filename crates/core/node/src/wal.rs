@@ -67,6 +67,8 @@ pub(crate) enum WalRecord {
     Map(Bytes),
     /// Cluster time, for the next incarnation to start from.
     Clock(Box<SavedClock>),
+    /// Follows a [`Self::Clock`] that only some neighbours agreed with, and gives their boot IDs.
+    Companions(Vec<u64>),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeTime;
 use crate::bounds::ClockReading;
+use crate::{LEAP_MIN, NodeTime};
 
 /// A follower's time, in its answer to a ReadIndex.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct FollowerTime {
     pub(crate) steady_since: Timestamp,
     /// It was this when it last made up for a pause.
     pub(crate) woke: Timestamp,
+    /// Whether it may yet dispute a later time, and the sum of the leaps that it knows as disputed.
+    pub(crate) is_apart: bool,
+    pub(crate) disputed: Duration,
 }
 
 /// The followers that have checked this replica's time, and the age of its log.
@@ -68,6 +71,21 @@ impl Checkers {
     /// A quorum has answered the open round.
     pub fn end_round(&mut self) {
         std::mem::swap(&mut self.last, &mut self.open);
+    }
+
+    /// Whether a new leader must first hear what this follower's node makes of our time. The log may have
+    /// lifetimes that a paused majority confirmed, which only that node knows of.
+    pub fn must_await(
+        &self,
+        theirs: Option<FollowerTime>,
+        ours: &NodeTime,
+        asked: Instant,
+    ) -> bool {
+        let own = ours.for_leader(asked);
+        let may_dispute = |it: FollowerTime| {
+            it.disputed > own.disputed || it.is_apart && own.elapsed - it.elapsed > LEAP_MIN
+        };
+        self.last.is_empty() && theirs.is_some_and(may_dispute)
     }
 
     pub fn note_answer(

@@ -10,6 +10,7 @@ use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
+use crate::companions::{Companions, Pause};
 use crate::heartbeat::{AGREEMENT, Estimate, Source};
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
@@ -42,6 +43,8 @@ pub struct ClusterClock {
     leapt: Instant,
     /// The same for the last leap of a time that we knew, which shows a pause and not a reboot.
     woke: Timestamp,
+    boot: u64,
+    companions: Companions,
     /// When the clocks were first compared.
     began: Option<Instant>,
     slewed: Instant,
@@ -76,8 +79,18 @@ impl From<TimeOrigin> for SavedClock {
 }
 
 impl ClusterClock {
+    /// For a disk that has never known the time.
+    pub fn new(uptime: Uptime) -> Self {
+        Self { boot: uptime.map_or(0, |it| it.0), ..Self::default() }
+    }
+
     /// Goes on from the last incarnation. Unless the machine has rebooted, its uptime has measured the stop.
-    pub fn restore(saved: SavedClock, uptime: Uptime, now: Instant) -> Self {
+    pub fn restore(
+        saved: SavedClock,
+        companions: Option<Vec<u64>>,
+        uptime: Uptime,
+        now: Instant,
+    ) -> Self {
         let same_boot = uptime.zip(saved.uptime).filter(|(ours, theirs)| ours.0 == theirs.0);
         let mut ours = saved.time.map(|time| ClockBounds::read(time, now, now));
         match same_boot.and_then(|(ours, theirs)| ours.1.checked_sub(theirs.1)) {
@@ -89,7 +102,8 @@ impl ClusterClock {
             }
         }
         let SavedClock { steady_since, woke, .. } = saved;
-        Self { ours: Some(ours), steady_since, woke, ..Self::default() }
+        let companions = Companions::new(companions, ours.agreed);
+        Self { ours: Some(ours), steady_since, woke, companions, ..Self::new(uptime) }
     }
 
     /// Takes over what one of our logs knows of the time.
@@ -106,6 +120,11 @@ impl ClusterClock {
         Some(SavedClock { time, steady_since: self.steady_since, woke: self.woke, uptime })
     }
 
+    /// The boot IDs of the machines that last agreed with our time, unless all our neighbours did.
+    pub fn companions(&self) -> Option<Vec<u64>> {
+        self.companions.only.clone()
+    }
+
     /// Whether the time must be saved again before a lifetime begins by it. By `saved`, a pause that we
     /// have just found would count as a part of the next stop.
     pub fn has_outdated(&self, saved: &SavedClock) -> bool {
@@ -116,7 +135,7 @@ impl ClusterClock {
 
     pub fn report(&self, wall: Timestamp, is_synchronised: bool, now: Instant) -> ClockReport {
         let time = self.ours.map(|ours| ours.map(|clock| clock.at(now)));
-        ClockReport { wall, is_synchronised, time }
+        ClockReport { wall, is_synchronised, time, woke: self.woke, boot: self.boot }
     }
 
     /// Returns cluster time, if it is known. A node `may_begin` it from the wall clocks if it was
@@ -134,6 +153,16 @@ impl ClusterClock {
             None => return None,
         };
         let mut ours = vote(before, heard);
+        if before.source == Source::Own {
+            match self.companions.judge(&before, &ours, heard) {
+                Pause::Accounted => {}
+                Pause::Unknown => return self.last.map(|last| NodeTime { is_apart: true, ..last }),
+                Pause::Shared => {
+                    let leap = ours.elapsed.earliest - before.elapsed.latest;
+                    ours.leaps.disputed = before.leaps.disputed + leap;
+                }
+            }
+        }
         let is_all_heard = heard.peers.len() + 1 >= heard.nodes || waited >= REBOOT_WAIT;
         if is_all_heard {
             believe_stop(&mut ours, heard);
@@ -146,7 +175,7 @@ impl ClusterClock {
                 self.woke = self.steady_since;
             }
         }
-        note_agreement(&mut ours, heard, self.leapt);
+        note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
         // Readings from before a pause of our machine lack it, as our time did.
         let are_fresh = heard.since() >= self.leapt;
         if ours.source != Source::Floor {
@@ -173,6 +202,7 @@ impl ClusterClock {
             stop,
             steady_since: self.steady_since,
             woke: self.woke,
+            is_apart: self.companions.are_partial(),
             heard_since: heard.since(),
             own_wall,
             jumped: self.last.and_then(jumped),
@@ -381,13 +411,12 @@ fn believe_stop(ours: &mut Estimate, heard: &Heard) {
 /// Notes how lately a majority has had our time. Copies and floors count only if every voter has
 /// it, because one that is silent may have run through a pause or a stop of the rest. A heartbeat
 /// from before we `leapt` may have been sent in the middle of our pause.
-fn note_agreement(ours: &mut Estimate, heard: &Heard, leapt: Instant) {
+fn note_agreement(ours: &mut Estimate, heard: &Heard, leapt: Instant, companions: &mut Companions) {
+    let agrees = |it: Estimate| it.elapsed.distance(ours.elapsed) <= LEAP_MIN;
+    let agreeing = heard.peers.iter().filter(|it| it.after >= leapt && it.time.is_some_and(agrees));
     let last_agreed = |count: usize, source| {
-        let agrees =
-            |it: Estimate| it.source >= source && it.elapsed.distance(ours.elapsed) <= LEAP_MIN;
-        let peers =
-            heard.peers.iter().filter(|peer| peer.after >= leapt && peer.time.is_some_and(agrees));
-        let own = agrees(*ours).then_some(heard.now);
+        let peers = agreeing.clone().filter(|it| it.time.is_some_and(|it| it.source >= source));
+        let own = (ours.source >= source).then_some(heard.now);
         let mut instants: Vec<_> = peers.map(|peer| peer.after).chain(own).collect();
         instants.sort_unstable();
         instants.len().checked_sub(count).map(|at| instants[at])
@@ -395,6 +424,7 @@ fn note_agreement(ours: &mut Estimate, heard: &Heard, leapt: Instant) {
     let voters = heard.voters.max(heard.peers.len() + 1);
     let at = last_agreed(heard.majority(), Source::Own).max(last_agreed(voters, Source::Guess));
     ours.agreed = ours.agreed.max(at.map(|at| ours.elapsed.earliest.at(at)).unwrap_or_default());
+    companions.note(ours, agreeing, heard);
     // Our wall clock was not paused with the peer that we copied.
     let is_borne_out =
         ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;

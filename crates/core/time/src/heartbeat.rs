@@ -46,6 +46,10 @@ pub struct ClockReport {
     pub(crate) wall: Timestamp,
     pub(crate) is_synchronised: bool,
     pub(crate) time: Option<Estimate<TimeBounds>>,
+    /// The elapsed time at which the node last made up for a pause.
+    pub(crate) woke: Timestamp,
+    /// The machine's boot ID, which names its monotonic clock. It is 0 if unknown.
+    pub(crate) boot: u64,
 }
 
 /// A [`ClockReport`], against our monotonic clock.
@@ -56,6 +60,8 @@ pub struct PeerClock {
     wall: ClockBounds,
     is_synchronised: bool,
     pub(crate) time: Option<Estimate>,
+    pub(crate) woke: Timestamp,
+    pub(crate) boot: u64,
 }
 
 /// The clocks that a node has recently read.
@@ -103,7 +109,8 @@ impl ClockReport {
         let read = |time| ClockBounds::read(time, after, by);
         let wall = read(TimeBounds { earliest: self.wall, latest: self.wall });
         let time = self.time.map(|time| time.map(read));
-        PeerClock { after, wall, is_synchronised: self.is_synchronised, time }
+        let Self { is_synchronised, woke, boot, .. } = self;
+        PeerClock { after, wall, is_synchronised, time, woke, boot }
     }
 }
 

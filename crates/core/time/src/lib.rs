@@ -22,6 +22,7 @@ mod basis;
 mod bounds;
 mod checkers;
 mod cluster;
+mod companions;
 mod delays;
 mod heartbeat;
 mod leap;

@@ -26,6 +26,8 @@ pub struct NodeTime {
     pub(crate) steady_since: Timestamp,
     /// It was this when it last made up for a pause.
     pub(crate) woke: Timestamp,
+    /// Whether nodes that we have not agreed with may have kept a later time.
+    pub(crate) is_apart: bool,
     /// Each peer that we hear has told us its time since this instant.
     pub(crate) heard_since: Instant,
     /// Our own wall clock, and when that last jumped forward.
@@ -45,6 +47,7 @@ impl NodeTime {
             stop: None,
             steady_since: wall,
             woke: Timestamp::default(),
+            is_apart: false,
             heard_since: now,
             own_wall,
             jumped: None,
@@ -104,6 +107,8 @@ impl NodeTime {
             elapsed: self.ours.elapsed.earliest.at(now),
             steady_since: self.steady_since,
             woke: self.woke,
+            is_apart: self.is_apart,
+            disputed: self.ours.leaps.disputed,
         }
     }
 

@@ -280,6 +280,7 @@ impl LogStorage {
             | WalRecord::Mark(_)
             | WalRecord::MarkScope(_)
             | WalRecord::Clock(_)
+            | WalRecord::Companions(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)
             | WalRecord::TimeOrigin(_)

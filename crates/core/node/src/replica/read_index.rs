@@ -154,7 +154,9 @@ impl RaftGroup {
     ) {
         let clocks = self.group.data_group().and(cx.state.clock);
         let (began, now) = (self.read_index.began, cx.now.instant);
-        if clocks.is_some_and(|it| it.may_lag(time, began, now)) {
+        if clocks.is_some_and(|it| it.may_lag(time, began, now))
+            || clocks.is_some_and(|it| self.checkers.must_await(time, &it, began))
+        {
             return;
         }
         let is_needed = !self.membership().has_quorum(&self.read_index.acked);

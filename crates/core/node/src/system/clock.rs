@@ -23,6 +23,8 @@ pub(super) struct NodeClock {
     /// The last time in the WAL, and the records of an earlier release that it is made of.
     saved: Option<SavedClock>,
     legacy: Option<(SavedTime, LeapSums)>,
+    /// Those that the WAL names for that time.
+    companions: Option<Vec<u64>>,
     /// When an operator asked us to accept the wall clocks, and whether after a pause of all machines.
     accept_asked: Option<(Instant, bool)>,
     has_had_time: bool,
@@ -37,6 +39,8 @@ impl NodeClock {
         match *record {
             WalRecord::Time(time) => self.legacy = Some((time, LeapSums::default())),
             WalRecord::Leaps(sums) => self.legacy = self.legacy.map(|(time, _)| (time, sums)),
+            WalRecord::Clock(_) => self.companions = None,
+            WalRecord::Companions(ref boots) => self.companions = Some(boots.clone()),
             _ => {}
         }
         let upgrade = |standing| self.legacy.map(|(time, sums)| time.upgrade(sums, standing));
@@ -50,15 +54,21 @@ impl NodeClock {
     }
 
     pub fn start(&mut self, cx: &Context) {
-        if let Some(saved) = self.saved {
-            self.clock = ClusterClock::restore(saved, uptime(cx), cx.now.instant);
-        }
+        self.clock = match self.saved {
+            Some(it) => {
+                ClusterClock::restore(it, self.companions.take(), uptime(cx), cx.now.instant)
+            }
+            None => ClusterClock::new(uptime(cx)),
+        };
     }
 
     pub fn save(&mut self, cx: &mut Context) {
         self.saved = self.clock.save(uptime(cx), cx.now.instant);
         if let Some(saved) = self.saved {
             cx.state.wal.append(GroupId::Control, &WalRecord::Clock(saved.into()));
+        }
+        if let Some(boots) = self.clock.companions() {
+            cx.state.wal.append(GroupId::Control, &WalRecord::Companions(boots));
         }
     }
 

@@ -151,6 +151,7 @@ impl SystemWorker {
             }
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
             WalRecord::Clock(_)
+            | WalRecord::Companions(_)
             | WalRecord::TimeOrigin(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)

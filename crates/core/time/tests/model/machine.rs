@@ -48,7 +48,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(ntp: Ntp) -> Self {
+    pub fn new(ntp: Ntp, boot: u64) -> Self {
         Self {
             power: Power::Running,
             is_isolated: false,
@@ -58,8 +58,8 @@ impl Machine {
             checkers: Checkers::new(Instant(0)),
             entries: 0,
             uptime: Duration::from_secs(60),
-            boots: 0,
-            clock: ClusterClock::default(),
+            boots: boot,
+            clock: ClusterClock::new(Some((boot, Duration::ZERO))),
             saved: None,
             is_founder: true,
             peers: [None; 3],
@@ -92,8 +92,8 @@ impl Machine {
         }
         if matches!(self.power, Power::Off | Power::Idle) {
             let (uptime, now) = (Some((self.boots, self.uptime)), self.instant());
-            self.clock =
-                self.saved.map(|it| ClusterClock::restore(it, uptime, now)).unwrap_or_default();
+            let restore = |it| ClusterClock::restore(it, self.clock.companions(), uptime, now);
+            self.clock = self.saved.map_or_else(|| ClusterClock::new(uptime), restore);
             (self.time, self.checkers, self.peers) = (None, Checkers::new(now), [None; 3]);
         }
         self.power = Power::Running;

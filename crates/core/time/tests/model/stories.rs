@@ -17,7 +17,7 @@ fn play(faults: Faults, story: &[(Fault, &[usize], u64)]) {
 /// The node that believed the stop logged it, and lost power before it had saved it or told a peer.
 #[test]
 fn a_stop_that_only_a_log_remembers_is_taken_over_by_its_node() {
-    let mut machines = [Ntp::Honest; 2].map(Machine::new);
+    let mut machines = [1000, 2000].map(|boot| Machine::new(Ntp::Honest, boot));
     let exchange = |machines: &mut [Machine; 2]| {
         for (from, to) in [(1, 0), (0, 1)] {
             let report = machines[from].heartbeat(Duration::ZERO);

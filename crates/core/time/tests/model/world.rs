@@ -82,7 +82,7 @@ impl World {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let ntp = if seed.is_multiple_of(3) { Ntp::Absent } else { Ntp::Honest };
         Self {
-            machines: [ntp; 3].map(Machine::new),
+            machines: [1000, 2000, 3000].map(|boot| Machine::new(ntp, boot)),
             entries: 0,
             bug,
             faults: Faults::Any,
@@ -254,7 +254,9 @@ impl World {
         let machine = &mut self.machines[leader];
         let (now, wall) = (machine.instant(), machine.wall(self.now));
         machine.checkers.note_log_age(age, now);
-        let counts = !node.may_lag(theirs, began, now) && !node.may_have_woken(began, wall, now);
+        let counts = !node.may_lag(theirs, began, now)
+            && !node.may_have_woken(began, wall, now)
+            && !machine.checkers.must_await(theirs, node, began);
         if counts {
             machine.checkers.note_answer(NodeId(from as u32), theirs, node, now);
             machine.checkers.end_round();

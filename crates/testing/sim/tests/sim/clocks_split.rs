@@ -5,17 +5,18 @@ use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock}
 
 use crate::leases::{MINUTE, SECOND, claim};
 
-/// The smallest set of hosts in which each has most of its votes.
-fn neighbourhood(world: &World) -> Vec<HostId> {
+/// The smallest set of hosts that has the `needed` nodes, and in which each has most of its votes.
+fn neighbourhood(world: &World, needed: impl Fn(NodeId) -> bool) -> Vec<HostId> {
     let (map, hosts) = (world.cluster.map(), Vec::from_iter(world.cluster.hosts()));
     let node = |host: HostId| -> NodeId { world.cluster[host].node().expect("it has joined") };
     let set_of = |bits: u32| hosts.iter().copied().filter(|it| bits >> it.0 & 1 == 1).collect();
     let is_closed = |set: &Vec<HostId>| {
-        set.iter().all(|&host| {
-            let neighbours = map.neighbours(node(host));
-            let inside = set.iter().filter(|&&it| neighbours.contains(&node(it))).count();
-            2 * (inside + 1) > neighbours.len() + 1
-        })
+        hosts.iter().all(|it| set.contains(it) || !needed(node(*it)))
+            && set.iter().all(|&host| {
+                let neighbours = map.neighbours(node(host));
+                let inside = set.iter().filter(|&&it| neighbours.contains(&node(it))).count();
+                2 * (inside + 1) > neighbours.len() + 1
+            })
     };
     (1..1 << hosts.len()).map(set_of).filter(is_closed).min_by_key(Vec::len).expect("all are one")
 }
@@ -24,7 +25,7 @@ fn neighbourhood(world: &World) -> Vec<HostId> {
 fn a_minority_that_was_paused_with_most_of_its_neighbours_catches_up() -> Judgement {
     let mut world = World::new(Shape::plain(9, 5), 0)?;
     world.run_for(3 * SECOND)?;
-    let paused = neighbourhood(&world);
+    let paused = neighbourhood(&world, |_| false);
     assert!(paused.len() < 5, "{paused:?} is no minority");
     paused.iter().for_each(|&host| world.cluster.pause(host));
     world.run_for(30 * SECOND)?;
@@ -38,10 +39,46 @@ fn a_minority_that_was_paused_with_most_of_its_neighbours_catches_up() -> Judgem
 }
 
 #[test]
-#[should_panic(expected = "known issue 650")]
+fn a_neighbourhood_that_wakes_cut_off_from_the_rest_ends_no_lifetime_early() -> Judgement {
+    for seed in 0..8 {
+        let mut world = World::new(Shape::plain(9, 5), seed)?;
+        world.run_for(3 * SECOND)?;
+        let map = world.cluster.map();
+        let home = map.placement_of(map.catalog.partition_of_key(b"lease"));
+        let paused = neighbourhood(&world, |node| home.is_held_by(node));
+        let rest = Vec::from_iter(world.cluster.hosts().filter(|it| !paused.contains(it)));
+        for &host in &paused {
+            rest.iter().for_each(|&other| world.cluster.network.cut(host, other));
+        }
+        assert!(!ends_early_after_a_pause(world, &paused, |_| Ok(()))?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_paused_majority_that_loses_a_disk_ends_no_lifetime_early() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let [kept, wiped, awake] = [0, 1, 2].map(HostId);
+        [kept, wiped].into_iter().for_each(|host| world.cluster.network.cut(host, awake));
+        // The empty node must make no second majority with the one that ran on.
+        let is_early = ends_early_after_a_pause(world, &[kept, wiped], |world| {
+            world.cluster.wipe_disk(wiped);
+            world.cluster.network.heal();
+            [awake, wiped].into_iter().for_each(|host| world.cluster.network.cut(host, kept));
+            world.cluster.start(wiped);
+            world.run_for(5 * SECOND)
+        })?;
+        assert!(!is_early, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_node_that_is_paused_with_the_clone_of_another_ends_no_lifetime_early() {
-    let is_early = (0..5).any(|seed| ends_early_beside_a_clone(seed).unwrap());
-    assert!(!is_early, "known issue 650: the key went early");
+    let is_early = (0..20).any(|seed| ends_early_beside_a_clone(seed).unwrap());
+    assert!(!is_early, "the key went early");
 }
 
 /// One node and the clone are paused, and then confirm a claim. The original and the third ran on.
@@ -64,14 +101,27 @@ fn ends_early_beside_a_clone(seed: u64) -> Judgement<bool> {
     world.cluster.kill(original);
     world.cluster.start(original);
     world.run_for(5 * SECOND)?;
-    [paused, clone].into_iter().for_each(|host| world.cluster.pause(host));
+    ends_early_after_a_pause(world, &[paused, clone], |world| {
+        world.cluster.destroy_clone();
+        Ok(())
+    })
+}
+
+/// Pauses some hosts that are cut off, and has them confirm a claim before the network heals.
+fn ends_early_after_a_pause(
+    mut world: World,
+    paused: &[HostId],
+    before_healing: impl FnOnce(&mut World) -> Judgement,
+) -> Judgement<bool> {
+    paused.iter().for_each(|&host| world.cluster.pause(host));
     world.run_for(30 * SECOND)?;
-    [paused, clone].into_iter().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
+    paused.iter().for_each(|&host| world.cluster.resume_machine(host, 30 * SECOND));
     let made = world.now();
-    let answers = [world.ask(paused, claim(), SECOND)?, world.ask(clone, claim(), SECOND)?];
+    let answers = paused.iter().map(|&host| world.ask(host, claim(), SECOND));
+    let answers = answers.collect::<Result<Vec<_>, _>>()?;
     assert!(answers.iter().any(|it| matches!(it, Some(Response::Final(Ok(_))))), "{answers:?}");
     world.run_for(3 * SECOND)?;
-    world.cluster.destroy_clone();
+    before_healing(&mut world)?;
     world.cluster.network.heal();
     world.run_for(made + MINUTE - 10 * SECOND - world.now())?;
     Ok(world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)? == Response::Row(None))

@@ -1,0 +1,90 @@
+//! Decides whether a woken node's leap overrules a time by which lifetimes were confirmed.
+//!
+//! Two majorities need share no machine: nodes have different neighbours, and one may be cloned or
+//! replaced. So it is not enough that the later clock was in some majority. It must have been with us.
+
+use std::collections::BTreeMap;
+
+use kore_model::{Instant, Timestamp};
+
+use crate::heartbeat::Estimate;
+use crate::{AGREEMENT_SPREAD, HEARING_TIME, Heard, LEAP_MIN, PeerClock};
+
+/// The machines that had our time when a majority last agreed with it.
+#[derive(Debug, Default)]
+pub(crate) struct Companions {
+    /// Their boot IDs, if they were not all of our neighbours.
+    pub only: Option<Vec<u64>>,
+    /// The elapsed time then.
+    agreed: Timestamp,
+    /// The elapsed time at which each machine last had our time, by its boot ID.
+    met: BTreeMap<u64, Timestamp>,
+    /// Since when a later time has been heard, but from none of them.
+    awaited_since: Option<Instant>,
+}
+
+/// What is known of a pause that a later time shows.
+#[derive(Debug)]
+pub(crate) enum Pause {
+    /// A companion ran through it, or the leap is disputed already.
+    Accounted,
+    /// A companion may yet say so.
+    Unknown,
+    /// All of them may have been paused with us, and then have confirmed lifetimes.
+    Shared,
+}
+
+impl Companions {
+    pub fn new(only: Option<Vec<u64>>, agreed: Timestamp) -> Self {
+        Self { only, agreed, ..Self::default() }
+    }
+
+    /// A neighbour's majority counts as ours does, since it may lead a log that we follow.
+    pub fn note<'a>(
+        &mut self,
+        ours: &Estimate,
+        agreeing: impl Iterator<Item = &'a PeerClock>,
+        heard: &Heard,
+    ) {
+        let mut agreed = ours.agreed;
+        for peer in agreeing {
+            self.met.insert(peer.boot, ours.elapsed.earliest.at(peer.after));
+            agreed = peer.time.map_or(agreed, |it| it.agreed.max(agreed));
+        }
+        if agreed > self.agreed {
+            self.met.retain(|_, at| *at + AGREEMENT_SPREAD >= agreed);
+            let present = heard.peers.iter().filter(|it| self.met.contains_key(&it.boot)).count();
+            self.only = (present + 1 < heard.voters).then(|| self.met.keys().copied().collect());
+            self.agreed = agreed;
+        }
+    }
+
+    /// Whether other nodes may have kept another time.
+    pub fn are_partial(&self) -> bool {
+        self.only.is_some() || self.awaited_since.is_some()
+    }
+
+    /// Judges the vote that would take a running clock from `before` to `voted`.
+    pub fn judge(&mut self, before: &Estimate, voted: &Estimate, heard: &Heard) -> Pause {
+        let is_companion =
+            |it: &&PeerClock| self.only.as_ref().is_none_or(|only| only.contains(&it.boot));
+        let companions = heard.peers.iter().filter(is_companion);
+        let ran_on =
+            companions.clone().filter(|it| it.woke <= before.agreed).filter_map(|it| it.time);
+        let reached = ran_on.map(|it| it.elapsed.latest).fold(before.elapsed.latest, Ord::max);
+        let since = self.awaited_since.take().unwrap_or(heard.now);
+        let is_fresh = |it: &&PeerClock| it.after >= since;
+        let is_one_unheard = heard.peers.iter().filter(is_fresh).count() + 1 < heard.voters
+            && self.only.as_ref().is_none_or(|it| companions.filter(is_fresh).count() < it.len());
+        if voted.elapsed.earliest - reached
+            <= voted.leaps.disputed - before.leaps.disputed + LEAP_MIN
+        {
+            Pause::Accounted
+        } else if is_one_unheard && heard.now - since < HEARING_TIME {
+            self.awaited_since = Some(since);
+            Pause::Unknown
+        } else {
+            Pause::Shared
+        }
+    }
+}
