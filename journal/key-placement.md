@@ -1,6 +1,6 @@
 # The first writer settles how a stream's keys are placed
 
-**A stream's keys are placed either by Kore's hash or by Kafka's producers. The first writer to choose settles which, in the map, and a writer that disagrees is refused.**
+**A stream's keys are placed either by Kore's hash or by Kafka's producers. The first writer to choose settles which, in the map, and a writer that disagrees is refused. A producer's first eight misplaced keys are settled one by one.**
 
 ## The problem
 
@@ -30,7 +30,18 @@ These were argued, and only the last was built.
 
 ## The cost
 
-A stream's first keyed write needs one entry of the control group. After that each keyed event costs three look-ups in the map. That was not measured.
+A stream's first keyed write needs one entry of the control group. After that each keyed event costs five look-ups in the map. That was not measured.
 
-A stray record can still settle a new stream before its first native keyed event. That event is then refused, with the command that mends it. Remembering the few keys that a producer has misplaced, and
-refusing only those, was argued: it moves the refusal from the first batch of a deployment to one merchant's payment at any later time.
+## Stray records
+
+At first one misplaced record settled a whole stream. So `echo k:v | kcat -P -K:` on a new payments stream made every native keyed batch invalid, until an operator altered it.
+No rule can accept that record, accept the native event of its key, and keep the two in order.
+
+| option | what it gives up |
+|---|---|
+| A stream that is created natively starts as `hashed` | Default librdkafka, Sarama and kafka-go producers are refused on any stream from `kore stream create`, though no native writer may ever come. |
+| Only native batches settle such a stream | One `kore stream append --key` then stops a producer that has run for months. |
+| Count misplaced records, and settle at the eleventh | Order. This was built (`0613ba64`), on the wrong guess that ten records typed by hand need none. But they may as well be a program's first ten, and the fault suite requires that no key is ever split. |
+| **Remember eight misplaced keys in the map, and give only those to the producers** | Native events of such a key are refused until an operator alters the stream. If it is a real merchant's, that may show long after the deployment, and not at its first batch. |
+
+Eight is a guess at what a person types. A program passes it at once, with at most eight more entries of the control group.

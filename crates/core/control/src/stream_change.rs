@@ -94,7 +94,7 @@ impl ClusterMap {
 
     pub(crate) fn set_topic_configs(&mut self, stream: StreamId, mut configs: TopicConfigs) {
         let old = self.catalog.topic_configs.get(&stream).into_iter().flatten();
-        for (name, value) in old.filter(|(name, _)| is_lasting(name)) {
+        for (name, value) in old.filter(|(name, _)| KeyPlacement::is_lasting(name)) {
             configs.entry(name.clone()).or_insert_with(|| value.clone());
         }
         if configs.is_empty() {
@@ -105,14 +105,11 @@ impl ClusterMap {
     }
 }
 
-fn is_lasting(setting: &str) -> bool {
-    KeyPlacement::LASTING_SETTINGS.contains(&setting)
-}
-
 /// Kore's own short settings do not count, so that there is always room for them.
 fn size(configs: &TopicConfigs, setting_bytes: usize) -> usize {
-    let is_counted =
-        |(name, value): &(&Name, &Name)| !is_lasting(name) || value.len() > OWN_VALUE_BYTES_MAX;
+    let is_counted = |(name, value): &(&Name, &Name)| {
+        !KeyPlacement::is_lasting(name) || value.len() > OWN_VALUE_BYTES_MAX
+    };
     configs
         .iter()
         .filter(is_counted)

@@ -2,11 +2,29 @@
 //!
 //! Writers that choose differently send one key to two partitions, which loses its order. So the first
 //! writer to choose settles it for the stream, and a writer that disagrees is refused. A native event
-//! that names its partition takes no part. See `journal/key-placement.md`.
+//! that names its partition takes no part.
+//!
+//! A *stray* is a key that a producer has put off its hash. The first few are settled one by one, so that
+//! a record typed by hand does not take the whole stream. See `journal/key-placement.md`.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::{Batch, Catalog, Invalid, Name, StreamId, StreamInfo, StreamPartition, TopicConfigs};
+
+/// The settings that hold the fingerprints of a stream's strays. The first that is unset or empty ends them.
+const STRAYS: [&str; 8] = [
+    "kore.stray.0",
+    "kore.stray.1",
+    "kore.stray.2",
+    "kore.stray.3",
+    "kore.stray.4",
+    "kore.stray.5",
+    "kore.stray.6",
+    "kore.stray.7",
+];
 
 /// How the keys of a stream are placed. It is stored among the stream's [`TopicConfigs`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,29 +42,85 @@ pub enum KeyPlacement {
     Any,
 }
 
+/// What the writers that wait for an open stream want of it.
+#[derive(Clone, Debug, Default)]
+pub struct KeyClaim {
+    /// Whether a native batch waits. It then wins, and no more strays are recorded.
+    is_native: bool,
+    /// The fingerprints of producers' strays. One more than a stream can record is enough.
+    strays: BTreeSet<Name>,
+}
+
+impl KeyClaim {
+    pub fn native() -> Self {
+        Self { is_native: true, ..Self::default() }
+    }
+
+    pub fn of_strays<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut claim = Self::default();
+        claim.add_strays(keys.map(fingerprint));
+        claim
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.is_native |= other.is_native;
+        self.add_strays(other.strays.iter().cloned());
+    }
+
+    /// Changes the settings of a stream that is not settled yet, so that the claim holds.
+    pub fn store_in(&self, configs: &mut TopicConfigs) {
+        let strays = BTreeSet::from_iter(strays(configs).chain(&self.strays).cloned());
+        if self.is_native {
+            configs.insert(KeyPlacement::SETTING.into(), KeyPlacement::Hashed.name().into());
+        } else if strays.len() > STRAYS.len() {
+            KeyPlacement::Producers.store_in(configs);
+        } else {
+            configs.extend(STRAYS.map(Name::new_static).into_iter().zip(strays));
+        }
+    }
+
+    fn add_strays(&mut self, mut more: impl Iterator<Item = Name>) {
+        while self.strays.len() <= STRAYS.len()
+            && let Some(stray) = more.next()
+        {
+            self.strays.insert(stray);
+        }
+    }
+}
+
 impl KeyPlacement {
     pub const SETTING: &str = "kore.key.placement";
     /// The setting that lists the stream's last few numbers of partitions, newest first.
     const FORMER_COUNTS: &str = "kore.former.partitions";
     const FORMER_COUNTS_MAX: usize = 4;
-    /// The settings that stay when a change of a stream's settings leaves them out.
-    pub const LASTING_SETTINGS: [&str; 2] = [Self::SETTING, Self::FORMER_COUNTS];
 
+    /// Whether a setting stays when a change of a stream's settings leaves it out.
+    pub fn is_lasting(setting: &str) -> bool {
+        [Self::SETTING, Self::FORMER_COUNTS].contains(&setting) || STRAYS.contains(&setting)
+    }
+
+    /// Makes it the placement of all the stream's keys, strays included.
     pub fn store_in(self, configs: &mut TopicConfigs) {
-        let name = match self {
+        configs.insert(Self::SETTING.into(), self.name().into());
+        for (_, stray) in configs.iter_mut().filter(|(name, _)| STRAYS.contains(&name.as_str())) {
+            *stray = Name::default();
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
             Self::Open => "open",
             Self::Unrecorded => "unrecorded",
             Self::Hashed => "hashed",
             Self::Producers => "producers",
             Self::Any => "any",
-        };
-        configs.insert(Self::SETTING.into(), name.into());
+        }
     }
 
     /// The refusal of a batch that would hash a key in a stream whose keys Kafka's producers place.
     pub fn refusal_to_hash(stream: &Name) -> Invalid {
         Invalid::Malformed(format!(
-            "a Kafka producer has placed the keys of `{stream}` by another hash, so this event \
+            "a Kafka producer places this key of `{stream}` by another hash, so this event \
              could overtake those of its key; name its partition, or give the producers \
              partitioner=murmur2_random and run `kore stream alter {stream} --key-placement hashed`"
         ))
@@ -79,10 +153,27 @@ fn former_counts(configs: &TopicConfigs) -> impl Iterator<Item = u32> {
     counts.filter_map(|it| it.parse().ok()).filter(|&count| count > 0)
 }
 
+fn strays(configs: &TopicConfigs) -> impl Iterator<Item = &Name> {
+    STRAYS.into_iter().map_while(|setting| configs.get(setting).filter(|it| !it.is_empty()))
+}
+
+/// It is stored, so it cannot change. With 32 bits, some of a large stream's keys would pass for strays.
+fn fingerprint(key: &[u8]) -> Name {
+    format!("{:x}", xxh3_64(key)).into()
+}
+
 impl Catalog {
     pub fn key_placement(&self, stream: StreamId) -> KeyPlacement {
         let stored = self.topic_configs.get(&stream).and_then(|it| it.get(KeyPlacement::SETTING));
         stored.and_then(|it| it.parse().ok()).unwrap_or(KeyPlacement::Unrecorded)
+    }
+
+    /// The stream's placement, unless the key is one of its strays.
+    pub fn placement_of_key(&self, stream: StreamId, key: &[u8]) -> KeyPlacement {
+        let mut own = None;
+        let mut strays = self.topic_configs.get(&stream).into_iter().flat_map(strays);
+        let is_stray = strays.any(|it| it == own.get_or_insert_with(|| fingerprint(key)));
+        if is_stray { KeyPlacement::Producers } else { self.key_placement(stream) }
     }
 
     /// Whether Kore's hash puts the key on this partition, or did before partitions were added. A
@@ -95,14 +186,15 @@ impl Catalog {
         })
     }
 
-    /// The known streams in which the batch has Kore hash a key. One may be given more than once.
+    /// The known streams in which the batch has Kore hash a key, once for each such key, with its placement.
     pub fn streams_hashed_by<'a>(
         &'a self,
         batch: &'a Batch,
     ) -> impl Iterator<Item = (&'a Name, &'a StreamInfo, KeyPlacement)> {
-        let hashed =
-            batch.events.iter().filter(|it| it.partition.is_none() && it.event.key.is_some());
-        let streams = hashed.filter_map(|it| self.streams.get_key_value(&it.stream));
-        streams.map(|(name, stream)| (name, stream, self.key_placement(stream.id)))
+        batch.events.iter().filter(|it| it.partition.is_none()).filter_map(|it| {
+            let key = it.event.key.as_ref()?;
+            let (name, stream) = self.streams.get_key_value(&it.stream)?;
+            Some((name, stream, self.placement_of_key(stream.id, key)))
+        })
     }
 }

@@ -44,7 +44,7 @@ pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
     TableId, Term, Version,
 };
-pub use key_placement::KeyPlacement;
+pub use key_placement::{KeyClaim, KeyPlacement};
 pub use layout::{EndOffsets, EventLogId, Layout};
 pub use offset_commit::{CommittedOffset, GroupTable, OffsetCommit, PartitionCommit};
 pub use outcome::{

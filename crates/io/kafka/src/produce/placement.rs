@@ -3,26 +3,26 @@
 
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
-use kore_model::{Batch, KeyPlacement, NotAttempted};
+use kore_model::{Batch, KeyClaim, KeyPlacement, NotAttempted};
 
 use crate::error::KafkaError;
-use crate::topic_partition::Topic;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Checks records that are about to be appended. The first that Kore's hash would put elsewhere
-    /// claims the topic for Kafka's producers, if no native batch has hashed a key in it.
+    /// Checks records that are about to be appended. One that Kore's hash would put elsewhere claims its
+    /// key for Kafka's producers, if no native batch has hashed a key in the topic.
     pub(super) async fn check_placement(
         &self,
         to: &TopicPartition,
         batch: &Batch,
     ) -> Result<(), KafkaError> {
         let map = self.backend.map();
-        let topic = Topic::named(&map, &to.name)?;
-        let placement = map.catalog.key_placement(topic.stream.id);
-        if placement == KeyPlacement::Open && has_stray_key(&map, to, batch) {
-            self.backend.claim_keys(topic.name, topic.stream).await;
-            if self.backend.map().catalog.key_placement(to.stream) == KeyPlacement::Open {
+        let must_claim =
+            |map: &ClusterMap| strays(map, to, batch, KeyPlacement::Open).next().is_some();
+        if must_claim(&map) {
+            let claim = KeyClaim::of_strays(strays(&map, to, batch, KeyPlacement::Open));
+            self.backend.claim_keys(to, claim).await;
+            if must_claim(&self.backend.map()) {
                 return Err(NotAttempted::Unavailable { partition: None }.into());
             }
         } else if !splits_a_key(&map, to, batch) {
@@ -43,11 +43,24 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 fn splits_a_key(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> bool {
-    map.catalog.key_placement(to.stream) == KeyPlacement::Hashed && has_stray_key(map, to, batch)
+    strays(map, to, batch, KeyPlacement::Hashed).next().is_some()
 }
 
-fn has_stray_key(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> bool {
-    let Ok(stream) = map.catalog.stream(&to.name) else { return false };
-    let mut keys = batch.events.iter().filter_map(|it| it.event.key.as_deref());
-    keys.any(|key| !map.catalog.hashes_to(stream, key, to.partition))
+/// The keys that have this placement, and that Kore's hash would put on another partition.
+fn strays<'a>(
+    map: &'a ClusterMap,
+    to: &'a TopicPartition,
+    batch: &'a Batch,
+    placement: KeyPlacement,
+) -> impl Iterator<Item = &'a [u8]> {
+    let catalog = &map.catalog;
+    let stream =
+        catalog.streams.get(&to.name).filter(|_| catalog.key_placement(to.stream) == placement);
+    stream.into_iter().flat_map(move |stream| {
+        let keys = batch.events.iter().filter_map(|it| it.event.key.as_deref());
+        keys.filter(move |key| {
+            !catalog.hashes_to(stream, key, to.partition)
+                && catalog.placement_of_key(to.stream, key) == placement
+        })
+    })
 }

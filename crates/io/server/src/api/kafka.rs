@@ -9,8 +9,8 @@ use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Rig
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
-    StreamInfo, Timestamp,
+    Batch, Invalid, KeyClaim, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response,
+    StreamId, Timestamp,
 };
 use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
@@ -162,8 +162,12 @@ impl BrokerBackend for KafkaBackend {
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 
-    async fn claim_keys(&self, name: &Name, stream: &StreamInfo) {
-        _ = timeout(CLAIM_WAIT, self.0.key_claims.settle_for_producers(name, stream.id)).await;
+    async fn claim_keys(&self, to: &TopicPartition, claim: KeyClaim) {
+        _ = timeout(
+            CLAIM_WAIT,
+            self.0.key_claims.settle_for_producers(&to.name, to.stream, &claim),
+        )
+        .await;
     }
 
     async fn call_coordinator(

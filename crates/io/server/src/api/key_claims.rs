@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, StreamChange};
-use kore_model::{Invalid, KeyPlacement, Name, Request, StreamId, StreamInfo};
+use kore_model::{Invalid, KeyClaim, KeyPlacement, Name, Request, StreamId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -25,8 +25,8 @@ pub struct KeyClaims {
     node: Arc<Node>,
     forwarder: Arc<Forwarder>,
     runtime: Handle,
-    /// Each has a task, which ends once the stream is settled or dropped.
-    pending: Mutex<HashMap<StreamId, KeyPlacement>>,
+    /// Each has a task, which ends once the claim holds, or the stream is settled or dropped.
+    pending: Mutex<HashMap<StreamId, KeyClaim>>,
 }
 
 impl KeyClaims {
@@ -47,7 +47,7 @@ impl KeyClaims {
                 // No producer can claim it, so there is no rival to wait for.
                 KeyPlacement::Unrecorded => {}
             }
-            self.begin(name, stream.id, KeyPlacement::Hashed);
+            self.begin(name, stream.id, &KeyClaim::native());
         }
         Ok(may_run)
     }
@@ -60,42 +60,40 @@ impl KeyClaims {
         }
     }
 
-    /// Claims the stream for Kafka's producers, and waits until it is settled either way.
-    pub async fn settle_for_producers(self: &Arc<Self>, name: &Name, id: StreamId) {
+    /// Claims keys for Kafka's producers, and waits until they are settled either way.
+    pub async fn settle_for_producers(
+        self: &Arc<Self>,
+        name: &Name,
+        id: StreamId,
+        claim: &KeyClaim,
+    ) {
         let mut map = self.node.view.map();
-        while unsettled(&map, name, id).is_some() {
-            self.begin(name, id, KeyPlacement::Producers);
+        while change_for(claim, &map, name, id).is_some() {
+            self.begin(name, id, claim);
             map = self.node.view.map_after(map.version).await;
         }
     }
 
-    /// Where both kinds of writer wait, this node claims the stream for native batches.
-    fn begin(self: &Arc<Self>, name: &Name, id: StreamId, placement: KeyPlacement) {
+    fn begin(self: &Arc<Self>, name: &Name, id: StreamId, claim: &KeyClaim) {
         let mut pending = self.pending.lock();
         let claimed = pending.entry(id).or_insert_with(|| {
             self.runtime.spawn(self.clone().run(name.clone(), id));
-            placement
+            KeyClaim::default()
         });
-        if placement == KeyPlacement::Hashed {
-            *claimed = placement;
-        }
+        claimed.merge(claim);
     }
 
     async fn run(self: Arc<Self>, name: Name, id: StreamId) {
         loop {
-            let (map, stream, placement) = {
+            let (map, change) = {
                 let mut pending = self.pending.lock();
                 let map = self.node.view.map();
-                let Some(stream) = unsettled(&map, &name, id) else {
+                let Some(change) = change_for(&pending[&id], &map, &name, id) else {
                     pending.remove(&id);
                     return;
                 };
-                (map, stream, pending[&id])
+                (map, change)
             };
-            let mut configs = map.catalog.topic_configs.get(&id).cloned().unwrap_or_default();
-            placement.store_in(&mut configs);
-            let (configs, if_revision) = (Some(configs), Some(stream.revision));
-            let change = StreamChange { configs, if_revision, ..StreamChange::default() };
             if let Err(error) = self.forwarder.client().alter_stream(name.clone(), change).await {
                 debug!(%error, stream = %name, "cannot record how a stream's keys are placed");
             }
@@ -104,8 +102,23 @@ impl KeyClaims {
     }
 }
 
-fn unsettled(map: &ClusterMap, name: &Name, id: StreamId) -> Option<StreamInfo> {
+/// The change that would make the claim hold, unless it holds already or the stream is settled.
+fn change_for(
+    claim: &KeyClaim,
+    map: &ClusterMap,
+    name: &Name,
+    id: StreamId,
+) -> Option<StreamChange> {
     let is_unsettled =
         matches!(map.catalog.key_placement(id), KeyPlacement::Open | KeyPlacement::Unrecorded);
-    map.catalog.streams.get(name).filter(|it| it.id == id && is_unsettled).copied()
+    let stream = map.catalog.streams.get(name).filter(|it| it.id == id && is_unsettled)?;
+    let stored = map.catalog.topic_configs.get(&id);
+    let mut configs = stored.cloned().unwrap_or_default();
+    claim.store_in(&mut configs);
+    let (configs, if_revision) = (Some(configs), Some(stream.revision));
+    (configs.as_ref() != stored).then(|| StreamChange {
+        configs,
+        if_revision,
+        ..StreamChange::default()
+    })
 }

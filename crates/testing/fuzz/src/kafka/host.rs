@@ -121,7 +121,7 @@ impl BrokerBackend for RigHost {
         run(change)
     }
 
-    async fn claim_keys(&self, _: &Name, _: &kore_model::StreamInfo) {}
+    async fn claim_keys(&self, _: &TopicPartition, _: kore_model::KeyClaim) {}
 
     async fn call_coordinator(
         &self,

@@ -31,6 +31,10 @@ async fn a_native_batch_may_not_hash_the_keys_that_a_producer_has_placed() {
     let (mut wire, event) = (Wire::to(&kore, 0).await, [kore.event_on(1, "paid")]);
     until("it is stored", async || wire.produce(0, stamped(7, 0, 0, &event)).await == Ok(0)).await;
     until("so is this", async || wire.produce(2, stamped(8, 0, 0, &event)).await == Ok(0)).await;
+    let more = (0..8).map(|n| Event::new(kore.key_on(1, &format!("shop{n}")).bytes, "paid"));
+    for records in more.map(|event| batch(&[event])) {
+        until("so are more keys", async || wire.produce(3, records.clone()).await.is_ok()).await;
+    }
 
     let append = format!("stream append {STREAM} paid --key merchant");
     kore.run(&append).failed(4, &["murmur2_random", "--key-placement hashed"]);
@@ -40,6 +44,23 @@ async fn a_native_batch_may_not_hash_the_keys_that_a_producer_has_placed() {
     kore.run(&append).text();
     assert_eq!(wire.produce(0, stamped(7, 0, 0, &event)).await, Ok(0), "a retry is no new record");
     assert_eq!(wire.produce(0, stamped(7, 0, 1, &event)).await, Err(Code::InvalidRecord));
+}
+
+#[tokio::test]
+async fn a_stray_record_takes_only_its_own_key_from_native_batches() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let [stray, other] = [1, 2].map(|partition| [kore.event_on(partition, "paid")]);
+    until("it is stored", async || wire.produce(0, batch(&stray)).await == Ok(0)).await;
+
+    kore.client.append(STREAM, other[0].clone()).await.unwrap();
+    assert_eq!(wire.produce(0, batch(&other)).await, Err(Code::InvalidRecord));
+    assert!(!kore.client.append(STREAM, stray[0].clone()).await.unwrap_err().is_retryable());
+    assert_eq!(wire.produce(0, batch(&stray)).await, Ok(1));
+
+    kore.run(&format!("stream alter {STREAM} --key-placement hashed")).text();
+    kore.client.append(STREAM, stray[0].clone()).await.unwrap();
+    assert_eq!(wire.produce(0, batch(&stray)).await, Err(Code::InvalidRecord));
 }
 
 #[tokio::test]
