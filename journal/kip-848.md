@@ -62,3 +62,6 @@ Model clients run against the state machine with lost responses, crashes, changi
 the saved row. The fault suite has a group of franz-go members with this protocol, under the checker that its other
 groups have. Java's client, librdkafka and franz-go each play the conformance story with it. In the simulator such members commit while their
 epochs change, and now and then commit partitions that they have released.
+
+At first they committed the offsets at which they had released them, and seed 116 saw an offset go back. The member had been given that partition again, and an owner may rewind.
+So they now commit only forward, and the oracle checks who committed: nobody, in an epoch up to one in which another member was told that the partition is its own.

@@ -35,8 +35,8 @@ pub struct IncrementalMember {
     told: PartitionSet,
     using: PartitionSet,
     committed: Offsets,
-    /// Where it was in the partitions that it has released. A careless application commits these again.
-    released: Offsets,
+    /// All that it has ever used. A careless application goes on committing what it has released.
+    ever_used: PartitionSet,
     stage: Stage,
     heart: Thread,
     work: Thread,
@@ -111,9 +111,10 @@ impl IncrementalMember {
     /// Acts on the assignment. Then it reads the offsets of its new partitions, or else commits.
     fn poll(&mut self, faults: &mut MemberFaults, world: &mut World) {
         for (_, partition) in &self.using - &self.told {
-            self.released.extend(self.committed.remove_entry(&partition));
+            self.committed.remove(&partition);
         }
         self.using.clone_from(&self.told);
+        self.ever_used.extend(&self.told);
         let held = self.using.iter().map(|&(_, partition)| partition);
         let new = Vec::from_iter(held.clone().filter(|it| !self.committed.contains_key(it)));
         let (stage, request) = match self.epoch {
@@ -124,12 +125,10 @@ impl IncrementalMember {
             MemberEpoch::At(generation) if !self.using.is_empty() => {
                 let ends: Offsets =
                     held.map(|partition| (partition, world.end_of(partition))).collect();
-                let mut all =
-                    if faults.rng.percent(30) { self.released.clone() } else { Offsets::new() };
-                all.extend(&ends);
-                let offsets = all
-                    .into_iter()
-                    .map(|(of, at)| (partition_ref(of), CommittedOffset::at(at)))
+                let named = if faults.rng.percent(30) { &self.ever_used } else { &self.using };
+                let offsets = named
+                    .iter()
+                    .map(|&(_, of)| (partition_ref(of), CommittedOffset::at(world.end_of(of))))
                     .collect();
                 let (member, instance) = (self.member.clone(), self.instance.clone());
                 let identity = Some(MemberIdentity { member, instance, generation });

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kore_groups::GroupCaller;
-use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, MemberIdentity};
 use kore_model::{AbortReason, Generation, Name, Offset, StreamPartition};
 
 use super::{History, Judgement, OperationId, require};
@@ -38,6 +38,8 @@ struct OffsetHistory<'a> {
     consumed: Vec<Range<u64>>,
     /// Whether an owner may commit in an earlier generation of its own, as KIP-848's members may.
     keeps_old_epochs: bool,
+    /// The Kafka members whose commits were acknowledged, and when each commit arrived.
+    committers: Vec<(&'a MemberIdentity, Time)>,
 }
 
 #[derive(Debug)]
@@ -155,6 +157,7 @@ impl Exchange {
                     offsets.iter().filter(|it| !refused.contains(&it.0))
                 {
                     add(stream_partition.partition, &|it| {
+                        it.committers.extend(acknowledged.map(|_| (by, began)));
                         it.moves.push(OffsetMove {
                             generation,
                             to: committed.offset,
@@ -220,6 +223,12 @@ impl OffsetHistory<'_> {
         let shared = self.grants.windows(2).find(|pair| pair[0].generation == pair[1].generation);
         require!(shared.is_none(), "two held it in one generation: {shared:?}");
         if self.keeps_old_epochs {
+            for &(by, began) in &self.committers {
+                let owner = self.grants.iter().find(|it| {
+                    *it.owner != by.member && it.generation >= by.generation && it.told < began
+                });
+                require!(owner.is_none(), "{by:?} committed it after {owner:?}");
+            }
             self.grants.dedup_by_key(|grant| grant.owner);
         }
         self.reads.iter().try_for_each(|read| self.check_read(read))?;
