@@ -356,6 +356,7 @@ type Call struct {
 	//	*Call_Cancel
 	//	*Call_Scan
 	//	*Call_SnapshotStep
+	//	*Call_TransactionStep
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,6 +512,15 @@ func (x *Call) GetSnapshotStep() []byte {
 	return nil
 }
 
+func (x *Call) GetTransactionStep() []byte {
+	if x != nil {
+		if x, ok := x.Request.(*Call_TransactionStep); ok {
+			return x.TransactionStep
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -573,6 +583,11 @@ type Call_SnapshotStep struct {
 	SnapshotStep []byte `protobuf:"bytes,15,opt,name=snapshot_step,json=snapshotStep,proto3,oneof"`
 }
 
+type Call_TransactionStep struct {
+	// A step of a Kafka transaction. Only nodes send it, in an encoding of their own.
+	TransactionStep []byte `protobuf:"bytes,16,opt,name=transaction_step,json=transactionStep,proto3,oneof"`
+}
+
 func (*Call_Batch) isCall_Request() {}
 
 func (*Call_Get) isCall_Request() {}
@@ -594,6 +609,8 @@ func (*Call_Cancel) isCall_Request() {}
 func (*Call_Scan) isCall_Request() {}
 
 func (*Call_SnapshotStep) isCall_Request() {}
+
+func (*Call_TransactionStep) isCall_Request() {}
 
 // The response to a call on a pipeline, to the unary RPC for the same call, or to `AlterCluster`.
 type CallResponse struct {
@@ -1166,7 +1183,7 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"`\n" +
 	"\vScanRequest\x12!\n" +
 	"\x04scan\x18\x01 \x01(\v2\r.kore.v1.ScanR\x04scan\x12.\n" +
-	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\xf4\x04\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"\xa1\x05\n" +
 	"\x04Call\x12%\n" +
 	"\x0ecorrelation_id\x18\x01 \x01(\x04R\rcorrelationId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12&\n" +
@@ -1182,7 +1199,8 @@ const file_kore_v1_call_proto_rawDesc = "" +
 	"\x06cancel\x18\t \x01(\v2\x12.kore.v1.RequestIdH\x00R\x06cancel\x12#\n" +
 	"\x04scan\x18\n" +
 	" \x01(\v2\r.kore.v1.ScanH\x00R\x04scan\x12%\n" +
-	"\rsnapshot_step\x18\x0f \x01(\fH\x00R\fsnapshotStepB\t\n" +
+	"\rsnapshot_step\x18\x0f \x01(\fH\x00R\fsnapshotStep\x12+\n" +
+	"\x10transaction_step\x18\x10 \x01(\fH\x00R\x0ftransactionStepB\t\n" +
 	"\arequest\"\xbf\a\n" +
 	"\fCallResponse\x12%\n" +
 	"\x0ecorrelation_id\x18\x01 \x01(\x04R\rcorrelationId\x125\n" +
@@ -1341,6 +1359,7 @@ func file_kore_v1_call_proto_init() {
 		(*Call_Cancel)(nil),
 		(*Call_Scan)(nil),
 		(*Call_SnapshotStep)(nil),
+		(*Call_TransactionStep)(nil),
 	}
 	file_kore_v1_call_proto_msgTypes[7].OneofWrappers = []any{
 		(*CallResponse_Committed)(nil),

@@ -164,7 +164,9 @@ impl<C> TxnLeader<C> {
                 }
                 self.coordinator.on_decide_result(attempt, result, cx);
             }
+            ApplyOutput::Unfinished(command) => cx.propose(*command),
             ApplyOutput::Published { .. }
+            | ApplyOutput::RecordBatchEnded
             | ApplyOutput::Unpublished { .. }
             | ApplyOutput::Cut(_)
             | ApplyOutput::Snapshot(_)

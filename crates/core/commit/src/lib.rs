@@ -33,6 +33,7 @@ mod plan;
 mod read_budget;
 mod resolver;
 mod session;
+mod transaction_plan;
 
 pub use leader::TxnLeader;
 pub use message::{Message, TxnAction, TxnContext};

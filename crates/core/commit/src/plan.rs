@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
+use kore_model::transaction::TransactionTable;
 use kore_model::{
     Batch, Catalog, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Layout, Mutation, Name,
     NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RaftGroupId, RequestId, StreamId,
@@ -61,15 +62,25 @@ pub(crate) struct SubBatchMeta {
     pub has_id: bool,
     pub has_events: bool,
     /// Whether it would add a row, an event or a stored outcome that counts against the limits.
-    adds: bool,
+    pub adds: bool,
 }
 
 /// A batch's parts, each with its partition and its number.
-type Parts<'a> = SmallVec<[(RaftGroupId, (u32, BatchPart<'a>)); 8]>;
+pub(crate) type Parts<'a> = SmallVec<[(RaftGroupId, (u32, BatchPart<'a>)); 8]>;
 
 /// The stored form of those keys of a batch for which it differs from the given one. See
 /// [`Key::qualified`].
 type Qualified<'a> = BTreeMap<&'a Key, Bytes>;
+
+/// What a plan is made from, beside its parts.
+pub(crate) struct Split {
+    pub home: RaftGroupId,
+    pub home_partition: PartitionId,
+    pub id_at: Option<RaftGroupId>,
+    pub header: SubBatchHeader,
+    pub adds: AddLocking,
+    pub bytes: usize,
+}
 
 /// The offset commit for one stream partition, with the bytes that its two [`BatchPart`]s borrow.
 struct OffsetCommitParts {
@@ -117,12 +128,6 @@ impl BatchPlan {
         let read_limit = limits::READ_BYTES.min(size + limits::STORED_OUTCOME_BYTES) as u32;
         let header = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };
 
-        let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
-        partitions.extend(id_at.into_iter().chain([home]));
-        partitions.sort_unstable();
-        partitions.dedup();
-        // The sort is stable, because a sub-batch's parts must keep the batch's order.
-        parts.sort_by_key(|(at, _)| *at);
         // Rule 6: events away from home get their offsets after the commit. Until then no other
         // batch may depend on these counters, or its events could be published first.
         let has_events_away = parts.iter().any(|(at, (_, part))| *at != home && part.is_event());
@@ -138,42 +143,16 @@ impl BatchPlan {
                 }
             }
         }
-        let mut remaining = &parts[..];
-        let metas = partitions.iter().map(|&partition| {
-            let own;
-            (own, remaining) =
-                remaining.split_at(remaining.partition_point(|(at, _)| *at == partition));
-            let header = SubBatchHeader { id: id.filter(|_| id_at == Some(partition)), ..header };
-            SubBatchMeta::encode_with(
-                partition,
-                header,
-                own.iter().map(|(_, part)| part),
-                adds,
-                &mut sub_batches,
-            )
-        });
-        let (mut own, mut away) = (None, SmallVec::new());
+        let mut plan = Split { home, home_partition, id_at, header, adds, bytes }
+            .encode(&mut parts, sub_batches);
         let is_outcome_counted = !is_cleanup(batch);
-        for mut meta in metas {
-            meta.adds |= meta.has_id && is_outcome_counted;
-            if meta.partition == home {
-                own = Some(meta);
-            } else {
-                away.push(meta);
-            }
-        }
-        let (own, read_bytes_max) = (own.expect("home has a sub-batch"), header.read_bytes_max());
-        Ok(Self {
-            sub_batches: sub_batches.into(),
-            home_partition,
-            own,
-            away,
-            id,
-            refusal: None,
-            has_reads: !batch.reads.is_empty(),
-            read_bytes_max,
-            bytes,
-        })
+        plan.metas_mut().for_each(|meta| meta.adds |= meta.has_id && is_outcome_counted);
+        plan.has_reads = !batch.reads.is_empty();
+        Ok(plan)
+    }
+
+    pub(crate) fn metas_mut(&mut self) -> impl Iterator<Item = &mut SubBatchMeta> {
+        self.away.iter_mut().chain([&mut self.own])
     }
 
     /// A plan that reads one key under a lock, for a get that met pending adds.
@@ -305,7 +284,8 @@ impl BatchPlan {
     /// never resent, so it needs no request ID. It counts as adding nothing, because groups have
     /// their own limits, and must keep working when memory or disk is short.
     pub fn of_groups(home: RaftGroupId, batch: &Batch) -> Self {
-        let tables = GroupTable::ALL.map(|table| (table.name(), table.id())).into();
+        let mut tables = BTreeMap::from(GroupTable::ALL.map(|table| (table.name(), table.id())));
+        tables.insert(TransactionTable::TOKENS, TransactionTable::Tokens.id());
         // The groups' keys are stored as they are given, as in an offset commit.
         let none = Qualified::new();
         let (catalog, mut parts) = (Catalog { tables, ..Catalog::new(1) }, Parts::new());
@@ -398,6 +378,44 @@ impl BatchPlan {
 
     pub(crate) fn sub_batch(&self, meta: &SubBatchMeta) -> SubBatch {
         SubBatch::encoded(&self.sub_batches, meta.at.start as usize..meta.at.end as usize)
+    }
+}
+
+impl Split {
+    /// Encodes one sub-batch for each partition into `sub_batches`.
+    pub fn encode(self, parts: &mut Parts, mut sub_batches: Vec<u8>) -> BatchPlan {
+        let Self { home, home_partition, id_at, header, adds, bytes } = self;
+        let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
+        partitions.extend(id_at.into_iter().chain([home]));
+        partitions.sort_unstable();
+        partitions.dedup();
+        // The sort is stable, because a sub-batch's parts must keep the batch's order.
+        parts.sort_by_key(|(at, _)| *at);
+        let (mut remaining, mut own, mut away) = (&parts[..], None, SmallVec::new());
+        for partition in partitions {
+            let parts;
+            (parts, remaining) =
+                remaining.split_at(remaining.partition_point(|(at, _)| *at == partition));
+            let id = header.id.filter(|_| id_at == Some(partition));
+            let (header, parts) = (SubBatchHeader { id, ..header }, parts.iter().map(|it| &it.1));
+            let meta = SubBatchMeta::encode_with(partition, header, parts, adds, &mut sub_batches);
+            if partition == home {
+                own = Some(meta);
+            } else {
+                away.push(meta);
+            }
+        }
+        BatchPlan {
+            sub_batches: sub_batches.into(),
+            home_partition,
+            own: own.expect("home has a sub-batch"),
+            away,
+            id: header.id,
+            refusal: None,
+            has_reads: false,
+            read_bytes_max: header.read_bytes_max(),
+            bytes,
+        }
     }
 }
 
@@ -517,7 +535,10 @@ fn locate_parts<'a>(
 
 /// Finds a stream that a batch may append to, or hold at an offset. A change stream is neither: it
 /// must have only its table's changes, and those take no lock on it.
-fn writable_stream<'a>(catalog: &'a Catalog, name: &Name) -> Result<&'a StreamInfo, Invalid> {
+pub(crate) fn writable_stream<'a>(
+    catalog: &'a Catalog,
+    name: &Name,
+) -> Result<&'a StreamInfo, Invalid> {
     let stream = catalog.stream(name)?;
     if stream.id.changed_table().is_some() {
         return Err(Invalid::Malformed(format!("`{name}` is a change stream, and is read-only")));

@@ -55,6 +55,10 @@ impl Resolver {
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         let Some(record) = cx.partition.record(attempt) else { return };
         let round = Round::new(record, cx.now);
+        if round.unacknowledged.is_empty() {
+            // The only events that await offsets are those that a transaction has staged at home.
+            return cx.propose(PartitionCommand::Complete { attempt, offsets: Default::default() });
+        }
         round.send(attempt, record, false, cx);
         self.rounds.insert(attempt, round);
     }

@@ -33,6 +33,9 @@ pub enum Scope {
     Stream,
     #[display("group")]
     Group,
+    /// A Kafka producer's transactional ID.
+    #[display("transaction")]
+    Transaction,
 }
 
 /// One right on one thing, as a request needs it.
@@ -69,6 +72,10 @@ impl<'a> Permission<'a> {
         Self { right, scope: Scope::Group, name }
     }
 
+    pub fn transaction(right: Right, name: &'a str) -> Self {
+        Self { right, scope: Scope::Transaction, name }
+    }
+
     /// The right to write something, whatever it is. It takes the place of `write:cluster`, which
     /// no grant can name.
     const ANY_WRITE: Self = Self { right: Right::Write, scope: Scope::Cluster, name: "" };
@@ -89,6 +96,8 @@ impl<'a> Permission<'a> {
             Request::EndOffset { stream, .. } => return check(Self::stream(Read, stream)),
             Request::Scan(scan) => return check(Self::table(Read, &scan.table)),
             Request::Snapshot(_) => return check(Self::cluster(Right::Admin)),
+            // No grant covers an internal table, so only nodes may send this.
+            Request::Transaction(_) => return check(Self::table(Write, "$transactions")),
             // A request ID is private to its user, who can learn only its own batches' outcomes.
             Request::Inspect(_) => return Ok(()),
             // A cancellation is stored for as long as the caller likes, so a reader may not.
@@ -181,7 +190,9 @@ impl Grant {
         };
         let (rights, on) = text.split_once(':').ok_or_else(malformed)?;
         let (scope, pattern) = on.split_once(':').unwrap_or((on, ""));
-        let scope = [Cluster, Table, Stream, Group].into_iter().find(|it| it.to_string() == scope);
+        let scope = [Cluster, Table, Stream, Group, Transaction]
+            .into_iter()
+            .find(|it| it.to_string() == scope);
         let grant = |right: &str| {
             let right = [Read, Write, Admin].into_iter().find(|it| it.to_string() == right);
             let (scope, right) = scope.zip(right).ok_or_else(malformed)?;

@@ -31,6 +31,8 @@ pub struct Changes {
     pub is_changed: bool,
     /// The offsets to commit, or with `None` to delete.
     pub offsets: Vec<(StreamPartitionId, Option<CommittedOffset>)>,
+    /// Those of `offsets` that no member committed.
+    pub resets: Vec<StreamPartitionId>,
     pub replies: Vec<(GroupCaller, GroupResult)>,
 }
 

@@ -171,6 +171,9 @@ impl Members {
                     return Ok(());
                 }
             }
+            GroupRequest::PrepareOffsets { identity, partitions } => {
+                self.prepare_offsets(identity, &partitions, cx)?
+            }
             GroupRequest::DeleteOffsets(stream_partitions) => {
                 self.delete_offsets(&stream_partitions, cx)?
             }
@@ -211,6 +214,7 @@ impl Members {
         cx: &mut GroupContext,
     ) -> Result<Vec<StreamPartitionRef>, GroupError> {
         let mut refused = BTreeSet::new();
+        let is_reset = identity.is_none();
         match identity {
             Some(identity) => {
                 let named = Vec::from_iter(offsets.iter().map(|(it, _)| it.clone()));
@@ -234,6 +238,7 @@ impl Members {
             Ok((cx.track_partition(&stream_partition)?, Some(offset)))
         };
         let offsets = offsets.into_iter().map(locate).collect::<Result<Vec<_>, GroupError>>()?;
+        cx.changes.resets.extend(offsets.iter().map(|it| it.0).filter(|_| is_reset));
         cx.changes.offsets.extend(offsets);
         // After a reset, each event has all its attempts again.
         if let Self::Native(native) = self
@@ -266,6 +271,29 @@ impl Members {
             Self::Incremental(_) => GroupError::StaleMemberEpoch,
             _ => GroupError::Rebalancing,
         }
+    }
+
+    /// As in Kafka, a transaction may have offsets during any phase of a rebalance, and may have them
+    /// without naming a member. That would move a native member's offsets under it.
+    fn prepare_offsets(
+        &mut self,
+        identity: Option<MemberIdentity>,
+        partitions: &[StreamPartitionRef],
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        match identity.map(|it| self.check_offset_commit(&it, partitions, cx)) {
+            None if matches!(self, Self::Native(_)) && !self.is_empty() => {
+                return Err(GroupError::UnknownMember);
+            }
+            Some(Ok(foreign)) if !foreign.is_empty() => return Err(GroupError::StaleGeneration),
+            None | Some(Ok(_) | Err(GroupError::Rebalancing)) => {}
+            Some(Err(error)) => return Err(error),
+        }
+        // The coordinator does not see the commit, and would expire an empty group as unused.
+        if self.is_empty() {
+            cx.mark_changed();
+        }
+        Ok(partitions.iter().try_for_each(|it| cx.track_partition(it).map(drop))?)
     }
 
     fn delete_offsets(

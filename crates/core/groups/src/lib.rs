@@ -22,6 +22,7 @@ mod classic;
 mod context;
 mod coordinator;
 mod crashes;
+mod fencing;
 mod footprint;
 mod group;
 mod incremental;

@@ -171,11 +171,15 @@ impl PartitionCoordinator {
         user: Option<Name>,
         cx: &mut CoordinatorContext,
     ) {
-        use GroupRequest::{CommitOffsets, Heartbeat, IncrementalHeartbeat, Join};
+        use GroupRequest::{CommitOffsets, Heartbeat, IncrementalHeartbeat, Join, PrepareOffsets};
         let user = user.filter(|_| {
             matches!(
                 request,
-                Join(_) | Heartbeat(_) | IncrementalHeartbeat(_) | CommitOffsets { .. }
+                Join(_)
+                    | Heartbeat(_)
+                    | IncrementalHeartbeat(_)
+                    | CommitOffsets { .. }
+                    | PrepareOffsets { .. }
             )
         });
         match request {

@@ -18,6 +18,7 @@ use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name};
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::{Changes, GroupContext};
+use crate::fencing::Fencing;
 use crate::group::{Group, Members};
 use crate::streams::{StreamPartitionId, TrackedStreams};
 use crate::{GroupCaller, OffsetExpiry, TICK, UnusedGroup, footprint, limits};
@@ -55,6 +56,7 @@ pub struct GroupStore {
     exists: bool,
     /// The values of the owner rows, as of the last batch that was built.
     owners: BTreeMap<StreamPartitionId, Bytes>,
+    fencing: Fencing,
     /// The group's streams, as of the last batch that committed.
     streams: TrackedStreams,
     /// For how long it has had no members, and no change.
@@ -108,6 +110,7 @@ impl GroupStore {
             user: None,
             exists: false,
             owners: BTreeMap::new(),
+            fencing: Fencing::default(),
             streams: TrackedStreams::default(),
             idle: Duration::ZERO,
             lag_check_due: Duration::ZERO,
@@ -124,10 +127,10 @@ impl GroupStore {
         let group = Group::decode(row);
         let (name, owners, streams) =
             (group.name.clone(), owners(&group), group.metadata.streams.clone());
-        let bytes = footprint::of_group(&group);
+        let (bytes, fencing) = (footprint::of_group(&group), Fencing::of_loaded(&group));
         (
             name.clone(),
-            Self { group, bytes, exists: true, owners, streams, ..Self::new(slot, name) },
+            Self { group, bytes, exists: true, owners, fencing, streams, ..Self::new(slot, name) },
         )
     }
 
@@ -350,7 +353,8 @@ impl GroupStore {
 
     /// Adds the changes to the next batch, and holds their replies until everything before them is
     /// saved.
-    fn queue_changes(&mut self, Changes { is_changed, offsets, replies }: Changes) {
+    fn queue_changes(&mut self, Changes { is_changed, offsets, resets, replies }: Changes) {
+        self.fencing.on_reset(resets);
         if is_changed {
             self.bytes = footprint::of_group(&self.group);
         }
@@ -391,7 +395,9 @@ impl GroupStore {
             rows.extend(
                 changed.map(|it| (self.row(GroupTable::Owners, *it), self.owners.get(it).cloned())),
             );
+            self.fencing.on_change(&self.group);
         }
+        rows.extend(self.fencing.take_tokens(&self.group.name).map(|token| (token, None)));
         for (stream_partition, offset) in offsets {
             rows.push((
                 self.row(GroupTable::Offsets, stream_partition),

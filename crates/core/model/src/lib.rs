@@ -30,6 +30,7 @@ mod slowness;
 mod snapshot;
 pub mod start_offsets;
 mod time;
+pub mod transaction;
 
 pub use batch::{Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Write};
 pub use catalog::{

@@ -28,6 +28,11 @@ pub const SINGLE_PARTITION_EVENTS: usize = 16 * BATCH_PARTS;
 /// The total number of headers in a batch's events. librdkafka fills a megabyte by default, and does
 /// not split a record batch that is refused. This allows for headers of eight bytes.
 pub const BATCH_HEADERS: usize = 32 * BATCH_PARTS;
+/// The limit on parts, in place of [`BATCH_PARTS`], for a batch of a Kafka transaction.
+pub const TRANSACTION_PARTS: usize = 4 * BATCH_PARTS;
+/// The most record batches that a Kafka transaction may have for one stream partition. One command
+/// checks that they all exist.
+pub const STAGED_ROWS: usize = 1 << 17;
 /// The total size of the values that a batch reads.
 pub const READ_BYTES: usize = 4 << 20;
 /// A final outcome is stored for as long as its request ID. So a batch that has an ID may read only
@@ -201,7 +206,8 @@ fn check_value(value: &[u8]) -> Result<usize, Invalid> {
     at_most("a value's size in bytes", value.len(), VALUE_BYTES)
 }
 
-fn check_event(event: &Event) -> Result<usize, Invalid> {
+/// Checks an event, and returns its size.
+pub fn check_event(event: &Event) -> Result<usize, Invalid> {
     at_most("an event's number of headers", event.headers.len(), EVENT_HEADERS)?;
     at_most("an event's size in bytes", event.size(), EVENT_BYTES)
 }
@@ -219,7 +225,7 @@ fn check_offset_commit(
     Ok(partitions.len() * (2 * check_name_size(group)? + check_name_size(member)?))
 }
 
-fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
+pub fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
     if lifetime < Duration::from_millis(1) || lifetime > LIFETIME {
         return malformed("a TTL or a time to keep an ID is between 1 ms and 100 years");
     }

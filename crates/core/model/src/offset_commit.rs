@@ -80,6 +80,12 @@ impl GroupTable {
     pub fn owner(member: &str, generation: Generation) -> Bytes {
         [member.as_bytes(), &generation.0.to_be_bytes()].concat().into()
     }
+
+    /// The inverse of [`Self::owner`].
+    pub fn split_owner(value: &[u8]) -> (&[u8], Generation) {
+        let (member, generation) = value.split_last_chunk().unwrap_or((value, &[0; 4]));
+        (member, Generation(u32::from_be_bytes(*generation)))
+    }
 }
 
 impl CommittedOffset {

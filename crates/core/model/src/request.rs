@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::transaction::TransactionRequest;
 use crate::{
     Batch, CutResponse, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row,
     Scan, ScanPage, SnapshotAnswer, SnapshotRequest, StreamPartition, TermReport, UnconfirmedRead,
@@ -27,6 +28,8 @@ pub enum Request {
     Scan(Box<Scan>),
     /// A step of taking or keeping a table snapshot. Only nodes send it.
     Snapshot(Box<SnapshotRequest>),
+    /// A step of a Kafka transaction. Only nodes send it.
+    Transaction(Box<TransactionRequest>),
 }
 
 /// The response to a [`Request`], or to a change of the cluster's metadata.
@@ -67,7 +70,11 @@ impl Request {
         match self {
             Self::Batch(batch) => batch.id.as_mut(),
             Self::Inspect(id) | Self::Cancel(id) => Some(id),
-            Self::Get(_) | Self::EndOffset { .. } | Self::Scan(_) | Self::Snapshot(_) => None,
+            Self::Get(_)
+            | Self::EndOffset { .. }
+            | Self::Scan(_)
+            | Self::Snapshot(_)
+            | Self::Transaction(_) => None,
         }
     }
 }

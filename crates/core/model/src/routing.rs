@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 
+use crate::transaction::TransactionRequest;
 use crate::{
     Append, Batch, Catalog, Condition, Invalid, Key, PartitionId, Request, RequestId, StreamInfo,
     StreamPartition,
@@ -142,11 +143,25 @@ impl Catalog {
             Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::Inspect(id) | Request::Cancel(id) => self.partition_of_id(id),
             Request::Scan(scan) => self.existing(scan.partition),
+            Request::Transaction(request) => self.route_transaction(request),
             Request::Snapshot(request) => self.existing(request.group.first_partition()),
             Request::EndOffset { stream, partition } => {
                 self.raft_partition(self.stream(stream)?, *partition)
             }
         }
+    }
+
+    /// Like [`Self::route`], for a step of a Kafka transaction.
+    pub fn route_transaction(&self, request: &TransactionRequest) -> Result<PartitionId, Invalid> {
+        Ok(self.partition_of_key(match request {
+            TransactionRequest::Batch(batch) => match batch.parts.first() {
+                Some((key, _)) => &key.routing_key,
+                None => return Err(Invalid::Malformed("the batch is empty".into())),
+            },
+            TransactionRequest::Get(key) => &key.routing_key,
+            TransactionRequest::TermEpoch(routing_key) => routing_key,
+            TransactionRequest::List { partition, .. } => return self.existing(*partition),
+        }))
     }
 
     /// Returns the partition if the cluster has it.

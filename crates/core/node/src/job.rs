@@ -3,8 +3,9 @@
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
+use kore_model::transaction::{TransactionRequest, TransactionTable};
 use kore_model::{
-    Batch, CopyDate, CutRequest, EventLogId, Invalid, Layout, NotAttempted, PartitionId,
+    Batch, Catalog, CopyDate, CutRequest, EventLogId, Invalid, Layout, NotAttempted, PartitionId,
     RaftGroupId, Request, RequestId, Scan, TableId, limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
@@ -64,10 +65,30 @@ pub(crate) enum ReadQuery {
     /// The offset before which events have been deleted on request.
     StartOffset(EventLogId),
     Outcome(RequestIdPart),
+    /// The epoch of the Raft term.
+    TermEpoch,
     Scan(TableId, Box<Scan>),
 }
 
 impl JobBody {
+    fn of_transaction(catalog: &Catalog, step: &TransactionRequest) -> Result<Self, Invalid> {
+        Ok(Self::Read(match step {
+            TransactionRequest::Batch(batch) => {
+                return BatchPlan::of_transaction(catalog, batch).map(Self::Batch);
+            }
+            TransactionRequest::Get(key) => {
+                key.check()?;
+                ReadQuery::Row(RowKey { table: key.table.id(), bytes: key.stored() })
+            }
+            TransactionRequest::TermEpoch(_) => ReadQuery::TermEpoch,
+            &TransactionRequest::List { partition, ref cursor } => {
+                let scan = Scan { partition, cursor: cursor.clone(), ..Scan::new("").live() };
+                limits::check_scan(&scan)?;
+                ReadQuery::Scan(TransactionTable::Ids.id(), scan.into())
+            }
+        }))
+    }
+
     /// Roughly the memory that the job takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
@@ -130,6 +151,9 @@ impl Job {
                 limits::check_scan(scan)?;
                 let query = ReadQuery::Scan(catalog.table(&scan.table)?, scan.clone());
                 (catalog.route(request)?, JobBody::Read(query))
+            }
+            Request::Transaction(step) => {
+                (catalog.route(request)?, JobBody::of_transaction(catalog, step)?)
             }
             Request::Snapshot(step) => {
                 (catalog.route(request)?, JobBody::Snapshot(SnapshotJob::new(map, step).into()))
@@ -238,7 +262,7 @@ impl Job {
             JobBody::Batch(_) if self.is_from_coordinator => JobKind::Coordinator,
             JobBody::Batch(_) => JobKind::Batch,
             JobBody::Read(ReadQuery::Row(..)) | JobBody::UnconfirmedRead(_) => JobKind::Get,
-            JobBody::Term => JobKind::Term,
+            JobBody::Term | JobBody::Read(ReadQuery::TermEpoch) => JobKind::Term,
             JobBody::Read(
                 ReadQuery::EndOffset(..) | ReadQuery::PublishedEnd(..) | ReadQuery::StartOffset(_),
             ) => JobKind::EndOffset,

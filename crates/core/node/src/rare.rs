@@ -68,6 +68,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a transfer had to start again",
     "a transfer's sender fell silent",
     "a vote did not come in time",
+    "a transaction was published in several steps",
     "a vote was repeated",
     "a disk had its last flush",
     "a disk was known to be old",

@@ -110,12 +110,14 @@ impl Partition {
                 out.push(ApplyOutput::Decided { attempt, result });
             }
             PartitionCommand::Complete { attempt, offsets } => {
-                let result = self.complete(attempt, offsets);
+                let result = self.complete(attempt, offsets, out);
                 out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
             }
             PartitionCommand::Resolve { attempt, position, decision } => {
                 let ack = self.resolve(attempt, position, decision, out);
-                out.push(ApplyOutput::Resolved { attempt, ack });
+                if !matches!(out.last(), Some(ApplyOutput::Unfinished(_))) {
+                    out.push(ApplyOutput::Resolved { attempt, ack });
+                }
             }
             PartitionCommand::Forget(attempts) => {
                 for attempt in &attempts {

@@ -15,6 +15,7 @@ use kore_model::{
 use crate::output::Outputs;
 use crate::part::{ChangeRef, ExpectRef};
 use crate::results::PartResult;
+use crate::staged::PublishStep;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::{Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare};
@@ -98,6 +99,9 @@ impl Partition {
                     };
                     results.push(number, PartResult::Write(written));
                 }
+                BatchPart::Publish(rows) if !self.has_all_staged(rows) => {
+                    return Err(failed(FoundState::Absent).into());
+                }
                 BatchPart::CheckOwner(key, owner)
                     if self.check(key, ExpectRef::Value(owner)).is_err() =>
                 {
@@ -116,6 +120,7 @@ impl Partition {
                 }
                 BatchPart::Event(..)
                 | BatchPart::EventIn(..)
+                | BatchPart::Publish(_)
                 | BatchPart::CheckOwner(..)
                 | BatchPart::CommitOffset(..) => {}
             }
@@ -146,13 +151,14 @@ impl Partition {
     }
 
     /// Applies the sub-batch's writes with the versions in `evaluated`, publishes its events, and
-    /// returns their offsets.
+    /// returns their offsets. Returns `None` if it has only published a step of staged rows.
     pub(crate) fn apply_sub_batch(
         &mut self,
         sub_batch: &SubBatchRef,
         evaluated: &PartResults,
         out: &mut Outputs,
-    ) -> PartResults {
+    ) -> Option<PartResults> {
+        let mut step = PublishStep::default();
         let (mut writes, mut offsets) = (evaluated.writes(), PartResults::default());
         let (mut producer, mut first_offset) = (None, None);
         for (number, part) in sub_batch.parts() {
@@ -186,6 +192,9 @@ impl Partition {
                     first_offset.get_or_insert(offset);
                     offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
                 }
+                BatchPart::Publish(rows) => {
+                    self.publish_staged(rows, &mut step, out).then_some(())?
+                }
                 BatchPart::CommitOffset(key, _, to) => {
                     let value = &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
                     let version = self.next_version();
@@ -201,7 +210,7 @@ impl Partition {
         if let Some(((key, change), first)) = producer.zip(first_offset) {
             self.keep_producer_offset(key, change, first);
         }
-        offsets
+        Some(offsets)
     }
 
     /// Records where a Kafka producer's record batch went. Nothing else writes that row, and the lock

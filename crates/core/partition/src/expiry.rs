@@ -16,6 +16,7 @@ use crate::intent::Intents;
 use crate::locks::{LockTarget, Locks};
 use crate::output::Outputs;
 use crate::part::ChangeRef;
+use crate::staged::is_being_published;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::time::{has_ended, may_have_expired};
@@ -119,6 +120,9 @@ impl Partition {
 /// Whether a batch keeps this expired row: one that came in time, or one that depends on the row.
 fn is_held(table: TableId, row: RowRef, locks: &Locks, intents: &Intents) -> bool {
     let key = KeyRef { table, bytes: row.key };
+    if is_being_published(key, locks) {
+        return true;
+    }
     !locks.is_free(key)
         && locks.queue(LockTarget::row(key)).iter().any(|(holder, _)| {
             let intent = &intents.all[holder];
@@ -139,6 +143,7 @@ fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
             ChangeRef::Add(_) | ChangeRef::Escrow(_) | ChangeRef::ExactEscrow(_),
         ) => Some(key),
         BatchPart::Write(_, ChangeRef::Put { .. } | ChangeRef::Delete)
+        | BatchPart::Publish(_)
         | BatchPart::NextOffset(..)
         | BatchPart::NextOffsetIn(..)
         | BatchPart::Event(..)

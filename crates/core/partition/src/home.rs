@@ -10,12 +10,13 @@ use std::mem::take;
 use kore_model::{AbortReason, FinalOutcome};
 
 use crate::evaluate::EvalError;
-use crate::intent::{Intent, WaitDie};
+use crate::intent::{Intent, IntentState, WaitDie};
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
-    Attempt, Decide, DecideResult, Duplicate, PartResults, Participants, Partition, TxnRecord,
+    Attempt, Decide, DecideResult, Duplicate, PartResults, Participants, Partition,
+    PartitionCommand, TxnRecord, Vote,
 };
 
 impl Partition {
@@ -69,14 +70,22 @@ impl Partition {
         let outcome = match evaluated {
             Ok((mut own, away)) => {
                 let offsets = self.apply_sub_batch(sub_batch, &own, out);
-                if participants.iter().any(|participant| participant.has_events) {
+                let (is_unfinished, offsets) = (offsets.is_none(), offsets.unwrap_or_default());
+                if is_unfinished || participants.iter().any(|participant| participant.has_events) {
                     let intent = match self.intents.take(attempt) {
                         // Take a new position, because a late abort could still name the
                         // reservation's.
                         Some(reserved) => Intent { position: self.next_position(), ..reserved },
                         None => self.enqueue(attempt, priority, sub_batch),
                     };
-                    self.hold_write_locks(attempt, intent, PartResults::default());
+                    if is_unfinished {
+                        // Completes publish the rest. Reads wait for this as for a participant's vote.
+                        let vote = Vote::Yes { position: intent.position, results: own.clone() };
+                        self.intents
+                            .put(attempt, Intent { state: IntentState::Voted(vote), ..intent });
+                    } else {
+                        self.hold_write_locks(attempt, intent, PartResults::default());
+                    }
                     own.merge(&offsets);
                     own.merge(&away);
                     let record =
@@ -115,13 +124,19 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         offsets: PartResults,
+        out: &mut Outputs,
     ) -> Option<DecideResult> {
+        self.records.get(&attempt).filter(|record| record.is_awaiting_offsets())?;
+        let intent = self.intents.take(attempt).expect("home's intent still holds its write locks");
+        if self.apply_intent(&intent, &intent.sub_batch.open(), out).is_none() {
+            let again = PartitionCommand::Complete { attempt, offsets };
+            return self.leave_unfinished(attempt, &intent, again, out);
+        }
         let record = self.records.get_mut(&attempt)?;
         let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
         let outcome = Ok(PartResults::receipt(&[results, &offsets]));
         let participants = take(&mut record.participants);
         self.records.remove(&attempt);
-        let intent = self.intents.take(attempt).expect("home's intent still holds its write locks");
         self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));
         Some(self.record_outcome(attempt, participants, outcome))
     }

@@ -239,9 +239,10 @@ impl Partition {
         &self,
         up_to: ApplyPosition,
     ) -> impl Iterator<Item = (Attempt, ApplyPosition)> {
-        // Home's own applied intent is released by a Complete, not by a Resolve.
+        // Home's own decided intent is released by a Complete, not by a Resolve.
         let is_completed_by_record = |attempt: &Attempt, intent: &Intent| {
-            attempt.home == self.id && matches!(intent.state, IntentState::Applied(_))
+            attempt.home == self.id
+                && matches!(intent.state, IntentState::Voted(_) | IntentState::Applied(_))
         };
         self.intents
             .all

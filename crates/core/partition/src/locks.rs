@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::part::ChangeRef;
-use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, Unordered};
+use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows, Unordered};
 
 /// The hash of the key, stream or request ID that is locked. A collision only causes a needless
 /// conflict.
@@ -150,8 +150,15 @@ impl Lock {
             BatchPart::NextOffsetIn(log, _) => (LockTarget::later_log(log), LockMode::Read),
             BatchPart::Write(key, change) => (LockTarget::row(key), LockMode::of(change)),
             BatchPart::CommitOffset(key, ..) => (LockTarget::row(key), LockMode::Replace),
-            BatchPart::Event(stream, ..) => (LockTarget::first_log(stream), LockMode::Add(0)),
-            BatchPart::EventIn(log, ..) => (LockTarget::later_log(log), LockMode::Add(0)),
+            BatchPart::Event(stream, ..)
+            | BatchPart::Publish(StagedRows {
+                log: EventLogId { stream, .. },
+                is_first_log: true,
+                ..
+            }) => (LockTarget::first_log(stream), LockMode::Add(0)),
+            BatchPart::EventIn(log, ..) | BatchPart::Publish(StagedRows { log, .. }) => {
+                (LockTarget::later_log(log), LockMode::Add(0))
+            }
         };
         Self { target, mode }
     }

@@ -7,7 +7,7 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ApplyPosition, Attempt, Duplicate, PartResults, SnapshotCommand};
+use crate::{ApplyPosition, Attempt, Duplicate, PartResults, PartitionCommand, SnapshotCommand};
 
 /// The outputs of one command.
 pub(crate) type Outputs = SmallVec<[ApplyOutput; 2]>;
@@ -24,6 +24,11 @@ pub enum ApplyOutput {
     Resolved { attempt: Attempt, ack: Option<Ack> },
     /// An event got its offset, and is to be appended to the event store.
     Published { log: EventLogId, offset: Offset, time: Timestamp, event: Event },
+    /// The events so far must not share a record batch with later ones. A small entry can publish
+    /// megabytes of staged rows, and a reader must be able to fetch any record batch whole.
+    RecordBatchEnded,
+    /// This Resolve or Complete published only some of a transaction, and is to be proposed again.
+    Unfinished(Box<PartitionCommand>),
     /// A dropped stream was freed, and its events are to be deleted.
     Unpublished { log: EventLogId },
     /// A Cut was applied. Every replica keeps the state as it is now.

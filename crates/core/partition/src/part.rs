@@ -12,6 +12,8 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::StagedRows;
+
 /// One condition, read, write, event or offset commit of a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]
@@ -33,6 +35,8 @@ pub enum BatchPart<'a> {
     NextOffsetIn(EventLogId, Offset),
     /// [`Self::Event`] for any other partition.
     EventIn(EventLogId, StreamPartition, EventRef<'a>),
+    /// Appends the events of a Kafka transaction's staged rows, and deletes those. Such parts come first.
+    Publish(StagedRows<'a>),
 }
 
 /// A row's table and key.
@@ -122,7 +126,7 @@ impl<'a> BatchPart<'a> {
     }
 
     pub fn is_event(&self) -> bool {
-        matches!(self, Self::Event(..) | Self::EventIn(..))
+        matches!(self, Self::Event(..) | Self::EventIn(..) | Self::Publish(_))
     }
 
     /// Whether it adds to a counter.
@@ -147,6 +151,7 @@ impl<'a> BatchPart<'a> {
             | Self::Write(key, _)
             | Self::CheckOwner(key, _)
             | Self::CommitOffset(key, ..) => Collection::Table(key.table),
+            Self::Publish(rows) => Collection::Stream(rows.log.stream),
             Self::NextOffset(stream, _) | Self::Event(stream, ..) => Collection::Stream(stream),
             Self::NextOffsetIn(log, _) | Self::EventIn(log, ..) => Collection::Stream(log.stream),
         }

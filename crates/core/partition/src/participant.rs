@@ -9,7 +9,8 @@ use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    Ack, ApplyPosition, Attempt, Decision, PartResults, Partition, Priority, SubBatch, Vote, rare,
+    Ack, ApplyPosition, Attempt, Decision, PartResults, Partition, PartitionCommand, Priority,
+    SubBatch, Vote, rare,
 };
 
 impl Partition {
@@ -130,7 +131,7 @@ impl Partition {
         let sub_batch = &intent.sub_batch.open();
         match decision {
             Decision::Abort => {
-                if matches!(intent.state, IntentState::Applied(_)) {
+                if self.has_begun_to_apply(&intent) {
                     // This happens only if home continued from a trusted disk that had lost
                     // entries. A participant cannot check whether it did.
                     rare!("a home had lost the record of a committed batch");
@@ -152,12 +153,16 @@ impl Partition {
                 self.resolve(attempt, position, decision, out)
             }
             Decision::AssignOffsets => {
-                let offsets = self.apply_intent(&intent, sub_batch, out);
+                let Some(offsets) = self.apply_intent(&intent, sub_batch, out) else {
+                    let again = PartitionCommand::Resolve { attempt, position, decision };
+                    return self.leave_unfinished(attempt, &intent, again, out);
+                };
                 self.hold_write_locks(attempt, intent.clone(), offsets.clone());
                 Some(Ack::OffsetsAssigned(offsets))
             }
             Decision::Commit(receipt) => {
-                self.apply_intent(&intent, sub_batch, out);
+                // No step is left, unless an old disk has lost some that home was told of.
+                while self.apply_intent(&intent, sub_batch, out).is_none() {}
                 self.finish_intent(attempt, sub_batch, receipt.map(Ok).as_ref());
                 Some(Ack::Resolved)
             }
@@ -176,19 +181,20 @@ impl Partition {
     }
 
     /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.
-    fn apply_intent(
+    /// Returns `None` if it has more staged rows to publish.
+    pub(crate) fn apply_intent(
         &mut self,
         Intent { state, position, .. }: &Intent,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
-    ) -> PartResults {
+    ) -> Option<PartResults> {
         match state {
             IntentState::Voted(Vote::Yes { results, .. }) => {
-                let offsets = self.apply_sub_batch(sub_batch, results, out);
+                let offsets = self.apply_sub_batch(sub_batch, results, out)?;
                 self.note_applied(*position, sub_batch);
-                offsets
+                Some(offsets)
             }
-            IntentState::Applied(offsets) => offsets.clone(),
+            IntentState::Applied(offsets) => Some(offsets.clone()),
             _ => panic!("a batch committed without our vote: {state:?}"),
         }
     }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use kore_model::transaction::TransactionTable;
 use kore_model::{CopyDate, PRODUCERS_ID, SkippedTime, TableId, Timestamp, Version, limits};
 use kore_time::legacy::Retime;
 use kore_time::{Confirm, DeletionDelays, LateRows, Leap, Starts, TimeBasis, TimeBounds};
@@ -76,7 +77,7 @@ impl Partition {
     /// producer's row is only there for retries, so it can be used until it has certainly expired.
     pub(crate) fn doubts_of(&self, table: TableId) -> Option<&TimeBasis> {
         let basis = &self.timeline.as_ref()?.basis;
-        (!basis.is_exact() && (table != PRODUCERS_ID || self.starts.is_none())).then_some(basis)
+        (!basis.is_exact() && (!is_of_producers(table) || self.starts.is_none())).then_some(basis)
     }
 
     /// Whether a row may have expired by `now` in a leap, and cannot yet be deleted. A stop in doubt
@@ -163,7 +164,7 @@ impl Partition {
         if (moves.set_ms, moves.irreplaceable_ms) != (0, 0) {
             for (&table, rows) in &mut self.tables {
                 rows.move_expiries(|version| match table {
-                    PRODUCERS_ID => moves.irreplaceable_ms,
+                    _ if is_of_producers(table) => moves.irreplaceable_ms,
                     _ => moves.of_row(version),
                 });
             }
@@ -235,7 +236,7 @@ impl Partition {
 
 /// The delays of this table's rows. A producer's row has none, because every leap moves it.
 fn delays_of(table: TableId, delays: &DeletionDelays) -> &DeletionDelays {
-    if table == PRODUCERS_ID { DeletionDelays::NONE } else { delays }
+    if is_of_producers(table) { DeletionDelays::NONE } else { delays }
 }
 
 /// Whether a row's TTL has certainly passed by `now`, so that it may be deleted.
@@ -246,6 +247,11 @@ pub(crate) fn has_ended(
     now: Timestamp,
 ) -> bool {
     row.expires.is_some_and(|expires| delays_of(table, delays).end_of(expires, row.version) <= now)
+}
+
+/// Whether the table has the rows of Kafka's producers or of their transactions. No stop ages those.
+fn is_of_producers(table: TableId) -> bool {
+    table == PRODUCERS_ID || TransactionTable::includes(table)
 }
 
 /// Whether a row has expired by `now`, or may have in a doubt.

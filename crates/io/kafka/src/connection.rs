@@ -148,10 +148,27 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
                 self.unknown_offset = unknown_offset;
                 api_versions(head)
             }
-            RequestBody::InitProducerId(it) => EncodedResponse::new(
-                head,
-                &broker.producer_ids.issue(broker.backend.id(), broker.backend.now(), it),
-            ),
+            RequestBody::InitProducerId(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.init_producer_id(head, it)).await)
+            }
+            RequestBody::AddPartitionsToTxn(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.add_partitions_to_txn(head, it)).await)
+            }
+            RequestBody::AddOffsetsToTxn(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.add_offsets_to_txn(head, it)).await)
+            }
+            RequestBody::TxnOffsetCommit(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.txn_offset_commit(head, it)).await)
+            }
+            RequestBody::EndTxn(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.end_txn(head, it)).await)
+            }
+            RequestBody::ListTransactions(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.list_transactions(it)).await)
+            }
+            RequestBody::DescribeTransactions(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.describe_transactions(it)).await)
+            }
             RequestBody::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
             RequestBody::ListOffsets(it) => {
                 EncodedResponse::new(head, &broker.list_offsets(it).await)
@@ -249,7 +266,19 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         let wants_response = it.acks != 0;
         let asked = it.topic_data.iter().map(partitions_of!(partition_data, index));
         let map = self.broker.map_with_topics(asked).await;
-        let response = self.broker.produce(&map, it, &mut self.produce_order, self.unknown_offset);
+        let transaction = match it.transactional_id {
+            Some(_) => Box::pin(self.broker.transaction_of(&map, &head, &it, self.unknown_offset))
+                .await
+                .map(Some),
+            None => Ok(None),
+        };
+        let response = self.broker.produce(
+            &map,
+            it,
+            transaction,
+            &mut self.produce_order,
+            self.unknown_offset,
+        );
         self.producing.push_back(tokio::spawn(async move {
             let response = response.await;
             let mut results =
@@ -294,6 +323,9 @@ fn is_harmful_if_late(body: &RequestBody) -> bool {
     matches!(
         body,
         OffsetCommit(_)
+            | TxnOffsetCommit(_)
+            | EndTxn(_)
+            | InitProducerId(_)
             | OffsetDelete(_)
             | DeleteGroups(_)
             | DeleteTopics(_)

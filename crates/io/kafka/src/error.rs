@@ -49,13 +49,6 @@ impl KafkaError {
         Self { code, why: Some(why.to_string()) }
     }
 
-    /// The error for any use of transactions. Its code is the only one on which every client gives
-    /// up at once.
-    pub fn no_transactions() -> Self {
-        let why = "Kore has no Kafka transactions; a native batch is atomic";
-        Self::new(Code::TransactionalIdAuthorizationFailed, why)
-    }
-
     /// Translates a native response that is not the expected success.
     pub fn from_response(response: Response) -> Self {
         match response {

@@ -8,6 +8,7 @@
 //! socket ─ frame ─ request ─┬─ produce ──────── batches
 //!                           ├─ fetch, offsets ─ pages of events
 //!                           ├─ metadata, topics ─ the cluster map
+//!                           ├─ transactions ─── staged rows, and one batch
 //!                           └─ groups ───────── the coordinator
 //! ```
 //!
@@ -19,6 +20,7 @@ mod configs;
 mod connection;
 mod delete_records;
 mod error;
+mod features;
 mod fetch;
 mod frame;
 mod groups;
@@ -34,6 +36,7 @@ mod sasl;
 mod session_budget;
 mod topic_partition;
 mod topics;
+mod transactions;
 
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};

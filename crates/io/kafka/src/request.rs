@@ -16,6 +16,7 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use kafka_protocol::protocol::{Decodable, StrBytes};
 
 use crate::error::CloseReason;
+use crate::features::with_features;
 use crate::produce::UnknownOffset;
 
 /// This is enough to fetch 16,000 partitions at once.
@@ -72,6 +73,12 @@ served! {
     // Versions before 3 do not decode. But librdkafka compresses only if they are offered.
     Produce(ProduceRequest) 0..=12,
     InitProducerId(InitProducerIdRequest) 0..=5,
+    AddPartitionsToTxn(AddPartitionsToTxnRequest) 0..=3,
+    AddOffsetsToTxn(AddOffsetsToTxnRequest) 0..=4,
+    TxnOffsetCommit(TxnOffsetCommitRequest) 0..=5,
+    EndTxn(EndTxnRequest) 0..=5,
+    ListTransactions(ListTransactionsRequest) 0..=1,
+    DescribeTransactions(DescribeTransactionsRequest) 0..=0,
     Fetch(FetchRequest) 4..=13,
     ListOffsets(ListOffsetsRequest) 1..=7,
     Metadata(MetadataRequest) 0..=12,
@@ -146,7 +153,7 @@ pub fn api_versions() -> ApiVersionsResponse {
             .with_min_version(*versions.start())
             .with_max_version(*versions.end())
     };
-    ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(offer).collect())
+    with_features(ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(offer).collect()))
 }
 
 /// A frame that appears to end where the limit on its structure is reached.

@@ -128,6 +128,7 @@ impl From<Call> for pb::Call {
             Request::Inspect(id) => call::Request::Inspect(id.into()),
             Request::Cancel(id) => call::Request::Cancel(id.into()),
             Request::Scan(scan) => call::Request::Scan((*scan).into()),
+            Request::Transaction(step) => call::Request::TransactionStep(scan::encode_step(&step)),
             Request::Snapshot(step) => call::Request::SnapshotStep(scan::encode_step(&step)),
         };
         Self { correlation_id, options: Some(options.into()), request: Some(request) }
@@ -152,6 +153,7 @@ impl TryFrom<pb::Call> for Call {
             call::Request::Inspect(id) => Request::Inspect(id.try_into()?),
             call::Request::Cancel(id) => Request::Cancel(id.try_into()?),
             call::Request::Scan(scan) => Request::Scan(Box::new(scan.try_into()?)),
+            call::Request::TransactionStep(step) => crate::transaction::decode(&step)?.into(),
             call::Request::SnapshotStep(step) => Request::Snapshot(scan::decode_step(&step)?),
         };
         Ok(Self { correlation_id, options: options.into(), request })

@@ -37,6 +37,7 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
         Request::Inspect(id) => call.message(8, |it| it.id(id)),
         Request::Cancel(id) => call.message(9, |it| it.id(id)),
         Request::Scan(scan) => call.bytes(10, &pb::Scan::from(*scan.clone()).encode_to_vec()),
+        Request::Transaction(step) => call.bytes(16, &crate::scan::encode_step(step)),
         Request::Snapshot(step) => call.bytes(15, &crate::scan::encode_step(step)),
     };
 }

@@ -27,6 +27,7 @@ mod recovery;
 mod scan;
 pub mod status;
 mod stream;
+mod transaction;
 mod user;
 
 /// The generated messages, client and server.

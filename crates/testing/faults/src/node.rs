@@ -75,7 +75,9 @@ impl Node {
                 pb::call::Request::Cancel(id) => {
                     grpc.cancel(pb::CancelRequest { id: Some(id), options }).await
                 }
-                pb::call::Request::SnapshotStep(_) => return None,
+                pb::call::Request::SnapshotStep(_) | pb::call::Request::TransactionStep(_) => {
+                    return None;
+                }
                 pb::call::Request::Scan(scan) => {
                     grpc.scan(pb::ScanRequest { scan: Some(scan), options }).await
                 }

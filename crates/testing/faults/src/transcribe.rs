@@ -16,7 +16,11 @@ pub fn request(request: &Request, catalog: &Catalog) -> record::Request {
         Request::Batch(sent) => record::Request::Batch(batch(sent, catalog).into()),
         Request::Get(wanted) => record::Request::Get(key(wanted)),
         Request::EndOffset { stream, partition } => record::Request::End(log(stream, *partition)),
-        Request::Inspect(_) | Request::Cancel(_) | Request::Scan(_) | Request::Snapshot(_) => {
+        Request::Inspect(_)
+        | Request::Cancel(_)
+        | Request::Scan(_)
+        | Request::Snapshot(_)
+        | Request::Transaction(_) => {
             unreachable!("the history has no such calls")
         }
     }

@@ -35,6 +35,7 @@ impl Format {
             tracer.trace::<kore_node::EncodedTypes>();
             tracer.trace::<kore_partition::EncodedTypes>();
             tracer.trace::<kore_groups::EncodedTypes>();
+            tracer.trace::<kore_transactions::EncodedTypes>();
             tracer.trace::<frozen::MetadataProposal>();
             tracer.lines.extend(tagged::lines::<MetadataProposal>());
             tracer.lines.extend(samples::entries());

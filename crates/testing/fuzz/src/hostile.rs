@@ -7,11 +7,16 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
+use kore_model::transaction::{
+    Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionRequest,
+    TransactionTable, staged_row,
+};
 use kore_model::{
     Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, LogEnd,
     LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId,
     RaftGroupId, Request, RequestId, Retention, Scan, ScanDetail, ScanView, SnapshotId,
-    SnapshotRequest, SnapshotStep, StreamPartition, Term, Timestamp, Version, Write, limits,
+    SnapshotRequest, SnapshotStep, StreamId, StreamPartition, Term, Timestamp, Version, Write,
+    limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
@@ -23,7 +28,7 @@ pub struct Hostile<'a>(pub Unstructured<'a>);
 
 impl Hostile<'_> {
     pub fn request(&mut self, now: Timestamp) -> Result<Request> {
-        Ok(match self.choice(12)? {
+        Ok(match self.choice(13)? {
             0 => Request::Get(self.key()?),
             1 => Request::EndOffset {
                 stream: self.name(STREAM)?,
@@ -33,6 +38,7 @@ impl Hostile<'_> {
             9 => Request::Cancel(self.id(now)?),
             10 => Request::Scan(self.scan()?.into()),
             11 => Request::Snapshot(self.snapshot_step()?.into()),
+            12 => self.transaction_step(now)?.into(),
             _ => Request::Batch(self.batch(now)?),
         })
     }
@@ -118,6 +124,49 @@ impl Hostile<'_> {
             _ => SnapshotStep::Renew(self.name(TABLE)?),
         };
         Ok(SnapshotRequest { group: RaftGroupId(self.partition()?), id: SnapshotId(0), step })
+    }
+
+    fn transaction_step(&mut self, now: Timestamp) -> Result<TransactionRequest> {
+        let partition = PartitionId(self.partition()?);
+        Ok(match self.choice(8)? {
+            0 => TransactionRequest::Get(self.transaction_part()?.0),
+            1 => TransactionRequest::TermEpoch(self.anything()?),
+            2 => TransactionRequest::List { partition, cursor: self.anything()? },
+            _ => TransactionRequest::Batch(TransactionBatch {
+                parts: (0..self.choice(5)?)
+                    .map(|_| self.transaction_part())
+                    .collect::<Result<_>>()?,
+                id: self.maybe(Self::number)?.map(|it| GeneratedId::new(now, PartitionId(0), it)),
+                is_cleanup: self.0.arbitrary()?,
+            }),
+        })
+    }
+
+    fn transaction_part(&mut self) -> Result<(TransactionKey, TransactionPart)> {
+        let ttl = self.maybe(Self::span)?;
+        let rows = TransactionKey::of_id(TransactionTable::Staged, &self.choice(4)?.to_string());
+        let row = TransactionKey {
+            bytes: staged_row(&[], self.choice(3)?.into()).into(),
+            ..rows.clone()
+        };
+        Ok(match self.choice(6)? {
+            0 => (row, TransactionPart::Expect(Expect::Present)),
+            1 => (row, TransactionPart::Delete),
+            2 => (row, TransactionPart::Put { value: self.anything()?, ttl }),
+            3 => {
+                let value = kore_partition::encode_staged(&[self.append()?.event]);
+                (row, TransactionPart::Put { value, ttl })
+            }
+            _ => {
+                let publication = Publication {
+                    stream: self.name(STREAM)?,
+                    stream_id: StreamId(self.choice(4)?.into()),
+                    partition: StreamPartition(self.partition()?),
+                    rows: self.number()? as u32,
+                };
+                (rows, TransactionPart::Publish(publication))
+            }
+        })
     }
 
     fn progress(&mut self) -> Result<OffsetCommit> {

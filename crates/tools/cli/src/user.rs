@@ -21,8 +21,9 @@ Examples:
   kore user create ledger --grant 'read:stream:pay*' --grant read,write:group:ledger
   kore user create ops --grant admin:cluster
 
-A grant is RIGHTS:KIND:NAME. The rights are read, write and admin. The kinds are table, stream and
-group, and `cluster`, which has no name. A name that ends in `*` is a prefix.")]
+A grant is RIGHTS:KIND:NAME. The rights are read, write and admin. The kinds are table, stream,
+group, transaction (a Kafka transactional ID) and `cluster`, which has no name. A name that ends in
+`*` is a prefix.")]
     Create {
         name: Name,
         #[arg(long = "grant", value_name = "GRANT", value_parser = grants)]

@@ -43,6 +43,12 @@ pub enum GroupRequest {
     Describe,
     /// Deletes the group and its committed offsets, unless it has members.
     Delete,
+    /// Checks that a Kafka member may commit offsets, which a transaction will do later. The group
+    /// then knows of these partitions, and counts as used.
+    PrepareOffsets {
+        identity: Option<MemberIdentity>,
+        partitions: Vec<StreamPartitionRef>,
+    },
 }
 
 /// One partition of one stream, like Kafka's `TopicPartition`.

@@ -94,6 +94,9 @@ pub(super) fn apply(
     }
     let (mut earlier, mut change_bytes) = (effects.len(), 0);
     Ok(partition.apply(entry.term(), &entry.payload, |output, partition| {
+        if matches!(output, ApplyOutput::RecordBatchEnded) {
+            earlier = effects.len();
+        }
         if let ApplyOutput::Published { log, event, .. } = &output
             && log.stream.changed_table().is_some()
         {

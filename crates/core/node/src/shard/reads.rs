@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, LogIndex, NotAttempted, Response, UnknownOutcome};
-use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, rare};
+use kore_model::{Instant, LogIndex, NotAttempted, Offset, Response, UnknownOutcome};
+use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, epoch, rare};
 
 use super::leader_state::BUSY;
 use super::scans::{PendingScan, SCANS_MAX};
@@ -152,6 +152,9 @@ impl ReadQueue {
                 ReadQuery::StartOffset(log) => {
                     let start = partition.start_offset(*log).unwrap_or_default();
                     LocalRead::Found(Response::Offset(start))
+                }
+                ReadQuery::TermEpoch => {
+                    LocalRead::Found(Response::Offset(Offset(epoch(partition.term()))))
                 }
                 ReadQuery::Outcome(id) => partition.outcome(*id, *began).map(inspection),
                 ReadQuery::Scan(..) => unreachable!("scans have a queue of their own"),

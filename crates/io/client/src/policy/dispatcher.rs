@@ -675,6 +675,6 @@ fn check(request: &Request) -> Result<(), Invalid> {
         Request::Inspect(id) => limits::check_id_name(id),
         Request::Cancel(id) => limits::check_id(id),
         Request::Scan(scan) => limits::check_scan(scan),
-        Request::Snapshot(_) => Ok(()),
+        Request::Snapshot(_) | Request::Transaction(_) => Ok(()),
     }
 }

@@ -14,6 +14,7 @@ use kafka_protocol::protocol::StrBytes;
 use kore_model::group::{GroupError, MemberIdentity, StreamPartitionRef};
 use kore_model::{Generation, Invalid, Name, NotAttempted, StreamPartition, limits};
 
+pub use self::offsets::checked_offset;
 use crate::error::KafkaError;
 use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, metadata};
@@ -36,10 +37,10 @@ impl<H: BrokerBackend> Broker<H> {
         let partition = |key: &StrBytes| map.catalog.partition_of_group(key);
         let leaders = self.leaders(&map, keys.iter().map(partition).collect()).await;
         let find = |key: &StrBytes| match request.key_type {
-            GROUP_KEY => (leaders.get(&partition(key)))
+            // A transactional ID's row is placed by its name, like a group.
+            GROUP_KEY | TRANSACTION_KEY => (leaders.get(&partition(key)))
                 .and_then(|node| metadata::broker(*node, &map.members[node]))
                 .ok_or(Code::CoordinatorNotAvailable.into()),
-            TRANSACTION_KEY => Err(KafkaError::no_transactions()),
             _ => Err(Code::InvalidRequest.into()),
         };
         let mut coordinators = keys.into_iter().map(|key| {
@@ -80,7 +81,7 @@ fn partition_refs(
     partitions.into_iter().map_while(partition_ref)
 }
 
-fn member_identity(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
+pub fn member_identity(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
     let generation = Generation(generation as u32);
     MemberIdentity { member: name(member), instance: instance.map(name), generation }
 }
@@ -93,7 +94,7 @@ fn error(reason: GroupError) -> KafkaError {
     KafkaError::new(code(&reason), reason)
 }
 
-fn code(error: &GroupError) -> Code {
+pub fn code(error: &GroupError) -> Code {
     match error {
         GroupError::NotAttempted(NotAttempted::NotLeader { .. }) => Code::NotCoordinator,
         GroupError::NotAttempted(NotAttempted::Invalid(invalid)) => match invalid {

@@ -74,14 +74,27 @@ impl<H: BrokerBackend> Broker<H> {
         if head.version < MANY_GROUPS_SINCE {
             let asked =
                 request.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
-            return self.fetch_offsets(head, &request.group_id, asked.map(Vec::from_iter)).await;
+            return self
+                .fetch_offsets(
+                    head,
+                    &request.group_id,
+                    asked.map(Vec::from_iter),
+                    request.require_stable,
+                )
+                .await;
         }
         let mut response = OffsetFetchResponse::default();
         for group in request.groups.into_iter().unique_by(|it| it.group_id.clone()).collect_vec() {
             let asked =
                 group.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
-            let fetched =
-                self.fetch_offsets(head, &group.group_id, asked.map(Vec::from_iter)).await;
+            let fetched = self
+                .fetch_offsets(
+                    head,
+                    &group.group_id,
+                    asked.map(Vec::from_iter),
+                    request.require_stable,
+                )
+                .await;
             response.groups.push(as_one_of_many(fetched).with_group_id(group.group_id));
         }
         response
@@ -93,11 +106,16 @@ impl<H: BrokerBackend> Broker<H> {
         head: &RequestHead,
         group: &str,
         asked: Option<Vec<(TopicName, Vec<i32>)>>,
+        requires_stable: bool,
     ) -> OffsetFetchResponse {
         let asked = asked.map(|topics| {
             let all = topics.into_iter().flat_map(|(name, all)| partition_refs(&name, all));
             all.sorted().dedup().collect_vec()
         });
+        let unstable = match requires_stable {
+            true => Box::pin(self.unstable_offsets(group, asked.as_deref())).await,
+            false => Some(BTreeSet::new()),
+        };
         let result = self
             .backend
             .call_coordinator(name(group), GroupRequest::FetchOffsets(asked.clone()))
@@ -116,6 +134,11 @@ impl<H: BrokerBackend> Broker<H> {
         }
         let partition =
             |(partition_ref, committed): (StreamPartitionRef, Option<CommittedOffset>)| {
+                let is_unstable = unstable.as_ref().is_none_or(|it| it.contains(&partition_ref));
+                let (committed, error) = match error == 0 && is_unstable {
+                    true => (None, Code::UnstableOffsetCommit.code()),
+                    false => (committed, error),
+                };
                 OffsetFetchResponsePartition::default()
                     .with_partition_index(partition_ref.partition.0 as i32)
                     .with_committed_offset(committed.as_ref().map_or(-1, |it| it.offset.0 as i64))
@@ -171,6 +194,7 @@ fn as_one_of_many(fetched: OffsetFetchResponse) -> OffsetFetchResponseGroup {
         partition
             .with_partition_index(it.partition_index)
             .with_committed_offset(it.committed_offset)
+            .with_error_code(it.error_code)
     };
     let topic = |it: OffsetFetchResponseTopic| {
         let topic = OffsetFetchResponseTopics::default().with_name(it.name);
@@ -185,11 +209,21 @@ fn committed_offset(
     topic: &str,
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(StreamPartitionRef, CommittedOffset), Code> {
+    let metadata = asked.committed_metadata.as_deref();
+    checked_offset(map, topic, asked.partition_index, asked.committed_offset, metadata)
+}
+
+pub fn checked_offset(
+    map: &ClusterMap,
+    topic: &str,
+    partition: i32,
+    offset: i64,
+    metadata: Option<&str>,
+) -> Result<(StreamPartitionRef, CommittedOffset), Code> {
     let TopicPartition { name: stream, partition, .. } =
-        TopicPartition::find(map, topic, asked.partition_index)?;
+        TopicPartition::find(map, topic, partition)?;
     // Kafka keeps a negative offset like any other. See `CommittedOffset::committed_offset`.
-    let offset = asked.committed_offset as u64;
-    let metadata = asked.committed_metadata.as_deref().unwrap_or_default();
+    let (offset, metadata) = (offset as u64, metadata.unwrap_or_default());
     if metadata.len() > OFFSET_METADATA_BYTES {
         return Err(Code::OffsetMetadataTooLarge);
     }

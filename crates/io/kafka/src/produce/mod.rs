@@ -7,6 +7,7 @@
 //! - An idempotent producer's record batch waits only until the one before it has been submitted,
 //!   so several share a sync. It is then *pipelined*: its condition on the producer's row lets it
 //!   commit only after that one. If it fails, it waits for that one's result and runs again.
+//! - A transaction's record batch is only staged, and is not pipelined.
 
 mod compression;
 mod placement;
@@ -14,6 +15,7 @@ mod produced_batch;
 mod producer_id;
 mod resumption;
 mod sequence;
+mod transactional;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -37,6 +39,7 @@ pub use self::produced_batch::ProducedBatch;
 pub use self::producer_id::ProducerIdIssuer;
 pub use self::sequence::RoutingKeys;
 use self::sequence::{PriorSequence, RETRY_UNCHANGED};
+use self::transactional::TransactionalProduce;
 use crate::error::KafkaError;
 use crate::request::millis;
 use crate::topic_partition::Topic;
@@ -54,11 +57,14 @@ const YIELD_AFTER_BYTES: usize = 1 << 20;
 /// Kafka's is -1. But librdkafka and Sarama add each record's index to it, and would report the second
 /// record at offset 0. So by default it is so low that no record reaches 0.
 #[derive(Clone, Copy, Debug)]
-pub struct UnknownOffset(i64);
+pub struct UnknownOffset {
+    base: i64,
+    is_java: bool,
+}
 
 impl Default for UnknownOffset {
     fn default() -> Self {
-        Self(-(limits::SINGLE_PARTITION_EVENTS as i64))
+        Self { base: -(limits::SINGLE_PARTITION_EVENTS as i64), is_java: false }
     }
 }
 
@@ -66,7 +72,8 @@ impl UnknownOffset {
     /// The Java client and franz-go give -1 to every record, and take no other number for unknown.
     pub(crate) fn of(client_software: &str) -> Self {
         match client_software {
-            "apache-kafka-java" | "kgo" => Self(-1),
+            "apache-kafka-java" => Self { base: -1, is_java: true },
+            "kgo" => Self { base: -1, is_java: false },
             _ => Self::default(),
         }
     }
@@ -85,6 +92,7 @@ pub struct ProduceOrder {
 /// A record batch's place in its connection's order.
 struct ProduceTicket {
     topic_partition: TopicPartition,
+    transaction: Option<Arc<TransactionalProduce>>,
     previous: Option<Predecessor>,
     submitted: Submitted,
     finished: oneshot::Sender<PriorSequence>,
@@ -104,6 +112,7 @@ type Submitted = Option<oneshot::Sender<PriorSequence>>;
 /// One try at committing a record batch.
 struct AppendAttempt<'a> {
     topic_partition: &'a TopicPartition,
+    transaction: Option<&'a TransactionalProduce>,
     unpacking: &'a Mutex<()>,
     submitted: Submitted,
     /// Whether the record batch before it has yet to finish.
@@ -112,14 +121,18 @@ struct AppendAttempt<'a> {
 }
 
 impl ProduceOrder {
-    fn issue_ticket(&mut self, topic_partition: TopicPartition) -> ProduceTicket {
+    fn issue_ticket(
+        &mut self,
+        topic_partition: TopicPartition,
+        transaction: Option<Arc<TransactionalProduce>>,
+    ) -> ProduceTicket {
         let (submitted, finished) = (oneshot::channel(), oneshot::channel());
         let own = Predecessor { submitted: submitted.1, finished: finished.1 };
         let previous =
             self.last_tickets.insert((topic_partition.stream, topic_partition.partition), own);
         let (submitted, finished, unpacking) =
             (Some(submitted.0), finished.0, self.unpacking.clone());
-        ProduceTicket { topic_partition, previous, submitted, finished, unpacking }
+        ProduceTicket { topic_partition, transaction, previous, submitted, finished, unpacking }
     }
 }
 
@@ -129,14 +142,15 @@ impl<H: BrokerBackend> Broker<H> {
         self: &Arc<Self>,
         map: &ClusterMap,
         request: ProduceRequest,
+        transaction: Result<Option<Arc<TransactionalProduce>>, KafkaError>,
         produce_order: &mut ProduceOrder,
         unknown: UnknownOffset,
     ) -> impl Future<Output = ProduceResponse> + use<H> {
-        let ProduceRequest { transactional_id, acks, timeout_ms, topic_data, .. } = request;
+        let ProduceRequest { acks, timeout_ms, topic_data, .. } = request;
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
         let mut issue_ticket = |topic: Result<&str, Code>, partition| match acks {
-            _ if transactional_id.is_some() => Err(KafkaError::no_transactions()),
-            -1..=1 => Ok(produce_order.issue_ticket(TopicPartition::find(map, topic?, partition)?)),
+            -1..=1 => Ok(produce_order
+                .issue_ticket(TopicPartition::find(map, topic?, partition)?, transaction.clone()?)),
             _ => Err(Code::InvalidRequiredAcks.into()),
         };
         let topics = topic_data.into_iter().map(|topic| {
@@ -177,8 +191,7 @@ impl<H: BrokerBackend> Broker<H> {
         };
         let (code, why) = KafkaError::code_and_message(&appended);
         let offset = match appended {
-            Ok(Some(offset)) => offset.0 as i64,
-            Ok(None) => unknown.0,
+            Ok(offset) => offset.unwrap_or(unknown.base),
             Err(_) => -1,
         };
         PartitionProduceResponse::default()
@@ -194,11 +207,24 @@ impl<H: BrokerBackend> Broker<H> {
         ticket: ProduceTicket,
         bytes: Bytes,
         timeout: Duration,
-    ) -> Result<Option<Offset>, KafkaError> {
-        let ProduceTicket { topic_partition, previous, submitted, finished, unpacking } = ticket;
+    ) -> Result<Option<i64>, KafkaError> {
+        let ProduceTicket {
+            topic_partition,
+            transaction,
+            previous,
+            submitted,
+            finished,
+            unpacking,
+        } = ticket;
         let (topic_partition, unpacking) = (&topic_partition, &*unpacking);
-        let mut attempt =
-            AppendAttempt { topic_partition, unpacking, submitted, is_pipelined: true, timeout };
+        let mut attempt = AppendAttempt {
+            topic_partition,
+            transaction: transaction.as_deref(),
+            unpacking,
+            submitted,
+            is_pipelined: true,
+            timeout,
+        };
         let mut prior = PriorSequence::Unknown;
         if let Some(previous) = previous {
             let mut pipelined = None;
@@ -225,7 +251,7 @@ impl<H: BrokerBackend> Broker<H> {
         appended
     }
 
-    /// Commits one record batch. Returns the offset of its first event, or `None` for a retry whose
+    /// Commits one record batch. Returns the base offset to report, or `None` for a retry whose
     /// offset is no longer known. `prior` holds the result of the previous record batch, and is
     /// updated for the next.
     async fn append(
@@ -233,7 +259,7 @@ impl<H: BrokerBackend> Broker<H> {
         attempt: &mut AppendAttempt<'_>,
         bytes: Bytes,
         prior: &mut PriorSequence,
-    ) -> Result<Option<Offset>, KafkaError> {
+    ) -> Result<Option<i64>, KafkaError> {
         let AppendAttempt { topic_partition, unpacking, timeout, .. } = *attempt;
         let map = self.backend.map();
         let topic = Topic::named(&map, &topic_partition.name)?;
@@ -264,14 +290,18 @@ impl<H: BrokerBackend> Broker<H> {
         let (stream, partition) = (&topic_partition.name, Some(topic_partition.partition));
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
+        if attempt.transaction.is_some() || produced.is_transactional {
+            return Box::pin(self.stage(attempt, &produced, batch)).await.map(Some);
+        }
         let Some(sequence) = produced.sequence else {
             self.check_new_records(topic_partition, &batch).await?;
-            return first_offset(self.backend.call(Request::Batch(batch), timeout).await).map(Some);
+            return first_offset(self.backend.call(Request::Batch(batch), timeout).await)
+                .map(|it| Some(it.0 as i64));
         };
         let (committed, first) =
             self.commit_in_sequence(attempt, sequence, batch, previous).await?;
         *prior = committed;
-        Ok(first)
+        Ok(first.map(|it| it.0 as i64))
     }
 
     /// Checks records against their topic's settings. It is not for a retry of records that are stored.

@@ -15,8 +15,8 @@ const FORMAT_AT: usize = 16;
 const LENGTH_ENDS: usize = 12;
 const CHECKSUM_ENDS: usize = 21;
 const COMPRESSION_BITS: u16 = 0b111;
-/// These attribute bits mark a transactional record batch, or a control batch.
-const TRANSACTION_BITS: u16 = 0b11_0000;
+const TRANSACTIONAL_BIT: u16 = 0b1_0000;
+const CONTROL_BIT: u16 = 0b10_0000;
 /// The limit on the uncompressed records: the largest Kore batch, and room for the records'
 /// framing.
 const UNPACKED_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
@@ -29,6 +29,7 @@ const HEADER_BYTES: usize = 128;
 pub struct ProducedBatch {
     /// This is `None` unless the producer is idempotent.
     pub(super) sequence: Option<ProducerSequence>,
+    pub(super) is_transactional: bool,
     count: u32,
     time: Timestamp,
     compression: Compression,
@@ -55,8 +56,8 @@ impl ProducedBatch {
             return Err(invalid("a partition takes one whole record batch at a time"));
         } else if checksum != crc_fast::crc32_iscsi(&bytes[CHECKSUM_ENDS..]) {
             return Err(KafkaError::new(Code::CorruptMessage, "the checksum does not match"));
-        } else if attributes & TRANSACTION_BITS != 0 {
-            return Err(KafkaError::no_transactions());
+        } else if attributes & CONTROL_BIT != 0 {
+            return Err(invalid("a client may not send a control batch"));
         } else if count.checked_sub(1) != Some(last_delta) {
             return Err(invalid("its count of records is wrong"));
         } else if producer >= 0 && (epoch < 0 || first < 0) {
@@ -74,6 +75,7 @@ impl ProducedBatch {
                 first: first as u32,
                 count,
             }),
+            is_transactional: attributes & TRANSACTIONAL_BIT != 0,
             count,
             time,
             compression: Compression::from_id(attributes & COMPRESSION_BITS)?,

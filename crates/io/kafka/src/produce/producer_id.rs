@@ -7,16 +7,13 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use kore_model::{NodeId, Timestamp};
-
-use crate::error::KafkaError;
 
 const SECONDS: u64 = 1 << 31;
 const NODES: u32 = 1 << 12;
 const SERIALS: u32 = 1 << 20;
 
-/// Answers InitProducerId. Its counter starts at random, in case a node restarts with its clock set
+/// Issues producer IDs. Its counter starts at random, in case a node restarts with its clock set
 /// back.
 pub struct ProducerIdIssuer(AtomicU32);
 
@@ -25,18 +22,9 @@ impl ProducerIdIssuer {
         Self(rand::random::<u32>().into())
     }
 
-    pub fn issue(
-        &self,
-        node: NodeId,
-        now: Timestamp,
-        request: InitProducerIdRequest,
-    ) -> InitProducerIdResponse {
-        let response = InitProducerIdResponse::default();
-        if request.transactional_id.is_some() {
-            return response.with_error_code(KafkaError::no_transactions().code.code());
-        }
+    pub fn issue(&self, node: NodeId, now: Timestamp) -> i64 {
         let serial = node.0 % NODES * SERIALS + self.0.fetch_add(1, Relaxed) % SERIALS;
-        response.with_producer_id(((second(now) << 32 | u64::from(serial)) as i64).into())
+        (second(now) << 32 | u64::from(serial)) as i64
     }
 }
 

@@ -454,7 +454,7 @@ fn request_id(
 }
 
 /// Hashes everything in the events except their timestamps.
-fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
+pub(super) fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
     let mut hasher = Xxh3Default::new();
     let mut add = |field: Option<&[u8]>| {
         hasher.update(&field.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());

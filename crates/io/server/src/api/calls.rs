@@ -13,8 +13,8 @@ use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult, GroupSubscription};
 use kore_model::start_offsets;
 use kore_model::{
-    Batch, EventLogId, GeneratedId, Invalid, NotAttempted, Request, RequestId, Response,
-    UnknownOutcome, limits,
+    Batch, EventLogId, GeneratedId, Invalid, NotAttempted, PartitionId, Request, RequestId,
+    Response, UnknownOutcome, limits,
 };
 use kore_node::Job;
 use kore_wire::{
@@ -114,11 +114,7 @@ impl Api {
                 .forwarder
                 .look_up(look_up_timeout(), direct, |map| map.catalog.home(batch))
                 .await?;
-            *generated_id = Some(RequestId::Generated(GeneratedId::new(
-                self.node.view.id_time().unwrap_or_else(|| self.node.view.now()),
-                home,
-                rand::random(),
-            )));
+            *generated_id = Some(RequestId::Generated(self.generate_id(home)));
             batch.id.clone_from(generated_id);
         }
         let given_id = owner.make_id_private(request);
@@ -168,6 +164,11 @@ impl Api {
                 response
             }
         })
+    }
+
+    pub(super) fn generate_id(&self, home: PartitionId) -> GeneratedId {
+        let time = self.node.view.id_time().unwrap_or_else(|| self.node.view.now());
+        GeneratedId::new(time, home, rand::random())
     }
 
     /// Handles a request that the map makes invalid. A batch may have committed under an earlier map,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
+use kore_model::transaction::TransactionRequest;
 use kore_model::{
     Batch, Invalid, KeyClaim, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response,
     StreamId, Timestamp,
@@ -33,8 +34,15 @@ pub struct KafkaBackend(pub Arc<Api>, pub Principal);
 impl KafkaBackend {
     /// Runs a request that has been authorized.
     async fn run(&self, mut request: Request, timeout: Duration) -> Response {
+        if let Request::Transaction(step) = &mut request
+            && let Ok(home) = self.map().catalog.route_transaction(step)
+            && let TransactionRequest::Batch(batch) = &mut **step
+        {
+            batch.id = Some(self.0.generate_id(home));
+        }
         let size = match &request {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
+            Request::Transaction(step) => step.value_bytes(),
             _ => 0,
         };
         let options = CallOptions {

@@ -40,6 +40,14 @@ impl OffsetAllowance {
                 .iter()
                 .map(|(at, offset)| row(&at.stream, Some(at.partition), 1, offset.metadata.len()))
                 .collect(),
+            GroupRequest::PrepareOffsets { partitions, .. } => {
+                let group = row(&Name::default(), None, 1, 0);
+                partitions
+                    .iter()
+                    .map(|at| row(&at.stream, Some(at.partition), 1, 0))
+                    .chain([group])
+                    .collect()
+            }
             // A native member commits in its own batches, so its rows are counted as it joins.
             GroupRequest::Heartbeat(beat) if beat.known_generation == Default::default() => {
                 let stream = &beat.subscription.stream;

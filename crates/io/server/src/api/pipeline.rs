@@ -208,7 +208,7 @@ impl Api {
 fn is_plain_read(request: &Request) -> bool {
     match request {
         Request::Batch(batch) => batch.id.is_none() && batch.is_read_only(),
-        Request::Cancel(_) | Request::Snapshot(_) => false,
+        Request::Cancel(_) | Request::Snapshot(_) | Request::Transaction(_) => false,
         Request::Get(_) | Request::EndOffset { .. } | Request::Inspect(_) | Request::Scan(_) => {
             true
         }

@@ -137,6 +137,7 @@ fn keys_of(request: &Request) -> Vec<SampledKey> {
         | Request::Inspect(_)
         | Request::Cancel(_)
         | Request::Scan(_)
+        | Request::Transaction(_)
         | Request::Snapshot(_) => {
             return Vec::new();
         }

@@ -182,7 +182,7 @@ impl Authorizer {
             CommitOffsets { offsets, .. } => {
                 (Right::Write, offsets.iter().map(|(it, _)| &it.stream).collect())
             }
-            DeleteOffsets(partitions) => {
+            DeleteOffsets(partitions) | PrepareOffsets { partitions, .. } => {
                 (Right::Write, partitions.iter().map(|it| &it.stream).collect())
             }
             FetchOffsets(_) | Describe => (Right::Read, Vec::new()),

@@ -28,7 +28,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 /// Each pair of versions is an old one and a new one, of which `age` chooses.
-fn conversations(age: usize) -> [Vec<u8>; 3] {
+fn conversations(age: usize) -> [Vec<u8>; 4] {
     let (group, topic) = (|| text("g"), || text(STREAM));
     let produce = |records: Vec<u8>| {
         let data = new!(produce_request::PartitionProduceData, records: Some(records.into()));
@@ -85,7 +85,33 @@ fn conversations(age: usize) -> [Vec<u8>; 3] {
         frame(0, new!(OffsetDeleteRequest, group_id: group(), topics: vec![forgotten])),
         frame([0, 2][age], new!(DeleteGroupsRequest, groups_names: vec![group()])),
     ];
-    [events.concat(), names.concat(), groups.concat()]
+    [events.concat(), names.concat(), groups.concat(), transactions(age)]
+}
+
+fn transactions(age: usize) -> Vec<u8> {
+    let (group, topic) = (|| text("g"), || text(STREAM));
+    let (id, partitions) = (|| text("t"), vec![Default::default()]);
+    let offsets = new!(txn_offset_commit_request::TxnOffsetCommitRequestTopic, name: topic(), partitions: partitions);
+    let added = new!(add_partitions_to_txn_request::AddPartitionsToTxnTopic, name: topic(), partitions: vec![0]);
+    let transactions = [
+        frame(
+            [0, 5][age],
+            new!(InitProducerIdRequest, transactional_id: Some(id()), transaction_timeout_ms: 9999),
+        ),
+        frame(
+            [0, 3][age],
+            new!(AddPartitionsToTxnRequest, v3_and_below_transactional_id: id(), v3_and_below_topics: vec![added]),
+        ),
+        frame([0, 4][age], new!(AddOffsetsToTxnRequest, transactional_id: id(), group_id: group())),
+        frame(
+            [0, 5][age],
+            new!(TxnOffsetCommitRequest, transactional_id: id(), group_id: group(), topics: vec![offsets]),
+        ),
+        frame([0, 5][age], new!(EndTxnRequest, transactional_id: id(), committed: true)),
+        frame([0, 1][age], ListTransactionsRequest::default()),
+        frame(0, new!(DescribeTransactionsRequest, transactional_ids: vec![id()])),
+    ];
+    transactions.concat()
 }
 
 fn parcels() -> impl Iterator<Item = Vec<u8>> {

@@ -61,7 +61,7 @@ class ScanRequest(_message.Message):
     def __init__(self, scan: _Optional[_Union[_scan_pb2.Scan, _Mapping]] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("correlation_id", "options", "batch", "get", "end_offset", "describe", "term_of_partition", "group", "alter_cluster", "inspect", "cancel", "scan", "snapshot_step")
+    __slots__ = ("correlation_id", "options", "batch", "get", "end_offset", "describe", "term_of_partition", "group", "alter_cluster", "inspect", "cancel", "scan", "snapshot_step", "transaction_step")
     CORRELATION_ID_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     BATCH_FIELD_NUMBER: _ClassVar[int]
@@ -75,6 +75,7 @@ class Call(_message.Message):
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_STEP_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_STEP_FIELD_NUMBER: _ClassVar[int]
     correlation_id: int
     options: _options_pb2.CallOptions
     batch: _batch_pb2.Batch
@@ -88,7 +89,8 @@ class Call(_message.Message):
     cancel: _batch_pb2.RequestId
     scan: _scan_pb2.Scan
     snapshot_step: bytes
-    def __init__(self, correlation_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., batch: _Optional[_Union[_batch_pb2.Batch, _Mapping]] = ..., get: _Optional[_Union[_batch_pb2.Key, _Mapping]] = ..., end_offset: _Optional[_Union[_stream_pb2.StreamPartitionRef, _Mapping]] = ..., describe: _Optional[_Union[_cluster_pb2.DescribeRequest, _Mapping]] = ..., term_of_partition: _Optional[int] = ..., group: _Optional[_Union[_group_pb2.GroupRequest, _Mapping]] = ..., alter_cluster: _Optional[_Union[_cluster_pb2.AlterClusterRequest, _Mapping]] = ..., inspect: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., cancel: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., scan: _Optional[_Union[_scan_pb2.Scan, _Mapping]] = ..., snapshot_step: _Optional[bytes] = ...) -> None: ...
+    transaction_step: bytes
+    def __init__(self, correlation_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., batch: _Optional[_Union[_batch_pb2.Batch, _Mapping]] = ..., get: _Optional[_Union[_batch_pb2.Key, _Mapping]] = ..., end_offset: _Optional[_Union[_stream_pb2.StreamPartitionRef, _Mapping]] = ..., describe: _Optional[_Union[_cluster_pb2.DescribeRequest, _Mapping]] = ..., term_of_partition: _Optional[int] = ..., group: _Optional[_Union[_group_pb2.GroupRequest, _Mapping]] = ..., alter_cluster: _Optional[_Union[_cluster_pb2.AlterClusterRequest, _Mapping]] = ..., inspect: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., cancel: _Optional[_Union[_batch_pb2.RequestId, _Mapping]] = ..., scan: _Optional[_Union[_scan_pb2.Scan, _Mapping]] = ..., snapshot_step: _Optional[bytes] = ..., transaction_step: _Optional[bytes] = ...) -> None: ...
 
 class CallResponse(_message.Message):
     __slots__ = ("correlation_id", "generated_id", "committed", "aborted", "read", "end_offset", "map_version", "not_attempted", "unknown", "description", "unconfirmed", "term", "no_outcome", "scan", "snapshot_step", "leader_updates", "group", "has_spare_capacity", "replayed")

@@ -10,4 +10,5 @@ mod producing;
 mod security;
 mod starts;
 mod topics;
+mod transactions;
 pub mod wire;

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::{
-    ApiVersionsRequest, FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest,
-};
+use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest, ProduceRequest};
 use kore_local::Options;
 use kore_model::{
     Batch, Event, Header, Key, Offset, PRODUCER_ROW_HEAD_BYTES, PRODUCERS, Retention,
@@ -420,23 +418,6 @@ async fn the_longest_record_batch_is_one_commit_even_if_it_is_passed_on() {
     assert_eq!(follower.produce(0, too_long).await, Err(Code::MessageTooLarge));
     assert_eq!(insist(&mut follower, stamped(PRODUCER, 0, 0, &events(0..most))).await, Ok(0));
     assert_eq!(kore.values(0).await, numbers(most));
-}
-
-#[tokio::test]
-async fn transactions_are_refused_at_every_step() {
-    let kore = Kore::start(1).await;
-    let (mut wire, refused) = (Wire::to(&kore, 0).await, Code::TransactionalIdAuthorizationFailed);
-    let find = FindCoordinatorRequest::default().with_key(text("tx")).with_key_type(1);
-    assert_eq!(result(wire.call(3, &find).await.error_code), Err(refused));
-    for version in wire.versions::<InitProducerIdRequest>() {
-        let init = |id| InitProducerIdRequest::default().with_transactional_id(id);
-        assert!(wire.call(version, &init(None)).await.producer_id.0 >= 0);
-        assert_eq!(wire.call(version, &init(Some(text("tx")))).await.error_code, refused.code());
-    }
-    let named = produce(0, ten(0)).with_transactional_id(Some(text("tx")));
-    assert_eq!(appended(wire.call(PRODUCE, &named).await), Err(refused));
-    assert_eq!(wire.produce(0, altered(ten(0), |bytes| bytes[22] = 0x10)).await, Err(refused));
-    assert_eq!(kore.end(0).await, Offset(0));
 }
 
 #[tokio::test]

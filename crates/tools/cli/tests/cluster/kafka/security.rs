@@ -21,6 +21,7 @@ use tokio::net::TcpStream;
 
 use super::admin::{delete_before, edit, grow};
 use super::topics::about;
+use super::transactions::{init, offset_commit, transactional};
 use super::wire::*;
 use crate::support::users::grants;
 use crate::support::{Kore, STREAM, soon, until};
@@ -381,4 +382,46 @@ async fn a_console_is_told_which_operations_its_user_may_perform() {
     let group = DescribeGroupsRequest::default().with_include_authorized_operations(true);
     let groups = wire.call(5, &group.with_groups(vec![text("own")])).await.groups;
     assert_eq!(codes(groups[0].authorized_operations), [3, 6, 8, 10, 11]);
+}
+
+#[tokio::test]
+async fn a_transaction_needs_rights_on_its_id_its_topics_and_its_groups() {
+    const ID: i16 = 53;
+    let kore = Kore::secured(1).await;
+    let log_in =
+        async |user, rights| SecureWire::log_in(&kore, &kore.create_user(user, rights).await).await;
+    let mut owner = log_in("owner", "write:transaction:t* read:stream:other write:group:own").await;
+    let mut other = log_in("other", "admin:stream:* admin:group:* write:transaction:t").await;
+    let InitProducerIdResponse { producer_id: id, producer_epoch: epoch, .. } =
+        owner.call(5, &init(60_000)).await;
+    assert!(id.0 >= 0);
+
+    let records = produce(0, transactional(id, epoch, 0, &events([1])))
+        .with_transactional_id(Some(text("tx")));
+    let offsets = |group| offset_commit(group, 1).with_producer_id(id).with_producer_epoch(epoch);
+    let mut add =
+        AddPartitionsToTxnRequest::default().with_v3_and_below_transactional_id(text("tx"));
+    let topic = add_partitions_to_txn_request::AddPartitionsToTxnTopic::default();
+    add.v3_and_below_topics.push(topic.with_name(text(STREAM)).with_partitions(vec![0]));
+    let add_group = AddOffsetsToTxnRequest::default()
+        .with_transactional_id(text("tx"))
+        .with_group_id(text("ledger"));
+    for (wire, topic, group) in [(&mut other, ID, ID), (&mut owner, TOPIC, GROUP)] {
+        assert_eq!(appended(wire.call(12, &records).await).unwrap_err().code(), topic);
+        let added = wire.call(3, &add).await.results_by_topic_v3_and_below;
+        assert_eq!(added[0].results_by_partition[0].partition_error_code, topic);
+        assert_eq!(wire.call(5, &offsets("own")).await.topics[0].partitions[0].error_code, topic);
+        assert_eq!(wire.call(4, &add_group).await.error_code, group);
+    }
+    let mut reader = log_in("reader", "write:transaction:tx read:stream:* read:group:*").await;
+    assert_eq!(reader.call(5, &offsets("own")).await.topics[0].partitions[0].error_code, GROUP);
+
+    assert_eq!(other.call(5, &init(60_000)).await.error_code, ID);
+    let end = EndTxnRequest::default().with_transactional_id(text("tx")).with_producer_id(id);
+    assert_eq!(other.call(5, &end.clone().with_committed(true)).await.error_code, ID);
+    let describe = DescribeTransactionsRequest::default().with_transactional_ids(vec![text("tx")]);
+    assert_eq!(other.call(0, &describe).await.transaction_states[0].error_code, ID);
+    assert_eq!(other.call(1, &ListTransactionsRequest::default()).await.transaction_states, []);
+    assert_eq!(owner.call(5, &end.with_committed(true)).await.error_code, 0);
+    assert_eq!(kore.end(0).await, Offset(0));
 }

@@ -26,7 +26,11 @@ pub struct Wire {
 
 impl Wire {
     pub async fn to(kore: &Kore, node: usize) -> Self {
-        let socket = TcpStream::connect(kore.nodes.kafka_address(node)).await.unwrap();
+        Self::at(kore.nodes.kafka_address(node)).await
+    }
+
+    pub async fn at(address: String) -> Self {
+        let socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let mut wire = Self { socket, offers: ApiVersionsResponse::default() };
         wire.offers = wire.call(3, &ApiVersionsRequest::default()).await;

@@ -1,0 +1,151 @@
+//! Publishing the events that a Kafka transaction has staged. See [`kore_model::transaction`].
+//!
+//! - One command publishes one *step*, which is about as much as one batch may have. If more is left,
+//!   the intent keeps its vote and its locks, and the leader proposes the command again. Other
+//!   commands run in between, and may append to the same stream.
+//! - A row is deleted as it is published. So the rows that are left are all the progress that a new
+//!   leader or a checkpoint needs, and a repeated command publishes nothing twice.
+//! - The vote checks that every row exists, and none expires while the batch has locked their head.
+
+use bytes::Bytes;
+use kore_model::transaction::{TransactionTable, head_of, staged_row};
+use kore_model::{Event, EventLogId, Invalid, StreamPartition, limits};
+use serde::{Deserialize, Serialize};
+
+use crate::intent::{Intent, IntentState};
+use crate::locks::Locks;
+use crate::output::Outputs;
+use crate::part::EventRef;
+use crate::{ApplyOutput, Attempt, BatchPart, KeyRef, Partition, PartitionCommand, Vote, rare};
+
+/// A step ends with the row that takes it to this size, or to [`limits::BATCH_PARTS`] events.
+const STEP_BYTES: usize = 1 << 20;
+/// What a row counts for beyond its size, because each becomes a record batch.
+const ROW_BYTES: usize = 1 << 10;
+
+/// The rows that one transaction has staged for one stream partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StagedRows<'a> {
+    /// Their stored keys, without their numbers.
+    #[serde(with = "serde_bytes")]
+    pub prefix: &'a [u8],
+    pub count: u32,
+    pub log: EventLogId,
+    /// Whether the log is on its Raft group's first partition, which has another lock.
+    pub is_first_log: bool,
+    pub partition: StreamPartition,
+}
+
+/// What the current command has published from staged rows.
+#[derive(Default)]
+pub(crate) struct PublishStep {
+    bytes: usize,
+    events: usize,
+}
+
+/// Returns the value of a staged row.
+pub fn encode_staged(events: &[Event]) -> Bytes {
+    let mut value = Vec::with_capacity(events.iter().map(|it| it.size() + 16).sum());
+    events.iter().for_each(|event| crate::encode(&EventRef::from(event), &mut value));
+    value.into()
+}
+
+/// Checks that one batch could append the events of a staged row.
+pub fn check_staged(value: &Bytes) -> Result<(), Invalid> {
+    let (mut events, mut headers, mut bytes) = (0, 0, 0);
+    for event in decode_staged(value) {
+        let event = event.or(Err(Invalid::Malformed("a staged row is not events".into())))?;
+        (events, headers) = (events + 1, headers + event.headers.len());
+        bytes += limits::check_event(&event)?;
+    }
+    limits::at_most("a batch's number of events", events, limits::SINGLE_PARTITION_EVENTS)?;
+    limits::at_most("a batch's number of headers", headers, limits::BATCH_HEADERS)?;
+    limits::at_most("a batch's size in bytes", bytes, limits::BATCH_BYTES).map(drop)
+}
+
+fn decode_staged(value: &Bytes) -> impl Iterator<Item = postcard::Result<Event>> {
+    let mut rest = &value[..];
+    std::iter::from_fn(move || {
+        let next = Some(std::mem::take(&mut rest)).filter(|it| !it.is_empty())?;
+        Some(postcard::take_from_bytes::<EventRef>(next).map(|(event, after)| {
+            rest = after;
+            event.to_shared(value)
+        }))
+    })
+}
+
+/// Whether this is a staged row that a batch may be about to publish.
+pub(crate) fn is_being_published(key: KeyRef, locks: &Locks) -> bool {
+    key.table == TransactionTable::Staged.id()
+        && !locks.is_free(KeyRef { table: TransactionTable::Heads.id(), bytes: head_of(key.bytes) })
+}
+
+impl Partition {
+    pub(crate) fn has_all_staged(&self, rows: StagedRows) -> bool {
+        (0..rows.count).all(|nth| self.has_staged(rows, nth))
+    }
+
+    /// Publishes as many of the rows as the step has room for, and returns whether none is left.
+    pub(crate) fn publish_staged(
+        &mut self,
+        rows: StagedRows,
+        step: &mut PublishStep,
+        out: &mut Outputs,
+    ) -> bool {
+        for nth in self.first_unpublished(rows)..rows.count {
+            if step.bytes >= STEP_BYTES || step.events >= limits::BATCH_PARTS {
+                rare!("a transaction was published in several steps");
+                return false;
+            }
+            let (table, bytes) = (TransactionTable::Staged.id(), &staged_row(rows.prefix, nth));
+            let Some(row) = self.read(KeyRef { table, bytes }) else { continue };
+            self.tables.get_mut(&table).expect("it has the row").delete(bytes);
+            step.bytes += row.value.len() + ROW_BYTES;
+            for event in decode_staged(&row.value).flatten() {
+                self.publish(rows.log, event, out);
+                step.events += 1;
+            }
+            out.push(ApplyOutput::RecordBatchEnded);
+        }
+        true
+    }
+
+    /// Puts back an intent that has more to publish, and asks for its command `again`.
+    pub(crate) fn leave_unfinished<T>(
+        &mut self,
+        attempt: Attempt,
+        intent: &Intent,
+        again: PartitionCommand,
+        out: &mut Outputs,
+    ) -> Option<T> {
+        self.intents.put(attempt, intent.clone());
+        out.push(ApplyOutput::Unfinished(again.into()));
+        None
+    }
+
+    /// Whether some of the intent has been applied, so that its batch must have committed.
+    pub(crate) fn has_begun_to_apply(&self, intent: &Intent) -> bool {
+        let has_begun = |(_, part)| matches!(part, BatchPart::Publish(rows) if self.first_unpublished(rows) > 0);
+        match intent.state {
+            IntentState::Applied(_) => true,
+            IntentState::Voted(Vote::Yes { .. }) => intent.sub_batch.open().parts().any(has_begun),
+            _ => false,
+        }
+    }
+
+    /// Rows are published in order, so a binary search finds the first that is left.
+    fn first_unpublished(&self, rows: StagedRows) -> u32 {
+        let (mut low, mut high) = (0, rows.count);
+        while low < high {
+            let middle = u32::midpoint(low, high);
+            (low, high) =
+                if self.has_staged(rows, middle) { (low, middle) } else { (middle + 1, high) };
+        }
+        low
+    }
+
+    fn has_staged(&self, rows: StagedRows, nth: u32) -> bool {
+        let bytes = &staged_row(rows.prefix, nth);
+        self.row(KeyRef { table: TransactionTable::Staged.id(), bytes }).is_some()
+    }
+}

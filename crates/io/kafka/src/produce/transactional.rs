@@ -1,0 +1,149 @@
+//! A transactional producer's Produce request, whose records are staged and get no offsets yet.
+
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::ProduceRequest;
+use kore_control::{ClusterMap, Permission, Right};
+use kore_model::{Batch, Invalid, Offset};
+use kore_transactions::{
+    ProducerEpoch, SequencedEvents, StagedPosition, Transaction, TransactionError,
+};
+
+use super::sequence::{ProducerSequence, RETRY_UNCHANGED, digest};
+use super::{AppendAttempt, ProducedBatch, UnknownOffset};
+use crate::error::KafkaError;
+use crate::request::RequestHead;
+use crate::{Broker, BrokerBackend, TopicPartition};
+
+/// The first version of Produce that adds its own partitions to the transaction.
+const ADDS_PARTITIONS_SINCE: i16 = 12;
+/// The first of [`OffsetStyle::Negative`]'s numbers.
+const NEGATIVE_BASE: i64 = -(1 << 62);
+
+/// The transaction that a Produce request belongs to.
+pub struct TransactionalProduce {
+    transaction: Transaction,
+    style: OffsetStyle,
+}
+
+/// What a client is told in place of a staged record's offset. See `journal/kafka-transactions.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum OffsetStyle {
+    /// A negative number that rises with each record. Some clients add a record's index to whatever
+    /// they are told, and would make offsets that look real out of -1.
+    Negative,
+    /// -1, for Java's producer, whose `RecordMetadata.hasOffset` is then false.
+    Unknown,
+    /// The offset that the record will get unless another producer appends first. Its real one is
+    /// never lower. Kafka Streams needs this for its checkpoints, and shows it to no application.
+    LowerBound,
+}
+
+impl OffsetStyle {
+    fn of(client_id: &str, unknown: UnknownOffset) -> Self {
+        if client_id.contains("-StreamThread-") && client_id.ends_with("-producer") {
+            Self::LowerBound
+        } else if unknown.is_java {
+            Self::Unknown
+        } else {
+            Self::Negative
+        }
+    }
+
+    /// `end` is the partition's end offset at some time before the transaction's commit.
+    fn base_offset(self, position: StagedPosition, end: Offset) -> i64 {
+        match self {
+            Self::Negative => NEGATIVE_BASE + position.ever as i64,
+            Self::Unknown => -1,
+            Self::LowerBound => (end.0 + position.in_transaction) as i64,
+        }
+    }
+}
+
+impl<H: BrokerBackend> Broker<H> {
+    /// Finds the open transaction of the request's producer.
+    pub(crate) async fn transaction_of(
+        &self,
+        map: &ClusterMap,
+        head: &RequestHead,
+        request: &ProduceRequest,
+        unknown: UnknownOffset,
+    ) -> Result<Arc<TransactionalProduce>, KafkaError> {
+        let id = request.transactional_id.as_ref().map_or("", |it| it.as_str());
+        let coordinator = self.coordinator(id)?;
+        let mut all = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
+        let first = all.next().and_then(|it| it.records.clone()).unwrap_or_default();
+        let producer = producer_of(&ProducedBatch::check(first)?)?.0;
+        let transaction = if head.version >= ADDS_PARTITIONS_SINCE {
+            let may_write =
+                |name: &str| self.backend.allows(Permission::stream(Right::Write, name));
+            let topics = request.topic_data.iter().filter(|it| may_write(&it.name));
+            let found = topics.flat_map(|topic| {
+                topic
+                    .partition_data
+                    .iter()
+                    .flat_map(|it| TopicPartition::find(map, &topic.name, it.index))
+            });
+            let targets: Vec<_> = found.map(|it| self.staging_target(map, &it)).collect();
+            coordinator.add_partitions(producer, &targets).await
+        } else {
+            coordinator.open_transaction(producer).await
+        };
+        let (transaction, style) =
+            (transaction.map_err(error)?, OffsetStyle::of(&head.client, unknown));
+        Ok(Arc::new(TransactionalProduce { transaction, style }))
+    }
+
+    /// Stages one record batch, and returns what to report as its base offset.
+    pub(super) async fn stage(
+        &self,
+        &AppendAttempt { topic_partition, transaction, .. }: &AppendAttempt<'_>,
+        produced: &ProducedBatch,
+        batch: Batch,
+    ) -> Result<i64, KafkaError> {
+        let Some(TransactionalProduce { transaction, style }) = transaction else {
+            return Err(KafkaError::new(
+                Code::InvalidRecord,
+                "the request has no transactional ID",
+            ));
+        };
+        let (producer, first_sequence) = producer_of(produced)?;
+        if producer != transaction.producer {
+            return Err(Code::InvalidProducerEpoch.into());
+        }
+        self.check_new_records(topic_partition, &batch).await?;
+        let events = Vec::from_iter(batch.events.into_iter().map(|it| it.event));
+        let target = self.staging_target(&self.backend.map(), topic_partition);
+        let end = self.backend.retained_offsets(topic_partition).end;
+        let events = SequencedEvents { first_sequence, digest: digest(events.iter()), events };
+        let position = transaction.stage(self, &target, events).await.map_err(error)?;
+        Ok(style.base_offset(position, end))
+    }
+}
+
+/// The producer of a transactional record batch, and its first sequence number.
+fn producer_of(produced: &ProducedBatch) -> Result<(ProducerEpoch, u32), KafkaError> {
+    let sequence = produced.sequence.filter(|_| produced.is_transactional);
+    let why = "a request with a transactional ID may have only transactional records";
+    let ProducerSequence { producer, epoch, first, .. } =
+        sequence.ok_or_else(|| KafkaError::new(Code::InvalidRecord, why))?;
+    Ok((ProducerEpoch { id: producer, epoch }, first))
+}
+
+fn error(error: TransactionError) -> KafkaError {
+    let code = match &error {
+        TransactionError::Contended => RETRY_UNCHANGED,
+        TransactionError::Refused(reason) => return reason.clone().into(),
+        // The records may have been staged, and a retry will find that out.
+        TransactionError::Unavailable(_) => Code::RequestTimedOut,
+        // On `MESSAGE_TOO_LARGE` Java's producer would split the record batch, and try again.
+        TransactionError::Invalid(Invalid::TooLarge { what, .. })
+            if what.starts_with("a transaction") =>
+        {
+            Code::RecordListTooLarge
+        }
+        other => crate::transactions::code(other, false),
+    };
+    KafkaError::new(code, error)
+}
