@@ -25,6 +25,8 @@ pub enum Judge {
     Storage(String),
     /// A test in `crates/core/time/tests/model`.
     Time(String),
+    /// A test in `crates/core/transactions/tests/races`.
+    Race(String),
     /// A test on real processes, in `crates/tools/cli/tests/cluster`.
     Cluster(String),
     /// A test of `crates/core/control`.
@@ -37,6 +39,8 @@ pub enum Judge {
     Backups(u64),
     /// The same, with transfers and snapshot scans in the workload.
     Snapshots(u64),
+    /// The same, with Kafka's transactions in the workload.
+    Transactions(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +82,7 @@ impl Judge {
             Self::Lib(package, name) => test(&format!("-p kore-cli -p {package} --lib"), name),
             Self::Storage(name) => test("-p kore-storage --test storage", name),
             Self::Time(name) => test("-p kore-time --test model", name),
+            Self::Race(name) => test("-p kore-transactions --test races", name),
             Self::Cluster(name) => test("-p kore-cli --test cluster", name),
             Self::Control(name) => test("-p kore-control --tests", name),
             Self::Timers(seeds) => {
@@ -91,6 +96,10 @@ impl Judge {
             Self::Snapshots(seeds) => {
                 let (build, run) = Self::Seeds(*seeds).commands(sh)?;
                 (build, run + " --snapshots")
+            }
+            Self::Transactions(seeds) => {
+                let (build, run) = Self::Seeds(*seeds).commands(sh)?;
+                (build, run + " --transactions")
             }
             Self::Backups(seeds) => {
                 let (build, run) = Self::Seeds(*seeds).commands(sh)?;
@@ -112,12 +121,14 @@ impl fmt::Display for Judge {
             | Self::Lib(_, name)
             | Self::Storage(name)
             | Self::Time(name)
+            | Self::Race(name)
             | Self::Cluster(name) => {
                 write!(f, "the test {name}")
             }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
             Self::Timers(seeds) => write!(f, "the simulator with timers, within {seeds} seeds"),
             Self::Snapshots(seeds) => write!(f, "the simulator's scans, within {seeds} seeds"),
+            Self::Transactions(seeds) => write!(f, "simulated transactions, within {seeds} seeds"),
             Self::Backups(seeds) => write!(f, "the simulator's backups, within {seeds} seeds"),
         }
     }

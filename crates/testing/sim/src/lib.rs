@@ -32,6 +32,7 @@ mod snapshot_scans;
 mod timers;
 mod trace;
 mod traffic;
+mod transactions;
 mod workload;
 mod world;
 
@@ -46,6 +47,7 @@ pub use rng::SimRng;
 pub use run::{
     Report, run, run_with_backups, run_with_compaction, run_with_little_memory, run_with_moves,
     run_with_recovery, run_with_snapshots, run_with_timers, run_with_timers_in_doubt,
+    run_with_transactions,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::{Ntp, Shape};

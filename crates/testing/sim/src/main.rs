@@ -56,6 +56,9 @@ struct Args {
     /// Add transfers, and scans that must each see one instant of them
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves"])]
     snapshots: bool,
+    /// Add Kafka's transactions, whose requests are delayed, repeated and reordered
+    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots"])]
+    transactions: bool,
 }
 
 fn main() -> ExitCode {
@@ -70,6 +73,7 @@ fn main() -> ExitCode {
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         _ if args.snapshots => (kore_sim::run_with_snapshots, " --snapshots"),
+        _ if args.transactions => (kore_sim::run_with_transactions, " --transactions"),
         _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
         _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
         true if args.doubt => (kore_sim::run_with_timers_in_doubt, " --timers --doubt"),
@@ -113,6 +117,9 @@ fn summarise(report: &Report, with_paths: bool) {
     }
     if report.scans > 0 {
         println!("Snapshot scans that were exact: {}", report.scans);
+    }
+    if report.transactions > 0 {
+        println!("Kafka transactions that committed: {}", report.transactions);
     }
     if report.timers_fired > 0 {
         println!("Timers: {} fired, {} cancelled.", report.timers_fired, report.timers_cancelled);

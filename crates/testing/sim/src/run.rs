@@ -16,6 +16,7 @@ use crate::snapshot_scans::SnapshotScans;
 use crate::timers::Timers;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
+use crate::transactions::Transactions;
 use crate::{Shape, World, lost_majority, misplaced_trust};
 
 /// How long faults and traffic go on before everything is healed.
@@ -43,6 +44,7 @@ enum Extra {
     TimersInDoubt,
     Compaction,
     Snapshots,
+    Transactions,
     /// A short phase of faults, and then always `trust-disk` or `recover`.
     Recovery,
     /// The same, on machines that keep running out of memory.
@@ -55,6 +57,8 @@ pub struct Report {
     pub runs: u64,
     pub simulated: Duration,
     pub commits: u64,
+    /// How many Kafka transactions committed.
+    pub transactions: u64,
     pub timers_fired: u64,
     pub timers_cancelled: u64,
     pub faults: BTreeMap<Fault, u64>,
@@ -73,6 +77,7 @@ impl Report {
         self.runs += other.runs;
         self.simulated += other.simulated;
         self.commits += other.commits;
+        self.transactions += other.transactions;
         self.timers_fired += other.timers_fired;
         self.timers_cancelled += other.timers_cancelled;
         self.backups += other.backups;
@@ -111,6 +116,11 @@ pub fn run_with_compaction(seed: u64, trace: Option<Level>) -> Judgement<Report>
 /// Like [`run`], and with transfers and snapshot scans of them as well.
 pub fn run_with_snapshots(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| simulate(seed, Extra::Snapshots, subscriber))
+}
+
+/// Like [`run`], and with Kafka's transactions as well.
+pub fn run_with_transactions(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::Transactions, subscriber))
 }
 
 /// Like [`run`], with fewer faults, and always an operator who trusts a disk or recovers.
@@ -193,6 +203,8 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     }
     let scans = (extra == Extra::Snapshots).then(|| SnapshotScans::new(seed, &mut world));
     let mut scans = scans.transpose()?;
+    let transactions = (extra == Extra::Transactions).then(|| Transactions::new(seed, &mut world));
+    let mut transactions = transactions.transpose()?;
     let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
@@ -219,6 +231,9 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         if let Some(scans) = &mut scans {
             scans.act(&mut world)?;
         }
+        if let Some(transactions) = &mut transactions {
+            transactions.act(&mut world);
+        }
         nemesis.act(&mut world, &mut traffic);
     }
     nemesis.finish(&mut world.cluster);
@@ -242,6 +257,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         consumers.catch_up(&mut world)?;
     }
     world.recover_and_judge()?;
+    let transactions = transactions.map_or(Ok(0), |it| it.judge(&mut world))?;
     let commits = world.history.commits() as u64;
     let is_torn =
         subscriber.rare_paths().contains("a home had lost the record of a committed batch");
@@ -288,6 +304,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         runs: 1,
         simulated: world.now(),
         commits,
+        transactions,
         timers_fired: timers.timers_fired as u64,
         timers_cancelled: timers.timers_cancelled as u64,
         faults: nemesis.inflicted,

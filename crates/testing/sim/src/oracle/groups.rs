@@ -12,7 +12,7 @@ use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, Me
 use kore_model::{AbortReason, Generation, Name, Offset, StreamPartition};
 
 use super::{History, Judgement, OperationId, require};
-use crate::Time;
+use crate::{Time, transactions};
 
 /// All that passed between members and coordinators.
 #[derive(Default)]
@@ -92,7 +92,9 @@ impl GroupHistory {
 
 pub fn check(history: &History) -> Judgement {
     let mut histories = OffsetHistories::new();
-    history.groups.exchanges.iter().for_each(|exchange| exchange.record_in(&mut histories));
+    // That group's offsets are committed by transactions, which have a check of their own.
+    let exchanges = history.groups.exchanges.iter().filter(|it| it.group != transactions::GROUP);
+    exchanges.for_each(|exchange| exchange.record_in(&mut histories));
     record_batches(history, &mut histories);
     for ((group, partition), offset_history) in histories {
         offset_history

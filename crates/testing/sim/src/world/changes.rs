@@ -8,7 +8,7 @@ use kore_model::{Event, Offset, PartitionId, Request, Response, StreamId, Timest
 use kore_node::{Caller, Job};
 use kore_timers::CallId;
 
-use super::{OpenJob, World};
+use super::{OpenJob, World, WorldEvent};
 use crate::oracle::{Judgement, require};
 use crate::{HostId, Time};
 
@@ -68,7 +68,7 @@ impl World {
     }
 
     /// Gives a request straight to one host, and keeps it out of the history. The answer comes as a
-    /// [`super::WorldEvent::AsideAnswered`], unless the process ends first.
+    /// [`WorldEvent::AsideAnswered`], unless the process ends first.
     pub(crate) fn send_aside(
         &mut self,
         host: HostId,
@@ -79,6 +79,22 @@ impl World {
         let caller = self.cluster.submit(host, job, timeout);
         self.jobs.insert(caller, OpenJob { is_aside: true, ..OpenJob::at(host) });
         Some(caller)
+    }
+
+    /// Gives a request to its leader, and runs until that answers. The history does not hear of it.
+    pub fn call_aside(&mut self, request: Request) -> Judgement<Response> {
+        let partition = self.cluster.map().catalog.route(&request).expect("it is valid");
+        self.expect("it has a leader", |it| !it.cluster.leaders_of(partition).is_empty())?;
+        let leader = self.cluster.leaders_of(partition)[0];
+        let (caller, mut answer) = (self.send_aside(leader, &request, crate::CALL_TIMEOUT), None);
+        self.expect("it is answered", |world| {
+            answer = world.step_events.iter().find_map(|event| match event {
+                WorldEvent::AsideAnswered(to, it) if Some(*to) == caller => Some(it.clone()),
+                _ => None,
+            });
+            answer.is_some()
+        })?;
+        Ok(answer.expect("it was answered"))
     }
 
     /// How many events each stream partition has had on any replica, change streams included.

@@ -49,6 +49,7 @@ mod seeds;
 mod silence;
 mod slow_node;
 mod snapshot_steps;
+mod transactions;
 mod trap;
 mod trust_disk;
 mod trust_disk_events;

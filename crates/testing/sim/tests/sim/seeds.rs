@@ -29,6 +29,17 @@ fn every_scan_sees_one_instant_of_the_transfers() {
 }
 
 #[test]
+fn kafka_transactions_process_each_offset_exactly_once() {
+    let run = |seed| match kore_sim::run_with_transactions(seed, None) {
+        Ok(report) => report,
+        Err(why) => panic!("cargo xtask sim --seed {seed} --transactions --trace\n{why}"),
+    };
+    let report = (0..40).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.transactions > 10 * report.runs, "{report:?}");
+    assert!(report.rare_paths["a transaction was published in several steps"] >= 10);
+}
+
+#[test]
 fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
     let run = |seed| match kore_sim::run_with_timers(seed, None) {
         Ok(report) => report,
