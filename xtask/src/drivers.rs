@@ -34,7 +34,7 @@ fn java(sh: &Shell) -> Result<()> {
         sh.current_dir().join(HOME).join("java"),
     )?;
     let all = jars.join("*");
-    let sources = ["Connectors", "Driver", "Invoices"]
+    let sources = ["Connectors", "Driver", "Invoices", "Totals", "Transfers"]
         .map(|class| format!("crates/testing/kafka-clients/drivers/java/{class}.java"));
     Ok(cmd!(sh, "javac -proc:none -Xlint:all,-path -Werror -cp {all} -d {jars} {sources...}")
         .run()?)
@@ -54,6 +54,7 @@ fn python(sh: &Shell) -> Result<()> {
     let requirements = source.join("requirements.txt");
     sh.remove_path(&home)?;
     cmd!(sh, "python3 -m pip install -qq --target {home} -r {requirements}").run()?;
+    sh.copy_file(source.join("transfers.py"), &home)?;
     Ok(sh.copy_file(source.join("driver.py"), home)?)
 }
 

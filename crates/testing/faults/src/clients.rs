@@ -69,6 +69,8 @@ pub struct Names {
     /// Likewise a table of transfers that is scanned, and the stream of their events.
     pub bank: Name,
     pub bank_events: Name,
+    /// Likewise the stream to which Kafka's transactions copy `payments`.
+    pub relayed: Name,
 }
 
 /// The run's connections to the cluster, and the recorder of all that passes through them.
@@ -107,6 +109,7 @@ impl Names {
             timer_changes,
             bank,
             bank_events,
+            relayed: own("relayed"),
         }
     }
 
@@ -129,6 +132,8 @@ impl Names {
             client.create_stream(self.bank_events.clone(), None, Retention::default()).await,
         )?;
         let most = client.map().settings.partitions;
+        let relayed = self.relayed.clone();
+        unless_taken(client.create_stream(relayed, Some(most.min(4)), Retention::default()).await)?;
         for (stream, span) in self.streams().into_iter().zip([most, most.min(5), most.min(2)]) {
             unless_taken(
                 client.create_stream(stream.clone(), Some(span), Retention::default()).await,

@@ -199,12 +199,19 @@ async fn conclude(lab: &mut Lab) -> Result<()> {
     let ended = lab.load.end().await;
     let scans = lab.load.scans.judge().await.context("in the scans of the transfers");
     let timers = lab.load.timers.judge().await.context("in the timers and their change stream");
+    let relayed = match &mut lab.load.relay {
+        Some(relay) => Some(relay.judge().await.context("in Kafka's transactions")),
+        None => None,
+    };
     audit::run(&lab.load.clients).await?;
     ended?;
     say!(lab, "every scan that ended was of one instant: {:?}", scans?);
     say!(lab, "no key was split between a producer and native batches: {:?}", races?);
     let timers = timers?;
     say!(lab, "the change stream folds to its table: {timers:?}");
+    if let Some(counts) = relayed.transpose()? {
+        say!(lab, "Kafka's transactions copied each payment exactly once: {counts:?}");
+    }
     lab.load.drain().await?;
     lab.expect_rest().await?;
     say!(lab, "shards migrated partitions {} times", lab.count_logged("migrated a partition")?);

@@ -9,6 +9,7 @@ mod key_races;
 mod native_member;
 mod probes;
 mod raw;
+mod relay;
 mod snapshot_scans;
 mod timers;
 mod workloads;
@@ -28,6 +29,7 @@ use self::actor::Actor;
 use self::consumers::Consumers;
 use self::groups::Groups;
 use self::key_races::KeyRaces;
+use self::relay::Relay;
 use self::snapshot_scans::SnapshotScans;
 use self::timers::Timers;
 use crate::clients::Clients;
@@ -41,6 +43,8 @@ pub struct Load {
     pub timers: Timers,
     pub scans: SnapshotScans,
     pub key_races: KeyRaces,
+    /// There is none without Kafka's clients.
+    pub relay: Option<Relay>,
     rate: u32,
     stage: Stage,
     consumers: Consumers,
@@ -84,11 +88,23 @@ impl Load {
         let mut pacer = JoinSet::new();
         pacer.spawn(pace(stage.clone(), rate, seed));
         let key_races = KeyRaces::start(&clients, drivers.clone());
+        let relay = drivers.as_ref().map(|drivers| Relay::start(&clients, drivers));
         let (consumers, groups) =
             (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 3));
         let timers = Timers::start(&clients, seed);
         let scans = SnapshotScans::start(&clients, seed);
-        Self { clients, timers, scans, key_races, rate, consumers, groups, stage, _pacer: pacer }
+        Self {
+            clients,
+            timers,
+            scans,
+            key_races,
+            relay,
+            rate,
+            consumers,
+            groups,
+            stage,
+            _pacer: pacer,
+        }
     }
 
     /// Starts two seconds' worth of actors at one instant, however many are at work already.

@@ -157,20 +157,24 @@ impl Stage<'_> {
         .await
     }
 
-    /// All that the topic retains, one partition after another.
     async fn read(&self, topic: &str) -> Result<Vec<Record>> {
-        let (name, mut all) = (Name::from(topic), Vec::new());
-        for partition in (0..self.kore.stream(&name).await?.partitions).map(StreamPartition) {
-            let end = self.kore.end_offset(name.clone(), partition).await?;
-            let (mut start, mut next) = (Start::OLDEST, Offset(0));
-            while next < end {
-                let page = self.kore.fetch(Fetch::new(name.clone(), partition, start)).await?;
-                all.extend(page.records().collect::<Result<Vec<_>, _>>()?);
-                (start, next) = (Start::Offset(page.next), page.next);
-            }
-        }
-        Ok(all)
+        read(&self.kore, topic).await
     }
+}
+
+/// All that the topic retains, one partition after another.
+pub async fn read(kore: &Client, topic: &str) -> Result<Vec<Record>> {
+    let (name, mut all) = (Name::from(topic), Vec::new());
+    for partition in (0..kore.stream(&name).await?.partitions).map(StreamPartition) {
+        let end = kore.end_offset(name.clone(), partition).await?;
+        let (mut start, mut next) = (Start::OLDEST, Offset(0));
+        while next < end {
+            let page = kore.fetch(Fetch::new(name.clone(), partition, start)).await?;
+            all.extend(page.records().collect::<Result<Vec<_>, _>>()?);
+            (start, next) = (Start::Offset(page.next), page.next);
+        }
+    }
+    Ok(all)
 }
 
 async fn put(address: &str, path: &str, json: &str) -> Result<()> {

@@ -10,6 +10,8 @@ mod secured;
 mod story;
 mod tools;
 mod topic;
+mod totals;
+mod transactions;
 mod wait;
 
 use std::path::{Path, PathBuf};
@@ -33,7 +35,7 @@ struct Args {
     /// Play only the part with security on
     #[arg(long)]
     only_secured: bool,
-    /// Play only Kafka Streams and Connect
+    /// Play only Kafka Streams, Connect and the transactions under crashes
     #[arg(long, conflicts_with_all = ["only", "only_secured"])]
     only_applications: bool,
     /// Where the clients are installed
@@ -85,8 +87,16 @@ async fn main() -> Result<()> {
         let (options, logs) = prepare("-applications")?;
         applications::play(options, &args.drivers, &logs).await.map(Some)
     };
-    let (stories, applications) = tokio::try_join!(stories, applications)?;
-    let casts = stories.iter().chain(&applications);
+    let transactions = async {
+        if args.only_secured || !args.only.is_empty() {
+            return Ok(None);
+        }
+        let (options, logs) = prepare("-transactions")?;
+        transactions::play(options, &args.drivers, &logs).await.map(Some)
+    };
+    let (stories, applications, transactions) =
+        tokio::try_join!(stories, applications, transactions)?;
+    let casts = stories.iter().chain(&applications).chain(&transactions);
     let (passed, failed) = casts.fold((0, 0), |sum, it| (sum.0 + it.passed, sum.1 + it.failed));
     println!("conformance: {passed} passed, {failed} failed");
     ensure!(failed == 0, "the logs are in {}", args.out.display());
@@ -116,7 +126,7 @@ async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) ->
 impl Cast {
     async fn play_calmly(&mut self) {
         self.act("produces with every codec", Story::produce).await;
-        self.act("is refused a transaction", Story::transact).await;
+        self.act("commits a transaction", Story::transact).await;
         self.act("consumes all, and with read_committed too", Story::consume).await;
         self.act("shares partitions with a new member", Story::rebalance).await;
     }

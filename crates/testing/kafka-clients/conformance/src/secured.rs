@@ -26,7 +26,11 @@ pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path
     let mut cast = Cast { stories: Vec::new(), passed: 0, failed: 0, began: Instant::now() };
     for &client in clients.iter().filter(|client| client.can_log_in()) {
         let user = client.to_string();
-        let grants = [format!("read,write:stream:{user}"), format!("read,write:group:{user}*")];
+        let grants = [
+            format!("read,write:stream:{user}"),
+            format!("read,write:group:{user}*"),
+            format!("write:transaction:{user}"),
+        ];
         let grants = grants.iter().map(|it| Grant::parse(it)).collect::<Result<Vec<_>, _>>()?;
         let (token, _) = kore.create_user(&user, grants.concat(), Quotas::default()).await?;
         cast.stories.push(Story::begin(client, &as_user(&user, &token), &kore).await?);
@@ -36,6 +40,7 @@ pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path
         (as_user("idler", &token), as_user("idler", &Token::new("idler", [0; 32])));
 
     cast.act("produces with SASL over TLS", Story::produce).await;
+    cast.act("commits a transaction with SASL over TLS", Story::transact).await;
     cast.act("consumes in a group with SASL over TLS", Story::consume).await;
     cast.act("is refused for a wrong token", async |story| {
         story.intrude("impostor", &impostor, &["missing, wrong or revoked"]).await

@@ -74,13 +74,9 @@ impl Story {
         let before = self.topic.read().await?;
         let mut child = self.start("transact", Role::Transact)?;
         _ = child.tell("transaction").await;
-        ensure!(child.finish().await.is_err(), "it thinks that it committed");
-        let complaints = child.complaints().to_lowercase();
-        ensure!(
-            complaints.contains("transactional id authorization failed"),
-            "it was not told why"
-        );
-        ensure!(self.topic.read().await? == before, "its record is in the stream");
+        child.finish().await?;
+        let added = self.topic.read().await?.len() - before.len();
+        ensure!(added == 1, "its transaction of one record added {added}");
         Ok(())
     }
 

@@ -46,6 +46,14 @@ func main() {
 		save(brokers, topic, rest[0])
 	case "transact":
 		transact(brokers, topic)
+	case "transfers":
+		transfers(brokers, topic)
+	case "relay":
+		relay(brokers, topic, rest[0], rest[1])
+	case "pause":
+		pause(brokers, topic)
+	case "abandon":
+		abandon(brokers, topic)
 	default:
 		log.Fatal("no such role: ", role)
 	}

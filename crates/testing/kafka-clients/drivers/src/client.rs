@@ -72,9 +72,9 @@ pub enum Role<'a> {
 /// The installed clients, aimed at one cluster.
 #[derive(Clone, Debug)]
 pub struct Drivers {
-    home: PathBuf,
-    brokers: String,
-    logs: PathBuf,
+    pub(crate) home: PathBuf,
+    pub(crate) brokers: String,
+    pub(crate) logs: PathBuf,
     login: Option<Login>,
     retries: Option<u32>,
 }
@@ -175,7 +175,11 @@ impl Drivers {
 
     /// The Kafka Streams application in `java/Invoices.java`, with its stores in `state`.
     pub fn start_streams(&self, state: &Path) -> Result<Child> {
-        let mut command = self.java("Invoices");
+        self.start_application("Invoices", state)
+    }
+
+    pub(crate) fn start_application(&self, class: &str, state: &Path) -> Result<Child> {
+        let mut command = self.java(class);
         // RocksDB unpacks its library into this directory, and leaves it there when it is killed.
         command.arg(&self.brokers).arg(state).env("ROCKSDB_SHAREDLIB_DIR", state);
         Child::spawn(command, &self.logs.join("streams.log"))
@@ -286,7 +290,7 @@ impl Drivers {
     }
 
     /// The drivers look for these variables.
-    fn command(&self, program: impl AsRef<OsStr>) -> Command {
+    pub(crate) fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
         if let Some(Login { ca, user, token }) = &self.login {
             command.env("DRIVER_CA", ca).env("DRIVER_USER", user).env("DRIVER_TOKEN", token);
@@ -295,7 +299,7 @@ impl Drivers {
         command
     }
 
-    fn java(&self, class: &str) -> Command {
+    pub(crate) fn java(&self, class: &str) -> Command {
         let mut command = self.command("java");
         // Dozens of these start at once, and none lives long enough to repay a clever compiler.
         command.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"]);
@@ -303,7 +307,7 @@ impl Drivers {
         command
     }
 
-    fn franz_go(&self) -> Command {
+    pub(crate) fn franz_go(&self) -> Command {
         self.command(self.home.join("franz-go"))
     }
 

@@ -7,6 +7,7 @@
 mod child;
 mod client;
 pub mod lines;
+mod transactions;
 
 pub use child::Child;
 pub use client::{Client, Codec, Drivers, Isolation, Login, Role};

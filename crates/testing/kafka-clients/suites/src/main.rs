@@ -5,6 +5,7 @@
 //! line says, so the lists stay true.
 
 mod brokers;
+mod pause;
 mod suite;
 
 use std::fs;
@@ -30,6 +31,9 @@ struct Args {
     /// Run every test against Kafka, from the jars in this directory, and print those that pass
     #[arg(long, value_name = "JARS")]
     kafka: Option<PathBuf>,
+    /// Run no suite. Measure consumers' pause when a transactional producer is killed
+    #[arg(long)]
+    pause: bool,
     /// For the suites' programs, and the logs of the tests and the nodes
     #[arg(long, default_value = "target/suites")]
     out: PathBuf,
@@ -37,6 +41,12 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    if args.pause {
+        let dir = std::path::absolute(args.out.join("pause"))?;
+        _ = fs::remove_dir_all(&dir);
+        fs::create_dir_all(&dir)?;
+        return pause::measure(args.kafka.as_deref(), &dir);
+    }
     let suites = if args.only.is_empty() { Suite::value_variants() } else { &args.only };
     let mut surprises = 0;
     for &suite in suites {
