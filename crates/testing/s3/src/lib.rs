@@ -1,22 +1,30 @@
 //! Runs `s3s-fs`, a real S3-compatible server, on a loopback port. It checks each request's
 //! signature, and keeps its one bucket in a temporary directory.
 
+mod bucket;
+
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use s3s::auth::{S3Auth, SecretKey, SimpleAuth};
-use s3s::service::S3ServiceBuilder;
+use s3s::service::{S3ServiceBuilder, SharedS3Service};
 use s3s::{S3Result, s3_error};
 use s3s_fs::FileSystem;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use self::bucket::Bucket;
+pub use self::bucket::Quirks;
 
 const BUCKET: &str = "kore";
 const ACCESS_KEY: &str = "test-access-key";
@@ -28,6 +36,23 @@ pub struct S3Server {
     runtime: Option<Runtime>,
     root: TempDir,
     refusals: Arc<AtomicUsize>,
+    condition: watch::Sender<StoreCondition>,
+    service: SharedS3Service,
+    quirks: watch::Sender<Quirks>,
+}
+
+/// How the server treats requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreCondition {
+    Well,
+    /// Each request waits this long first.
+    Slow(Duration),
+    /// Requests wait until the condition changes, and are then carried out.
+    Hung,
+    /// A request's connection is closed.
+    Away,
+    /// The same, but only after the request has been carried out.
+    LosesAnswers,
 }
 
 /// Refuses requests while it has refusals left, and then checks their credentials.
@@ -48,29 +73,57 @@ impl S3Auth for Gate {
 
 impl S3Server {
     pub fn start() -> io::Result<Self> {
-        let root = tempfile::tempdir()?;
+        Self::start_in(&std::env::temp_dir())
+    }
+
+    /// Keeps the bucket under `dir`.
+    pub fn start_in(dir: &Path) -> io::Result<Self> {
+        let root = tempfile::tempdir_in(dir)?;
         std::fs::create_dir(root.path().join(BUCKET))?;
         let files =
             FileSystem::new(root.path()).map_err(|it| io::Error::other(format!("{it:?}")))?;
-        let mut service = S3ServiceBuilder::new(files);
+        let quirks = watch::Sender::default();
+        let mut service = S3ServiceBuilder::new(Bucket {
+            quirks: quirks.subscribe(),
+            files,
+            root: root.path().into(),
+        });
         let (refusals, auth) = (Arc::default(), SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
         service.set_auth(Gate { refusals: Arc::clone(&refusals), auth });
         let service = service.build().into_shared();
 
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
-        listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        runtime.spawn(async move {
+            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        let condition = watch::Sender::new(StoreCondition::Well);
+        let server =
+            Self { address, runtime: Some(runtime), root, refusals, condition, service, quirks };
+        server.serve(listener).map(|()| server)
+    }
+
+    /// Serves this listener too. Another network namespace needs its own, at [`Self::address`].
+    pub fn serve(&self, listener: std::net::TcpListener) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let (service, watched) = (self.service.clone(), self.condition.subscribe());
+        self.runtime.as_ref().expect("it is not being dropped").spawn(async move {
             let listener = TcpListener::from_std(listener).expect("the runtime has an IO driver");
             while let Ok((socket, _)) = listener.accept().await {
                 _ = socket.set_nodelay(true);
-                let (http, service) = (Builder::new(TokioExecutor::new()), service.clone());
+                let (service, watched) = (service.clone(), watched.clone());
+                let service = service_fn(move |request| {
+                    let (service, watched) = (service.clone(), watched.clone());
+                    under_condition(watched, async move { service.call(request).await })
+                });
+                let http = Builder::new(TokioExecutor::new());
                 tokio::spawn(http.serve_connection(TokioIo::new(socket), service).into_owned());
             }
         });
-        Ok(Self { address, runtime: Some(runtime), root, refusals })
+        Ok(())
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
     }
 
     /// The URL of a prefix in the bucket, with the server's endpoint in its query.
@@ -80,6 +133,14 @@ impl S3Server {
 
     pub fn endpoint(&self) -> String {
         format!("http://{}", self.address)
+    }
+
+    pub fn set_quirks(&self, quirks: Quirks) {
+        self.quirks.send_replace(quirks);
+    }
+
+    pub fn set_condition(&self, condition: StoreCondition) {
+        self.condition.send_replace(condition);
     }
 
     /// Answers this many requests with `503 SlowDown`.
@@ -97,6 +158,21 @@ impl S3Server {
     pub fn bucket_directory(&self) -> PathBuf {
         self.root.path().join(BUCKET)
     }
+}
+
+async fn under_condition<T, E: std::fmt::Debug>(
+    mut watched: watch::Receiver<StoreCondition>,
+    answer: impl Future<Output = Result<T, E>>,
+) -> io::Result<T> {
+    let condition = watched.wait_for(|&it| it != StoreCondition::Hung).await.map(|it| *it);
+    let closed = || io::Error::from(io::ErrorKind::ConnectionAborted);
+    match condition {
+        Ok(StoreCondition::Slow(delay)) => tokio::time::sleep(delay).await,
+        Ok(StoreCondition::Away) | Err(_) => return Err(closed()),
+        Ok(_) => {}
+    }
+    let answer = answer.await.map_err(|error| io::Error::other(format!("{error:?}")));
+    if matches!(condition, Ok(StoreCondition::LosesAnswers)) { Err(closed()) } else { answer }
 }
 
 impl Drop for S3Server {
