@@ -5,10 +5,15 @@
 //! | `/var/backups`, `backups`, `file:///var/backups` | A directory. Every write is synced. |
 //! | `s3://bucket/prefix` | S3, or any server that speaks its protocol. |
 //!
-//! S3's credentials, region and endpoint come from the usual `AWS_*` variables, or from the
-//! machine's role. A query overrides the settings that are not secret, as in
+//! S3's credentials, region and endpoint come from the usual `AWS_*` variables, from a profile in
+//! `~/.aws`, or from the machine's role.
+//! A query overrides the settings that are not secret, as in
 //! `s3://bucket/prefix?endpoint=http://127.0.0.1:9000&region=eu-west-1`. No variable can send the
 //! requests of a location that has an `endpoint` to another server or bucket.
+
+mod missing_keys;
+mod profile;
+mod transport;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,12 +21,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use object_store;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 use thiserror::Error;
 use url::Url;
+
+use self::missing_keys::ListsMissingKeys;
+use self::profile::AwsProfile;
+use self::transport::S3Connector;
 
 /// Credentials are not among these, because a URL ends up in logs and in the list of processes.
 const S3_SETTINGS: [&str; 3] = ["endpoint", "region", "virtual_hosted_style_request"];
@@ -40,6 +49,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 pub enum IfMissing {
     Create,
     Fail,
+    /// It reads as empty until it appears, or is written to.
+    Ignore,
 }
 
 /// Why a store cannot be opened. No message repeats the URL, which may hold a secret by mistake.
@@ -55,6 +66,10 @@ pub enum OpenError {
         "an S3 server is named by an http:// or https:// endpoint, as in s3://bucket/prefix?endpoint=http://host:9000"
     )]
     BadEndpoint,
+    #[error(
+        "the AWS profile {0} has no keys. For one that uses SSO, a role or a process, set the variables that `aws configure export-credentials --format env` prints"
+    )]
+    ProfileWithoutKeys(String),
     #[error("cannot use the directory {}: {cause}", path.display())]
     Directory { path: PathBuf, cause: std::io::Error },
     #[error(transparent)]
@@ -95,9 +110,14 @@ fn open_directory(path: &Path, if_missing: IfMissing) -> Result<Arc<dyn ObjectSt
     let checked = match if_missing {
         IfMissing::Create => std::fs::create_dir_all(path),
         IfMissing::Fail => std::fs::read_dir(path).map(drop),
+        IfMissing::Ignore => Ok(()),
     };
-    checked.map_err(|cause| OpenError::Directory { path: path.into(), cause })?;
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+    let absolute =
+        checked.and_then(|()| path.canonicalize().or_else(|_| std::path::absolute(path)));
+    let absolute = absolute.map_err(|cause| OpenError::Directory { path: path.into(), cause })?;
+    let prefix = object_store::path::Path::from_absolute_path(absolute);
+    let files = LocalFileSystem::new().with_fsync(true);
+    Ok(Arc::new(PrefixStore::new(files, prefix.map_err(object_store::Error::from)?)))
 }
 
 fn open_s3(
@@ -114,7 +134,8 @@ fn open_s3(
     _ = provider.install_default();
     let backoff = BackoffConfig { max_backoff: RETRY_PAUSE_MAX, ..BackoffConfig::default() };
     let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: stall_timeout };
-    let bucket = s3_settings(url, variables)?.with_retry(retry).build()?;
+    let bucket = s3_settings(url, variables)?.with_retry(retry).with_http_connector(S3Connector);
+    let bucket = ListsMissingKeys(bucket.build()?);
     let prefix = object_store::path::Path::from_url_path(url.path());
     Ok(Arc::new(PrefixStore::new(bucket, prefix.map_err(|_| OpenError::BadUrl)?)))
 }
@@ -133,7 +154,9 @@ fn s3_settings(
     }
     let bucket = url.host_str().ok_or(OpenError::BadUrl)?;
     let mut builder = AmazonS3Builder::new();
-    for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
+    let variables =
+        BTreeMap::from_iter(variables.into_iter().filter(|(_, value)| !value.is_empty()));
+    for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("AWS_")) {
         if let Ok(key) = name.to_ascii_lowercase().parse()
             && !(query.contains_key("endpoint") && ADDRESSING.contains(&key))
         {
@@ -150,10 +173,36 @@ fn s3_settings(
     match endpoint.transpose()?.as_ref().map(Url::scheme) {
         // An operator who wrote `http://` has already chosen to go without TLS.
         Some("http") => builder = builder.with_allow_http(true),
-        Some("https") | None => {}
+        Some("https") => {}
+        // A bucket with Object Lock refuses a write without this, and some other servers one with it.
+        None => builder = builder.with_checksum_algorithm(Checksum::SHA256),
         Some(_) => return Err(OpenError::BadEndpoint),
     }
-    Ok(builder.with_bucket_name(bucket))
+    // The signature then covers each upload's SHA-256, so the server stores no damaged one.
+    with_profile(
+        builder.with_bucket_name(bucket).with_unsigned_payload(false),
+        AwsProfile::new(&variables),
+    )
+}
+
+/// Takes from the profile what no variable gives, in the order of AWS's own tools.
+fn with_profile(
+    mut builder: AmazonS3Builder,
+    profile: AwsProfile,
+) -> Result<AmazonS3Builder, OpenError> {
+    use AmazonS3ConfigKey::{AccessKeyId, Region, WebIdentityTokenFile};
+    let [has_region, has_keys, has_identity] = [Region, AccessKeyId, WebIdentityTokenFile]
+        .map(|key| builder.get_config_value(&key).is_some());
+    if let Some(region) = profile.region().filter(|_| !has_region) {
+        builder = builder.with_region(region);
+    }
+    match profile.chosen.clone() {
+        _ if has_keys || has_identity => Ok(builder),
+        _ if profile.keys().is_some() => Ok(builder.with_credentials(Arc::new(profile))),
+        // The machine's role may be of another account than the operator meant.
+        Some(name) => Err(OpenError::ProfileWithoutKeys(name)),
+        None => Ok(builder),
+    }
 }
 
 fn unicode((name, value): (std::ffi::OsString, std::ffi::OsString)) -> Option<(String, String)> {
@@ -163,7 +212,7 @@ fn unicode((name, value): (std::ffi::OsString, std::ffi::OsString)) -> Option<(S
 #[cfg(test)]
 mod tests {
     use futures::TryStreamExt;
-    use kore_s3::S3Server;
+    use kore_s3::{Quirks, S3Server};
     use object_store::ObjectStoreExt;
 
     use super::*;
@@ -267,6 +316,57 @@ mod tests {
         let short = Duration::from_millis(200);
         let store = open_with(&url, IfMissing::Fail, short, server.variables()).unwrap();
         assert!(round_trip(&store).await.unwrap_err().to_string().contains("503"));
+    }
+
+    #[tokio::test]
+    async fn a_key_that_is_no_path_is_left_out_of_a_listing() {
+        let server = S3Server::start().unwrap();
+        server.set_quirks(Quirks {
+            stray_keys: vec!["prefix//stray".into(), "prefix/../x".into()],
+            ..Quirks::default()
+        });
+        let store = open_s3_at(&server.url("prefix"), server.variables()).unwrap();
+        round_trip(&store).await.unwrap();
+        store.list_with_delimiter(None).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_403_for_a_missing_key_counts_as_not_found_only_if_a_listing_agrees() {
+        let server = S3Server::start().unwrap();
+        let store = open_s3_at(&server.url("prefix"), server.variables()).unwrap();
+        let head = async || store.head(&"a/missing".into()).await.unwrap_err();
+        let quirks = Quirks { hides_missing_keys: true, ..Quirks::default() };
+        server.set_quirks(quirks.clone());
+        assert!(matches!(head().await, object_store::Error::NotFound { .. }));
+        server.set_quirks(Quirks { denies_listing: true, ..quirks });
+        assert!(head().await.to_string().contains("s3:ListBucket"));
+    }
+
+    #[tokio::test]
+    async fn keys_come_from_the_chosen_profile_as_its_file_changes() {
+        let (server, home) = (S3Server::start().unwrap(), tempfile::tempdir().unwrap());
+        let [(_, id), (_, secret)] = server.variables();
+        std::fs::create_dir(home.path().join(".aws")).unwrap();
+        let write = |secret: &str| {
+            let text =
+                format!("[kore]\naws_access_key_id = {id}\naws_secret_access_key={secret}\n");
+            std::fs::write(home.path().join(".aws/credentials"), text).unwrap();
+        };
+        let open = |profile: &str| {
+            let variables = [
+                ("HOME", home.path().display().to_string()),
+                ("AWS_PROFILE", profile.into()),
+                // Whatever goes wrong, no request leaves for the machine's role.
+                ("AWS_METADATA_ENDPOINT", server.endpoint()),
+            ];
+            open_s3_at(&server.url("prefix"), variables.map(|(name, value)| (name.into(), value)))
+        };
+        write("an-old-secret");
+        let store = open("kore").unwrap();
+        assert!(round_trip(&store).await.is_err());
+        write(&secret);
+        round_trip(&store).await.unwrap();
+        assert!(matches!(open("other"), Err(OpenError::ProfileWithoutKeys(_))));
     }
 
     #[test]
