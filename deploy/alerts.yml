@@ -66,6 +66,14 @@ groups:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}. At 85% it refuses new data."
           runbook: docs/runbooks.md#korenearlimit
 
+      - alert: KoreTierFailing
+        expr: kore_problems{kind="tier"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the tier, or is far behind with its uploads."
+          runbook: docs/runbooks.md#koretierfailing
+
       - alert: KoreBatchesUndecided
         expr: max by (job) (kore_oldest_intent_age_seconds) > 10
         for: 30s
@@ -113,7 +121,7 @@ groups:
           runbook: docs/runbooks.md#korerecoverystalled
 
       - alert: KoreNodeProblem
-        expr: kore_problems{kind!~"no_majority|no_leader|undecided|near_limit|waiting|restoring|missing_history"} > 0
+        expr: kore_problems{kind!~"no_majority|no_leader|undecided|near_limit|waiting|restoring|missing_history|tier"} > 0
         for: 10m
         labels: { severity: warning }
         annotations:

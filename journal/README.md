@@ -74,6 +74,7 @@ Read these five first:
 | [flushes](flushes.md) | How many logs, and how many syncs at once? | A node has one log. Up to four syncs overlap when the disk is slow. | Stands. |
 | [checkpoints](checkpoints.md) | How is state saved without a pause? | A checkpoint saves the dirty rows a slice at a time, and is appended to the last one. | Stands. |
 | [event-format](event-format.md) | How are events stored? | As Kafka's record batches, the same bytes on disk and on the wire. | Stands. `tails` replaced its buffers. |
+| [tiered-history](tiered-history.md) | How do old events move to an object store? | The partition's log lists objects that are named by their checksums. Each replica sees an object before it relies on it. | Stands. |
 | [history](history.md) | How do old events survive without a sync for each write? | Segments are synced with each checkpoint, and holes are filled by ordinary fetches from peers. | Stands. |
 | [read-errors](read-errors.md) | What if the device fails a read? | That is damage, and is repaired as a flipped bit is. | Stands. |
 | [disk-footprint](disk-footprint.md) | Why did only long runs stall? | Runs overflowed the host's disk cache. The log is now kept to 2 GiB, and checkpoints are smaller. | Stands. |

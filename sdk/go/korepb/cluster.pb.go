@@ -131,7 +131,7 @@ func (x Slowness_Bottleneck) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slowness_Bottleneck.Descriptor instead.
 func (Slowness_Bottleneck) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type ClockStatus_State int32
@@ -192,7 +192,7 @@ func (x ClockStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ClockStatus_State.Descriptor instead.
 func (ClockStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // One change to the cluster's metadata. The control group's leader applies it.
@@ -890,14 +890,16 @@ func (x *LeaderUpdates) GetHotPartitions() []uint32 {
 	return nil
 }
 
-// The leader of one Raft group, as a node knows it.
+// The leader of one partition or of the control group, as a node knows it.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset for the control group.
 	Partition *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	// Unset during an election.
-	Leader        *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
-	Term          uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leader *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
+	Term   uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Whether this only repeats the entry of a lower partition, which is in the same Raft group.
+	IsRepeat      bool `protobuf:"varint,4,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Leadership) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Leadership) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 // The cluster's metadata. To route requests, a client needs only `settings`, `members`, `control`,
 // `partitions` and `streams`.
 type ClusterMap struct {
@@ -992,8 +1001,10 @@ type ClusterMap struct {
 	TargetClusterVersion uint32 `protobuf:"varint,41,opt,name=target_cluster_version,json=targetClusterVersion,proto3" json:"target_cluster_version,omitempty"`
 	// Only for nodes: the cluster version in the first map.
 	FirstClusterVersion uint32 `protobuf:"varint,42,opt,name=first_cluster_version,json=firstClusterVersion,proto3" json:"first_cluster_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if old events may be in an object store. It names their directory there.
+	Tier          *uint64 `protobuf:"fixed64,50,opt,name=tier,proto3,oneof" json:"tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -1155,6 +1166,13 @@ func (x *ClusterMap) GetTargetClusterVersion() uint32 {
 func (x *ClusterMap) GetFirstClusterVersion() uint32 {
 	if x != nil {
 		return x.FirstClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetTier() uint64 {
+	if x != nil && x.Tier != nil {
+		return *x.Tier
 	}
 	return 0
 }
@@ -1704,8 +1722,10 @@ type NodeStatus struct {
 	// The version of its map, or 0 while a power cut could still take that map from it.
 	SyncedMapVersion uint64       `protobuf:"varint,15,opt,name=synced_map_version,json=syncedMapVersion,proto3" json:"synced_map_version,omitempty"`
 	Clocks           *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent if the node was started without `--tier`.
+	Tier          *TierStatus `protobuf:"bytes,30,opt,name=tier,proto3" json:"tier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1850,6 +1870,131 @@ func (x *NodeStatus) GetClocks() *ClockStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetTier() *TierStatus {
+	if x != nil {
+		return x.Tier
+	}
+	return nil
+}
+
+// A node's use of the object store that holds old events. The first four fields count the stream
+// partitions that it leads.
+type TierStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Objects     uint64                 `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
+	StoredBytes uint64                 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// About how much has yet to be uploaded.
+	PendingBytes uint64 `protobuf:"varint,3,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	// The longest that a stream partition has had an upload due, without catching up.
+	OverdueMs uint64 `protobuf:"varint,4,opt,name=overdue_ms,json=overdueMs,proto3" json:"overdue_ms,omitempty"`
+	// Counted since the process started.
+	UploadedBytes uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
+	ReadBytes     uint64 `protobuf:"varint,6,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	// Why a request to the store failed, if one did in the last few seconds. Or else an object that the
+	// store has lost.
+	Failure *string `protobuf:"bytes,7,opt,name=failure,proto3,oneof" json:"failure,omitempty"`
+	// Whether the store answered the last probe, and is the cluster's.
+	IsUsable bool `protobuf:"varint,8,opt,name=is_usable,json=isUsable,proto3" json:"is_usable,omitempty"`
+	// Those of its replicas' missing events that are in objects which it has yet to see, or to list in a
+	// checkpoint.
+	UnverifiedEvents uint64 `protobuf:"varint,9,opt,name=unverified_events,json=unverifiedEvents,proto3" json:"unverified_events,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TierStatus) Reset() {
+	*x = TierStatus{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TierStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TierStatus) ProtoMessage() {}
+
+func (x *TierStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TierStatus.ProtoReflect.Descriptor instead.
+func (*TierStatus) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TierStatus) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+func (x *TierStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *TierStatus) GetPendingBytes() uint64 {
+	if x != nil {
+		return x.PendingBytes
+	}
+	return 0
+}
+
+func (x *TierStatus) GetOverdueMs() uint64 {
+	if x != nil {
+		return x.OverdueMs
+	}
+	return 0
+}
+
+func (x *TierStatus) GetUploadedBytes() uint64 {
+	if x != nil {
+		return x.UploadedBytes
+	}
+	return 0
+}
+
+func (x *TierStatus) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *TierStatus) GetFailure() string {
+	if x != nil && x.Failure != nil {
+		return *x.Failure
+	}
+	return ""
+}
+
+func (x *TierStatus) GetIsUsable() bool {
+	if x != nil {
+		return x.IsUsable
+	}
+	return false
+}
+
+func (x *TierStatus) GetUnverifiedEvents() uint64 {
+	if x != nil {
+		return x.UnverifiedEvents
+	}
+	return 0
+}
+
 // The measurement that made a node give up its leaderships.
 type Slowness struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1864,7 +2009,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2021,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2034,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Slowness) GetBottleneck() Slowness_Bottleneck {
@@ -1927,7 +2072,7 @@ type ClockStatus struct {
 
 func (x *ClockStatus) Reset() {
 	*x = ClockStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2084,7 @@ func (x *ClockStatus) String() string {
 func (*ClockStatus) ProtoMessage() {}
 
 func (x *ClockStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2097,7 @@ func (x *ClockStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStatus.ProtoReflect.Descriptor instead.
 func (*ClockStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClockStatus) GetState() ClockStatus_State {
@@ -1989,7 +2134,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2146,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2159,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResourceUsage) GetUsed() uint64 {
@@ -2096,7 +2241,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2253,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2266,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetPartition() uint32 {
@@ -2331,7 +2476,7 @@ type AlterClusterRequest_SetNodeState struct {
 
 func (x *AlterClusterRequest_SetNodeState) Reset() {
 	*x = AlterClusterRequest_SetNodeState{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2488,7 @@ func (x *AlterClusterRequest_SetNodeState) String() string {
 func (*AlterClusterRequest_SetNodeState) ProtoMessage() {}
 
 func (x *AlterClusterRequest_SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2528,7 @@ type AlterClusterRequest_ChooseVoters struct {
 
 func (x *AlterClusterRequest_ChooseVoters) Reset() {
 	*x = AlterClusterRequest_ChooseVoters{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2540,7 @@ func (x *AlterClusterRequest_ChooseVoters) String() string {
 func (*AlterClusterRequest_ChooseVoters) ProtoMessage() {}
 
 func (x *AlterClusterRequest_ChooseVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2572,7 @@ type AlterClusterRequest_DeclareLost struct {
 
 func (x *AlterClusterRequest_DeclareLost) Reset() {
 	*x = AlterClusterRequest_DeclareLost{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2584,7 @@ func (x *AlterClusterRequest_DeclareLost) String() string {
 func (*AlterClusterRequest_DeclareLost) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2622,7 @@ type AlterClusterRequest_CreateStream struct {
 
 func (x *AlterClusterRequest_CreateStream) Reset() {
 	*x = AlterClusterRequest_CreateStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[23]
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2634,7 @@ func (x *AlterClusterRequest_CreateStream) String() string {
 func (*AlterClusterRequest_CreateStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[23]
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2697,7 @@ type AlterClusterRequest_AlterStream struct {
 
 func (x *AlterClusterRequest_AlterStream) Reset() {
 	*x = AlterClusterRequest_AlterStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2709,7 @@ func (x *AlterClusterRequest_AlterStream) String() string {
 func (*AlterClusterRequest_AlterStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_AlterStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2772,7 @@ type AlterClusterRequest_DropTopic struct {
 
 func (x *AlterClusterRequest_DropTopic) Reset() {
 	*x = AlterClusterRequest_DropTopic{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2784,7 @@ func (x *AlterClusterRequest_DropTopic) String() string {
 func (*AlterClusterRequest_DropTopic) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DropTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2829,7 @@ type AlterClusterRequest_CreateTableWithChanges struct {
 
 func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
 	*x = AlterClusterRequest_CreateTableWithChanges{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2841,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
 func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2888,7 @@ type TopicConfigs_Entry struct {
 
 func (x *TopicConfigs_Entry) Reset() {
 	*x = TopicConfigs_Entry{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[27]
+	mi := &file_kore_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2900,7 @@ func (x *TopicConfigs_Entry) String() string {
 func (*TopicConfigs_Entry) ProtoMessage() {}
 
 func (x *TopicConfigs_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[27]
+	mi := &file_kore_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,15 +3027,16 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\b_date_ms\"e\n" +
 	"\rLeaderUpdates\x12-\n" +
 	"\aleaders\x18\x01 \x03(\v2\x13.kore.v1.LeadershipR\aleaders\x12%\n" +
-	"\x0ehot_partitions\x18\x02 \x03(\rR\rhotPartitions\"y\n" +
+	"\x0ehot_partitions\x18\x02 \x03(\rR\rhotPartitions\"\x96\x01\n" +
 	"\n" +
 	"Leadership\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04termB\f\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tis_repeat\x18\x04 \x01(\bR\bisRepeatB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
-	"\a_leader\"\x94\x06\n" +
+	"\a_leader\"\xb6\x06\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
@@ -2915,7 +3061,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x04lost\x18\x1f \x03(\rR\x04lost\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x124\n" +
 	"\x16target_cluster_version\x18) \x01(\rR\x14targetClusterVersion\x122\n" +
-	"\x15first_cluster_version\x18* \x01(\rR\x13firstClusterVersion\"\xaf\x01\n" +
+	"\x15first_cluster_version\x18* \x01(\rR\x13firstClusterVersion\x12\x17\n" +
+	"\x04tier\x182 \x01(\x06H\x00R\x04tier\x88\x01\x01B\a\n" +
+	"\x05_tier\"\xaf\x01\n" +
 	"\x0fClusterSettings\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -2960,7 +3108,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
-	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\x8d\x05\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xb6\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -2982,7 +3130,23 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\fsilent_peers\x18\r \x03(\rR\vsilentPeers\x12-\n" +
 	"\bslowness\x18\x0e \x01(\v2\x11.kore.v1.SlownessR\bslowness\x12,\n" +
 	"\x12synced_map_version\x18\x0f \x01(\x04R\x10syncedMapVersion\x12,\n" +
-	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\"\xaf\x01\n" +
+	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\x12'\n" +
+	"\x04tier\x18\x1e \x01(\v2\x13.kore.v1.TierStatusR\x04tier\"\xc8\x02\n" +
+	"\n" +
+	"TierStatus\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12!\n" +
+	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12#\n" +
+	"\rpending_bytes\x18\x03 \x01(\x04R\fpendingBytes\x12\x1d\n" +
+	"\n" +
+	"overdue_ms\x18\x04 \x01(\x04R\toverdueMs\x12%\n" +
+	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x06 \x01(\x04R\treadBytes\x12\x1d\n" +
+	"\afailure\x18\a \x01(\tH\x00R\afailure\x88\x01\x01\x12\x1b\n" +
+	"\tis_usable\x18\b \x01(\bR\bisUsable\x12+\n" +
+	"\x11unverified_events\x18\t \x01(\x04R\x10unverifiedEventsB\n" +
+	"\n" +
+	"\b_failure\"\xaf\x01\n" +
 	"\bSlowness\x12<\n" +
 	"\n" +
 	"bottleneck\x18\x01 \x01(\x0e2\x1c.kore.v1.Slowness.BottleneckR\n" +
@@ -3069,7 +3233,7 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
@@ -3090,37 +3254,38 @@ var file_kore_v1_cluster_proto_goTypes = []any{
 	(*PendingDrop)(nil),                                // 16: kore.v1.PendingDrop
 	(*StreamInfo)(nil),                                 // 17: kore.v1.StreamInfo
 	(*NodeStatus)(nil),                                 // 18: kore.v1.NodeStatus
-	(*Slowness)(nil),                                   // 19: kore.v1.Slowness
-	(*ClockStatus)(nil),                                // 20: kore.v1.ClockStatus
-	(*ResourceUsage)(nil),                              // 21: kore.v1.ResourceUsage
-	(*ReplicaStatus)(nil),                              // 22: kore.v1.ReplicaStatus
-	(*AlterClusterRequest_SetNodeState)(nil),           // 23: kore.v1.AlterClusterRequest.SetNodeState
-	(*AlterClusterRequest_ChooseVoters)(nil),           // 24: kore.v1.AlterClusterRequest.ChooseVoters
-	(*AlterClusterRequest_DeclareLost)(nil),            // 25: kore.v1.AlterClusterRequest.DeclareLost
-	(*AlterClusterRequest_CreateStream)(nil),           // 26: kore.v1.AlterClusterRequest.CreateStream
-	(*AlterClusterRequest_AlterStream)(nil),            // 27: kore.v1.AlterClusterRequest.AlterStream
-	(*AlterClusterRequest_DropTopic)(nil),              // 28: kore.v1.AlterClusterRequest.DropTopic
-	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 29: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*TopicConfigs_Entry)(nil),                         // 30: kore.v1.TopicConfigs.Entry
-	(*CallOptions)(nil),                                // 31: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 32: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 33: kore.v1.AlterUser
-	(*RecoveryStatus)(nil),                             // 34: kore.v1.RecoveryStatus
+	(*TierStatus)(nil),                                 // 19: kore.v1.TierStatus
+	(*Slowness)(nil),                                   // 20: kore.v1.Slowness
+	(*ClockStatus)(nil),                                // 21: kore.v1.ClockStatus
+	(*ResourceUsage)(nil),                              // 22: kore.v1.ResourceUsage
+	(*ReplicaStatus)(nil),                              // 23: kore.v1.ReplicaStatus
+	(*AlterClusterRequest_SetNodeState)(nil),           // 24: kore.v1.AlterClusterRequest.SetNodeState
+	(*AlterClusterRequest_ChooseVoters)(nil),           // 25: kore.v1.AlterClusterRequest.ChooseVoters
+	(*AlterClusterRequest_DeclareLost)(nil),            // 26: kore.v1.AlterClusterRequest.DeclareLost
+	(*AlterClusterRequest_CreateStream)(nil),           // 27: kore.v1.AlterClusterRequest.CreateStream
+	(*AlterClusterRequest_AlterStream)(nil),            // 28: kore.v1.AlterClusterRequest.AlterStream
+	(*AlterClusterRequest_DropTopic)(nil),              // 29: kore.v1.AlterClusterRequest.DropTopic
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 30: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*TopicConfigs_Entry)(nil),                         // 31: kore.v1.TopicConfigs.Entry
+	(*CallOptions)(nil),                                // 32: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 33: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 34: kore.v1.AlterUser
+	(*RecoveryStatus)(nil),                             // 35: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	31, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
-	26, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
-	23, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
-	24, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	32, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	29, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
-	27, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
-	28, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
-	33, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	25, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	32, // 10: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
+	32, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	27, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
+	24, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
+	25, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
+	33, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	30, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	28, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
+	29, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
+	34, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	26, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	33, // 10: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
 	5,  // 11: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
-	30, // 12: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	31, // 12: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
 	11, // 13: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
 	10, // 14: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
 	10, // 15: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
@@ -3134,25 +3299,26 @@ var file_kore_v1_cluster_proto_depIdxs = []int32{
 	0,  // 23: kore.v1.Member.state:type_name -> kore.v1.NodeState
 	4,  // 24: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
 	6,  // 25: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
-	22, // 26: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	21, // 27: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	21, // 28: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	19, // 29: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	20, // 30: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	1,  // 31: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 32: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	34, // 33: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 34: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 35: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	6,  // 36: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 37: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
-	6,  // 38: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 39: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 26: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	22, // 27: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	22, // 28: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	20, // 29: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	21, // 30: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	19, // 31: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
+	1,  // 32: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 33: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	35, // 34: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 35: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 36: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 37: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 38: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 39: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 40: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -3184,21 +3350,23 @@ func file_kore_v1_cluster_proto_init() {
 	file_kore_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*PendingDrop_Table)(nil),
 		(*PendingDrop_Stream)(nil),
 	}
-	file_kore_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,13 @@ const STAGES: &[Stage] = &[
     Stage::new("drain", 2, &["build", "drivers"], |sh| {
         faults::briefly(sh, "drain", &["--nodes=5", "--only=drain"])
     }),
+    Stage::new("tier", 2, &["build", "drivers"], |sh| {
+        faults::briefly(
+            sh,
+            "tier",
+            &["--tier", "--only=store-outage,empty-disk,old-disk,kill-all,storm"],
+        )
+    }),
     Stage::new("compaction", 2, &["build"], compaction::briefly),
     Stage::new("backups", 2, &["build"], backups::briefly),
     Stage::new("ledger", 2, &["build"], ledger::briefly),

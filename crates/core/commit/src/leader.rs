@@ -169,6 +169,7 @@ impl<C> TxnLeader<C> {
             | ApplyOutput::RecordBatchEnded
             | ApplyOutput::Unpublished { .. }
             | ApplyOutput::Cut(_)
+            | ApplyOutput::Tiered { .. }
             | ApplyOutput::Snapshot(_)
             | ApplyOutput::SweepCutShort
             | ApplyOutput::EventsAged(_)

@@ -157,6 +157,8 @@ pub enum MetadataChange {
     },
     /// An operator has dealt with the torn batches.
     ClearTears,
+    /// Sets [`ClusterMap::tier`], unless it is set. A node that has `--tier` proposes it.
+    EnableTier(crate::TierId),
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -229,6 +231,7 @@ impl ClusterMap {
             MetadataChange::ReportKey { node, key } => self.report_key(node, key),
             MetadataChange::RecordTear { partition, tear } => self.tears.record(partition, tear),
             MetadataChange::ClearTears => self.tears.clear(),
+            MetadataChange::EnableTier(id) => self.tier = self.tier.or(Some(id)),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
             MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
             MetadataChange::CreateTable { name } => {

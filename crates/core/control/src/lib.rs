@@ -25,7 +25,7 @@ mod version;
 
 pub use admission::ReplacementBlocked;
 pub use change::{MetadataChange, MetadataProposal};
-pub use map::{ClusterId, ClusterMap, ClusterSettings, DiskId, GroupId};
+pub use map::{ClusterId, ClusterMap, ClusterSettings, DiskId, GroupId, TierId};
 pub use membership::{ClusterMember, NodeState};
 pub use node_keys::{NodeKey, NodeKeys};
 pub use placement::{Placement, PlacementChange};

@@ -22,6 +22,16 @@ const RELAY_FAN_OUT: usize = 8;
 #[display("{_0:016x}")]
 pub struct ClusterId(pub u64);
 
+/// Identifies a cluster's objects in its tier. It is drawn at random when the tier is turned on.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[display("{_0:016x}")]
+pub struct TierId(pub u64);
+
+impl TierId {
+    /// That of a cluster that was restored straight into its tier. Its machines must all agree on it.
+    pub const RESTORED: Self = Self(0);
+}
+
 /// Identifies a data directory. It is drawn at random when the directory is made, so an emptied
 /// directory gets a new one.
 #[derive(
@@ -109,6 +119,9 @@ pub struct ClusterMap {
     pub node_keys: NodeKeys,
     #[serde(default)]
     pub tears: Tears,
+    /// Set if old events may be in an object store. It then never changes.
+    #[serde(default)]
+    pub tier: Option<TierId>,
 }
 
 impl GroupId {
@@ -183,6 +196,7 @@ impl ClusterMap {
             first_addresses: BTreeMap::new(),
             lost: BTreeSet::new(),
             node_keys: NodeKeys::default(),
+            tier: None,
             tears: Tears::default(),
             cluster_version: ClusterVersion::LATEST,
             target_cluster_version: ClusterVersion::LATEST,

@@ -48,6 +48,12 @@ impl ClusterMap {
         }
         let was_compacted = self.catalog.was_ever_compacted(&stream);
         stream.retention = retention.unwrap_or(stream.retention);
+        // The tier's objects cannot be compacted, and it takes no stream that ever was.
+        if self.tier.is_some() && !was_compacted && stream.retention.compaction.is_some() {
+            let why =
+                "with tiered history, compaction can be turned on only when a stream is created";
+            return Err(Invalid::Malformed(why.into()).into());
+        }
         if stream.id.changed_table().is_some() {
             check_change_stream(stream.retention)?;
         }

@@ -29,6 +29,7 @@ mod scan;
 mod slowness;
 mod snapshot;
 pub mod start_offsets;
+mod tier;
 mod time;
 pub mod transaction;
 
@@ -61,6 +62,7 @@ pub use routing::unqualify;
 pub use scan::{Scan, ScanDetail, ScanPage, ScanView, ScannedRow};
 pub use slowness::{Bottleneck, Slowness};
 pub use snapshot::{SnapshotAnswer, SnapshotId, SnapshotReport, SnapshotRequest, SnapshotStep};
+pub use tier::{TierChange, TierCommand, TierObject, TierUpdate};
 pub use time::{
     ClockState, ClockStatus, CopyDate, Instant, LeapSums, SkippedTime, TimeOrigin, Timestamp,
 };

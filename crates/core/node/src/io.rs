@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
     ClockStatus, CompactionProgress, CopyDate, EndOffsets, EventsChange, Instant, Layout, NodeId,
-    PartitionId, RaftGroupId, Resource, Response, Term, TimeOrigin, Timestamp,
+    PartitionId, RaftGroupId, Resource, Response, Term, TierCommand, TimeOrigin, Timestamp,
 };
 
 use crate::{
@@ -162,6 +162,9 @@ pub enum Input {
     /// Has the system worker send this to a peer, whose driver gets it as [`Effect::Compaction`]. It
     /// may be lost.
     Compaction { to: NodeId, progress: Vec<CompactionProgress> },
+    /// Has the group's replica propose the command, if it leads in this term. A later term may have
+    /// other events at the same offsets. It gets no answer, except the effects of applying it.
+    Tier { group: RaftGroupId, term: Term, command: Box<TierCommand> },
     /// Asks a shard to migrate one partition to the shard `to`, if it can. Unless it
     /// `is_overloaded`, it gives up only a partition that started on `to`.
     MigrateOut { to: WorkerId, is_overloaded: bool },
@@ -180,6 +183,7 @@ impl Input {
             Self::Read { group, .. } | Self::Rebuild(RebuildOrder { group, .. }) => {
                 group.data_group()
             }
+            Self::Tier { group, .. } => Some(group),
             Self::CheckpointWritten { partition }
             | Self::CheckpointRefused { partition }
             | Self::CheckpointRead { partition, .. }

@@ -5,7 +5,9 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{AbortReason, CutId, RaftGroupId, Receipt, Reservations, Term, Timestamp};
+use kore_model::{
+    AbortReason, CutId, RaftGroupId, Receipt, Reservations, Term, TierCommand, Timestamp,
+};
 use kore_time::legacy::Retime;
 use kore_time::{Confirm, Leap};
 use serde::{Deserialize, Serialize};
@@ -134,6 +136,8 @@ pub enum PartitionCommand<S = SubBatch> {
     Confirm(Confirm),
     /// A Prepare whose entry's time no quorum has checked. It is a conflict if its vote would depend on that time.
     UncheckedPrepare { attempt: Attempt, priority: Priority, sub_batch: S },
+    /// List an object of the tier, or unlist those that have expired.
+    Tier(Box<TierCommand>),
 }
 
 /// The command that decides a batch at its home.

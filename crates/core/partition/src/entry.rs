@@ -134,6 +134,7 @@ impl Partition {
             PartitionCommand::Confirm(confirm) => self.confirm(confirm, out),
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
             PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
+            PartitionCommand::Tier(command) => self.apply_tier_command(*command, out),
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
             PartitionCommand::Snapshot(command) => {
                 self.prepare_for(&command);

@@ -37,6 +37,7 @@ mod start_offsets;
 mod sub_batch;
 mod table;
 mod tears;
+mod tier;
 mod time;
 mod txn_record;
 mod unload;
@@ -90,4 +91,5 @@ pub struct EncodedTypes<'a> {
     command: PartitionCommand,
     sub_batch: (SubBatchHeader, u32, BatchPart<'a>),
     stored_outcome: kore_model::FinalOutcome,
+    tier_key: tier::TierKey,
 }

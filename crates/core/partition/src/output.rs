@@ -2,7 +2,7 @@
 //! on the rest.
 
 use kore_model::{
-    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, Timestamp,
+    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, TierObject, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -31,6 +31,8 @@ pub enum ApplyOutput {
     Unfinished(Box<PartitionCommand>),
     /// A dropped stream was freed, and its events are to be deleted.
     Unpublished { log: EventLogId },
+    /// An object of the tier has been listed.
+    Tiered { log: EventLogId, object: Box<TierObject> },
     /// A Cut was applied. Every replica keeps the state as it is now.
     Cut(CutId),
     /// The stream's events before `offset` are to be deleted.

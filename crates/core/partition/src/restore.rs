@@ -43,6 +43,7 @@ impl Partition {
         self.term_history.clear();
         self.epoch_starts.clear();
         self.reservations.0.clear();
+        self.forget_tier();
         self.start_full_checkpoint();
         self
     }

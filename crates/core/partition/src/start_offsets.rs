@@ -30,10 +30,21 @@ impl Partition {
         let stream = start_offsets::decode_key(unqualify(key.bytes).0);
         let Some((stream, asked)) = stream.zip(start_offsets::decode_value(value)) else { return };
         let log = EventLogId { stream, partition: self.layout.partition_of_stored_key(key.bytes) };
+        self.set_start_offset(log, asked, version, out);
+    }
+
+    pub(crate) fn set_start_offset(
+        &mut self,
+        log: EventLogId,
+        asked: Offset,
+        version: Version,
+        out: &mut Outputs,
+    ) {
         let offset = asked.min(self.next_offset(log));
         if offset > self.start_offset(log).unwrap_or_default() {
             let (key, value) = (&row_key(log, self.layout), &offset.0.to_be_bytes());
             self.table_mut(START_OFFSETS_ID).put(RowRef { key, value, version, expires: None });
+            self.unlist_objects(log, offset);
             out.push(ApplyOutput::DeletedBefore { log, offset });
         }
     }

@@ -49,6 +49,21 @@ pub fn clip(bytes: Bytes, offsets: Range<Offset>) -> Result<Bytes, DecodeError> 
     Ok(clipped.into())
 }
 
+/// Takes the first record batch off `page`, if it has the first of `wanted`. Returns its part of
+/// `wanted`, with that part's header.
+pub fn take_batch(page: &mut Bytes, wanted: Range<Offset>) -> Option<(RecordBatch, Bytes)> {
+    let batch = RecordBatch::peek(page).ok()?;
+    if wanted.is_empty() || !batch.offsets().contains(&wanted.start) {
+        return None;
+    }
+    let whole = page.split_to(batch.len);
+    if batch.first == wanted.start && batch.end() <= wanted.end {
+        return Some((batch, whole));
+    }
+    let part = clip(whole, wanted).ok()?;
+    Some((RecordBatch::peek(&part).ok()?, part))
+}
+
 /// Appends a record batch. Each event comes with its distance from the first offset.
 fn put_batch<'a>(
     offsets: Range<Offset>,

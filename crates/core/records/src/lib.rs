@@ -16,7 +16,7 @@ use kore_model::{Event, Offset, Timestamp};
 use thiserror::Error;
 
 pub use decode::{RecordRef, Records, decode, decode_records};
-pub use encode::{clip, encode, encode_compacted, encoded_len};
+pub use encode::{clip, encode, encode_compacted, encoded_len, take_batch};
 pub use header::{Compacted, RecordBatch};
 
 /// An event with its offset and its commit time.

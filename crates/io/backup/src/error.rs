@@ -19,6 +19,10 @@ pub enum Error {
     TooNew { backup: String, version: u32 },
     #[error("backup {0} is of another cluster, so it cannot be the base of an incremental backup")]
     OtherCluster(String),
+    #[error(
+        "a cluster that was restored with these arguments has already used {0} in the tier, so give another --label"
+    )]
+    TierInUse(String),
     #[error("the cluster refused: {0}")]
     Refused(String),
     #[error("gave up waiting for the cluster: {0}")]

@@ -18,6 +18,7 @@ pub mod protocol;
 mod repository;
 mod restore;
 mod session;
+mod tiering;
 
 pub use create::{Options, create};
 pub use error::Error;
@@ -26,3 +27,4 @@ pub use manifest::{Manifest, Object};
 pub use repository::Repository;
 pub use restore::{NodeDisks, Restore, restored_map};
 pub use session::{Progress, Source, SourceError};
+pub use tiering::claim_tier;

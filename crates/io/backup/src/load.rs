@@ -9,6 +9,7 @@ use kore_model::{EndOffsets, EventLogId, Offset, RaftGroupId};
 use kore_partition::{CheckpointLoader, CutSummary, Partition};
 
 use crate::copy::are_whole_batches;
+use crate::manifest::StreamBackup;
 use crate::protocol::split_blocks;
 use crate::{Error, Manifest, Object, Repository};
 
@@ -33,7 +34,9 @@ pub async fn verify(
     group: RaftGroupId,
 ) -> Result<Verified, Error> {
     let (_, verified) = load_state(repository, manifest, group).await?;
-    load_events(repository, manifest, group, |_, _, _| Ok(())).await?;
+    for stream in &manifest.groups[group.0 as usize].streams {
+        load_events(repository, manifest, group, stream, async |_, _| Ok(())).await?;
+    }
     Ok(verified)
 }
 
@@ -84,31 +87,30 @@ pub(crate) async fn load_state(
     Ok((state, verified))
 }
 
-/// Gives `take` each object of record batches, with its log and its offsets, in order.
+/// Gives `take` each of the stream's objects of record batches, with its offsets, in order.
 pub(crate) async fn load_events(
     repository: &Repository,
     manifest: &Manifest,
     id: RaftGroupId,
-    mut take: impl FnMut(EventLogId, std::ops::Range<Offset>, Bytes) -> Result<(), Error>,
+    stream: &StreamBackup,
+    mut take: impl AsyncFnMut(std::ops::Range<Offset>, Bytes) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    for stream in &manifest.groups[id.0 as usize].streams {
-        let gap = |at| {
-            let why = format!("Raft group {id} lacks the event at offset {at} of a stream");
-            Error::damaged(&manifest.name, why)
-        };
-        let objects = read(repository, manifest, stream.objects.iter().map(|(object, _)| object));
-        let (mut objects, mut from) = (pin!(objects), stream.start);
-        for &(_, end) in &stream.objects {
-            let contents = objects.try_next().await?.expect("each object is read");
-            if !are_whole_batches(&contents, from, end) {
-                return Err(gap(from));
-            }
-            take(stream.log(id), from..end, contents)?;
-            from = end;
-        }
-        if from != stream.end {
+    let gap = |at| {
+        let why = format!("Raft group {id} lacks the event at offset {at} of a stream");
+        Error::damaged(&manifest.name, why)
+    };
+    let objects = read(repository, manifest, stream.objects.iter().map(|(object, _)| object));
+    let (mut objects, mut from) = (pin!(objects), stream.start);
+    for &(_, end) in &stream.objects {
+        let contents = objects.try_next().await?.expect("each object is read");
+        if !are_whole_batches(&contents, from, end) {
             return Err(gap(from));
         }
+        take(from..end, contents).await?;
+        from = end;
+    }
+    if from != stream.end {
+        return Err(gap(from));
     }
     Ok(())
 }

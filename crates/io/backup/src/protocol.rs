@@ -10,7 +10,6 @@ use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
 use kore_node::{CheckpointCursor, SnapshotChunk};
-use kore_records::RecordBatch;
 use kore_storage::{EventStore, ReadMiss};
 use serde::{Deserialize, Serialize};
 
@@ -150,13 +149,8 @@ impl ReadFile {
 /// `wanted`, and the offset after that. A record batch is refused if an event after `wanted` may have
 /// replaced some of its own, because the backup would then have neither.
 fn take_batch(page: &mut Bytes, wanted: Range<Offset>) -> Option<(Bytes, Offset)> {
-    let batch = RecordBatch::peek(page).ok().filter(|it| it.offsets().contains(&wanted.start))?;
-    if wanted.is_empty() || batch.compacted.is_some_and(|it| it.clean_to > wanted.end) {
-        return None;
-    }
-    let (whole, part) = (page.split_to(batch.len), wanted.start..batch.end().min(wanted.end));
-    let is_whole = part == batch.offsets();
-    Some((if is_whole { whole } else { kore_records::clip(whole, part.clone()).ok()? }, part.end))
+    let (batch, part) = kore_records::take_batch(page, wanted.clone())?;
+    batch.compacted.is_none_or(|it| it.clean_to <= wanted.end).then_some((part, batch.end()))
 }
 
 impl ReadEvents {
@@ -201,6 +195,37 @@ impl ReadEvents {
         } else {
             NodeResponse::Unavailable
         })
+    }
+
+    /// Answers for events that the node no longer has. A backup copies those too, so that it outlives
+    /// their retention in the tier. `read` gives about so many bytes from an offset, and their end.
+    pub async fn answer_from_tier<F: Future<Output = Option<(Bytes, Offset)>>>(
+        self,
+        store: &EventStore,
+        read: impl Fn(Offset, usize) -> F,
+    ) -> NodeResponse {
+        let Self { stream, partition, first_term, from, end, bytes } = self;
+        let wanted = bytes.min(OBJECT_BYTES_MAX) as usize;
+        let is_same_history = || store.first_term(partition) == first_term;
+        let (mut contents, mut next) = (Vec::new(), from);
+        while next < end
+            && contents.len() < wanted
+            && is_same_history()
+            && let Some((mut page, page_end)) = read(next, wanted - contents.len()).await
+        {
+            while let Some((batch, after)) = take_batch(&mut page, next..end) {
+                contents.extend_from_slice(&batch);
+                next = after;
+            }
+            if next < page_end {
+                break;
+            }
+        }
+        let start = store.held_from(stream, partition).min(from);
+        match next > from && is_same_history() {
+            true => NodeResponse::Events { contents: contents.into(), start, next },
+            false => NodeResponse::Unavailable,
+        }
     }
 }
 

@@ -10,10 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
-use kore_model::{EventLogId, NodeId, Offset, RaftGroupId, TimeOrigin, Timestamp};
+use kore_model::{EventLogId, NodeId, Offset, RaftGroupId, TierUpdate, TimeOrigin, Timestamp};
+use kore_partition::Partition;
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, StoreTime, Wal, WalConfig};
+use object_store::ObjectStore;
 
 use crate::load::{load_events, load_state};
+use crate::manifest::StreamBackup;
+use crate::tiering::TierWriter;
 use crate::{Error, Manifest, Repository, Verified};
 
 const SLICE_BYTES: usize = 4 << 20;
@@ -38,6 +42,7 @@ pub struct Restore<'a> {
     nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
     /// The latest time of the groups that have been written.
     last_time: AtomicU64,
+    tier: Option<&'a dyn ObjectStore>,
 }
 
 /// The first map of the new cluster. `nodes` has the address and the rack of each, and they become
@@ -97,7 +102,13 @@ impl<'a> Restore<'a> {
             checkpoints.claim(map.cluster.0)?;
             nodes.push((disks, checkpoints, events));
         }
-        Ok(Self { repository, manifest, map, nodes, last_time: 0.into() })
+        Ok(Self { repository, manifest, map, nodes, last_time: 0.into(), tier: None })
+    }
+
+    /// Has old events go to this store, which must have been [claimed](crate::claim_tier).
+    pub fn with_tier(self, tier: Option<&'a dyn ObjectStore>) -> Self {
+        self.nodes.iter().for_each(|(.., events)| events.set_has_store(tier.is_some()));
+        Self { tier, ..self }
     }
 
     /// The groups of which these nodes hold a replica.
@@ -115,6 +126,9 @@ impl<'a> Restore<'a> {
         }
         self.last_time.fetch_max(state.time().0, Relaxed);
         let (mut state, mut is_first, mut is_complete) = (state.into_restored(), true, false);
+        for copy in &self.manifest.groups[group.0 as usize].streams {
+            self.write_events(group, copy, &mut state).await?;
+        }
         while !is_complete {
             let slice = state.checkpoint_slice(SLICE_BYTES);
             let blocks: Vec<_> = slice.blocks.into_iter().map(Bytes::from).collect();
@@ -123,22 +137,43 @@ impl<'a> Restore<'a> {
             }
             (is_first, is_complete) = (false, slice.is_complete);
         }
-        drop(state);
-        load_events(self.repository, self.manifest, group, |log, offsets, contents| {
+        Ok(verified)
+    }
+
+    /// Writes one stream partition's events to the tier if that takes them, and otherwise to the disks.
+    async fn write_events(
+        &self,
+        group: RaftGroupId,
+        copy: &StreamBackup,
+        state: &mut Partition,
+    ) -> Result<(), Error> {
+        let log @ EventLogId { stream, partition } = copy.log(group);
+        let start = state.start_offset(log).unwrap_or_default();
+        let mut writer = self
+            .tier
+            .and_then(|store| TierWriter::new(store, self.map, (stream, partition), start));
+        load_events(self.repository, self.manifest, group, copy, async |offsets, contents| {
+            if let Some(writer) = &mut writer {
+                return writer.push(offsets.start, contents).await;
+            }
             for (.., events) in self.holders(group) {
-                let mut hole = events.hole(log.stream, log.partition, offsets.clone());
+                let mut hole = events.hole(stream, partition, offsets.clone());
                 events.fill(&mut hole, contents.clone())?;
                 assert!(hole.offsets.is_empty(), "the record batches have been verified");
             }
             Ok(())
         })
         .await?;
+        let objects = if let Some(writer) = writer { writer.finish().await? } else { Vec::new() };
+        assert!(
+            objects.iter().all(|it| state.add_object(log, *it)),
+            "they follow the start offset"
+        );
         for (.., events) in self.holders(group) {
-            let streams = &self.manifest.groups[group.0 as usize].streams;
-            let mut logs = streams.iter().map(|copy| copy.log(group));
-            logs.try_for_each(|log| events.sync(log.stream, log.partition))?;
+            events.update_tier(partition, &TierUpdate::Replaced(stream, objects.clone()));
+            events.sync(stream, partition)?;
         }
-        Ok(verified)
+        Ok(())
     }
 
     /// Writes each node's log, once all of [`Self::groups`] have been written. It remains for

@@ -17,6 +17,8 @@ const INTENT_AGE_MAX: Duration = Duration::from_secs(2);
 const LAG_ENTRIES_MAX: u64 = 10_000;
 /// The fewest voters of which a majority is left when one stops.
 const VOTERS_MIN: usize = 3;
+/// A stream partition that has had an upload due for this long is not keeping up.
+const UPLOAD_DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// A member, and its status or the reason why it gave none.
 pub type StatusAnswer<'a> = (NodeId, Result<&'a NodeStatus, String>);
@@ -46,7 +48,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     for (node, answer) in answers {
         let why = match answer {
             Ok(status) if status.node == *node => {
-                findings.add(node_causes(status));
+                findings.add(node_causes(map, status));
                 statuses.insert(*node, *status);
                 continue;
             }
@@ -78,7 +80,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
 /// The problems that one node can see without asking any other.
 pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
     let (mut findings, node) = (Findings::new(map), status.node);
-    findings.add(node_causes(status));
+    findings.add(node_causes(map, status));
     // Report each peer separately, so that the log shows when each problem begins and ends.
     findings.add(
         status.silent_peers.iter().map(|&peer| ProblemCause::CutOff { node, peers: vec![peer] }),
@@ -120,7 +122,7 @@ pub fn leaders<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> BTreeMap<G
 }
 
 /// What is wrong with a node as a whole, by its own account.
-fn node_causes(status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
+fn node_causes(map: &ClusterMap, status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
     let node = status.node;
     let causes = [
         status.disk_is_hung.then_some(ProblemCause::DiskHung { node }),
@@ -136,6 +138,7 @@ fn node_causes(status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
             .is_near
             .then_some(ProblemCause::NearLimit { node, resource: Resource::Memory }),
         status.disk.is_near.then_some(ProblemCause::NearLimit { node, resource: Resource::Disk }),
+        tier_trouble(map, status).map(|why| ProblemCause::Tier { node, why }),
     ];
     causes.into_iter().flatten()
 }
@@ -160,6 +163,14 @@ fn small_racks(map: &ClusterMap) -> Vec<ProblemCause> {
             .then_some(ProblemCause::SmallRack { rack, replicas_each, others_each })
     };
     racks.iter().filter_map(cause).collect()
+}
+
+fn tier_trouble(map: &ClusterMap, status: &NodeStatus) -> Option<String> {
+    let Some(tier) = &status.tier else {
+        return map.tier.map(|_| "it was started without --tier".into());
+    };
+    let is_behind = tier.overdue > UPLOAD_DELAY_MAX;
+    tier.failure.clone().or(is_behind.then(|| "its uploads are far behind".into()))
 }
 
 /// What is wrong with a replica, by its own account.
@@ -367,7 +378,12 @@ impl<'a> StatusIndex<'a> {
         causes.extend(ahead.map(|node| ProblemCause::AheadOfLeader { node }));
         let mut replicas = placement.replicas.iter().filter_map(replica);
         causes.extend(replicas.any(|it| it.torn_batches > 0).then_some(ProblemCause::TornBatches));
-        let lacks_events = |node| replica(&node).is_some_and(|it| it.missing_events > 0);
+        // A node that cannot reach the tier's store counts its events there as missing, but they are not.
+        let lacks_store = |node| {
+            self.statuses[&node].tier.as_ref().map_or(self.map.tier.is_some(), |it| !it.is_usable)
+        };
+        let lacks_events =
+            |node| replica(&node).is_some_and(|it| it.missing_events > 0 && !lacks_store(node));
         if placement.holders().next().is_some() && placement.holders().all(lacks_events) {
             causes.push(ProblemCause::IncompleteHistory);
         }

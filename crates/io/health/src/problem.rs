@@ -95,6 +95,11 @@ pub enum ProblemCause {
         node: NodeId,
         resource: Resource,
     },
+    /// The node cannot use the tier, or is far behind with its uploads.
+    Tier {
+        node: NodeId,
+        why: String,
+    },
     /// Most of the wall clocks that the node hears are far from cluster time.
     ClocksDisagree {
         node: NodeId,
@@ -277,6 +282,10 @@ impl Display for Problem {
                     "Node {node} is near its {resource} limit, so new data may be refused.\n  "
                 )?;
                 write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
+            }
+            ProblemCause::Tier { node, why } => {
+                write!(f, "Node {node} has trouble with the tier: {why}.\n  ")?;
+                write!(f, "Writes go on until its disk limit. Reads of old events may wait.")
             }
             ProblemCause::ClocksDisagree { node, state, ahead_seconds } => {
                 let offset = ClockOffset(ahead_seconds.saturating_mul(1000));

@@ -111,6 +111,10 @@ pub enum Error {
     Checkpoint { partition: RaftGroupId, cause: kore_node::Corrupt },
     #[error("the map that was saved with the checkpoints cannot be loaded: {0}")]
     SavedMap(kore_node::Corrupt),
+    #[error("cannot use --tier: {0}")]
+    Tier(kore_objects::OpenError),
+    #[error("{0}")]
+    TierFlags(String),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error("cannot listen for signals: {0}")]

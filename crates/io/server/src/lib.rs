@@ -23,6 +23,7 @@
 //! - `worker`: the event loop, the driver of each worker, and the balancing of threads.
 //! - `api`: the framed protocol, gRPC, HTTP, the Kafka broker's backend and consumer groups.
 //! - `fanout`: fetches and subscriptions, their caches, and the backfill of missing events.
+//! - `tier`: the uploads, checks and deletions of old events in an object store.
 //! - `disk`: the flusher, checkpoints, retention, scrubbing, and the limits on disk and memory.
 //! - `peer`: connections between nodes, fencing, and the forwarding of requests.
 //! - `shared`: the `Node` that all threads share, the workers' inboxes and what they carry.
@@ -44,6 +45,7 @@ mod peer;
 mod security;
 mod shared;
 mod startup;
+mod tier;
 mod worker;
 
 pub use cluster::node_info::Awaited;

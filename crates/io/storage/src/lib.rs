@@ -21,7 +21,7 @@ pub use checksummed::FORMAT;
 pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk, create_private_directory};
 pub use error::{Error, Result};
 pub use events::{
-    CompactionPass, EventLookup, EventStore, EventStoreConfig, FetchedEvents, Hole, ReadMiss,
-    RetentionPlan, StoreTime,
+    CompactionPass, EventLookup, EventStore, EventStoreConfig, Evictable, FetchedEvents, Hole,
+    LocalLimits, ObjectList, ReadMiss, RetentionPlan, StoreTime,
 };
 pub use wal::{Flush, Wal, WalConfig, WalHealth, WalPreallocator, WalReader, WalReplay};

@@ -84,6 +84,8 @@ pub struct NodeStatus {
     /// The version of its map, or 0 while a power cut could still take that map from it.
     #[serde(skip)]
     pub synced_map_version: u64,
+    /// `None` if the node was started without `--tier`.
+    pub tier: Option<crate::TierStatus>,
 }
 
 /// Use of memory or disk, in bytes.
@@ -256,6 +258,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::Upgrade(_)
             | MetadataChange::FreeName { .. }
             | MetadataChange::ReportKey { .. }
+            | MetadataChange::EnableTier(_)
             | MetadataChange::RecordTear { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)
@@ -409,6 +412,7 @@ impl From<NodeStatus> for pb::NodeStatus {
             is_stopping: status.is_stopping,
             silent_peers: node_numbers(&status.silent_peers),
             synced_map_version: status.synced_map_version,
+            tier: status.tier.map(Into::into),
             slowness: status.slowness.map(Into::into),
         }
     }
@@ -432,6 +436,7 @@ impl From<pb::NodeStatus> for NodeStatus {
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
             synced_map_version: status.synced_map_version,
+            tier: status.tier.map(Into::into),
             slowness: status.slowness.map(Into::into),
         }
     }

@@ -27,6 +27,7 @@ mod recovery;
 mod scan;
 pub mod status;
 mod stream;
+mod tier;
 mod transaction;
 mod user;
 
@@ -46,6 +47,7 @@ pub use page::{Page, PageRecords};
 pub use stream::{
     Fetch, KEEP_ALIVE, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
 };
+pub use tier::TierStatus;
 
 /// All of `proto/`, as an encoded `FileDescriptorSet`, for gRPC's reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -61,6 +61,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
             cluster_version: map.cluster_version.0,
             target_cluster_version: map.target_cluster_version.0,
             first_cluster_version: map.first_cluster_version.0,
+            tier: map.tier.map(|id| id.0),
         }
     }
 }
@@ -96,6 +97,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             first_addresses: Default::default(),
             node_keys: Default::default(),
             tears: Default::default(),
+            tier: map.tier.map(kore_control::TierId),
             lost: map.lost.into_iter().map(NodeId).collect(),
             cluster_version: ClusterVersion(map.cluster_version),
             target_cluster_version: ClusterVersion(map.target_cluster_version),

@@ -61,16 +61,17 @@ async fn ask(clients: &Clients, request: Request) -> Result<Response> {
 
 /// From one node's own replicas, or else through the library.
 async fn replay_all(clients: &Clients, node: Option<&Node>) -> Result<()> {
-    all(logs(clients).map(|log| replay(clients, node, log)), REPLAYS_AT_ONCE).await
+    let reader = format!("replay from {}", node.map_or("the library", |node| &node.address));
+    all(logs(clients).map(|log| replay(clients, node, log, &reader)), REPLAYS_AT_ONCE).await
 }
 
-async fn replay(
+pub async fn replay(
     clients: &Clients,
     node: Option<&Node>,
     log: (&Name, StreamPartition),
+    reader: &str,
 ) -> Result<()> {
     let (stream, partition) = log;
-    let reader = format!("replay from {}", node.map_or("the library", |node| &node.address));
     let (mut next, end) = (0, end(clients, stream, partition).await?);
     while next < end {
         // Pages of all sizes, down to less than one event.
@@ -87,7 +88,7 @@ async fn replay(
             next > 0 || events[0].0 == 0,
             "the {reader} lacks the start of {stream}/{partition}"
         );
-        clients.deliver(&reader, None, log, &events);
+        clients.deliver(reader, None, log, &events);
         next = events.iter().map(|(offset, ..)| offset + 1).fold(next + 1, u64::max);
     }
     Ok(())

@@ -24,6 +24,7 @@ mod record;
 mod recorder;
 mod run;
 mod scenario;
+mod tier_speed;
 mod timeline;
 mod transcribe;
 mod verdict;
@@ -42,6 +43,7 @@ enum Command {
     Backups(backup::Args),
     BackupSpeed(backup::speed::Args),
     Compaction(compaction::Args),
+    TierSpeed(tier_speed::Args),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -55,6 +57,7 @@ async fn main() -> Result<()> {
         Command::Backups(args) => args.run().await,
         Command::BackupSpeed(args) => args.run().await,
         Command::Compaction(args) => args.run().await,
+        Command::TierSpeed(args) => args.run().await,
     }
 }
 

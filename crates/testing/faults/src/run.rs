@@ -58,6 +58,9 @@ pub struct Args {
     /// Turn security on: TLS everywhere, and clients that log in as a user
     #[arg(long)]
     secure: bool,
+    /// Keep old events in an S3 server, and add the scenario in which it fails
+    #[arg(long)]
+    tier: bool,
     /// For the history, the timeline and the nodes' logs [default: target/faults/SEED]
     #[arg(long)]
     out: Option<PathBuf>,
@@ -112,7 +115,13 @@ impl Args {
 
     fn wanted(&self) -> Vec<Scenario> {
         let all = if self.only.is_empty() { Scenario::value_variants() } else { &self.only };
-        all.iter().copied().skip(self.part.index).step_by(self.part.count).collect()
+        let is_wanted = |it: &Scenario| self.tier || *it != Scenario::StoreOutage;
+        all.iter()
+            .copied()
+            .filter(is_wanted)
+            .skip(self.part.index)
+            .step_by(self.part.count)
+            .collect()
     }
 
     async fn inside(&self, seed: u64) -> Result<()> {
@@ -131,7 +140,7 @@ impl Args {
             ..Options::new(kore)
         };
         let (out, drivers) = (self.out(seed)?, self.drivers.as_deref());
-        let mut lab = Lab::start(options, &out, drivers, self.rate, seed).await?;
+        let mut lab = Lab::start(options, &out, drivers, self.rate, seed, self.tier).await?;
 
         // Even after a failure, the audit can tell a cluster that is stuck from one that lies.
         let played = self.play(&mut lab).await;
@@ -203,7 +212,9 @@ async fn conclude(lab: &mut Lab) -> Result<()> {
         Some(relay) => Some(relay.judge().await.context("in Kafka's transactions")),
         None => None,
     };
+    let tiered = lab.expect_all_tiered().await;
     audit::run(&lab.load.clients).await?;
+    tiered?;
     ended?;
     say!(lab, "every scan that ended was of one instant: {:?}", scans?);
     say!(lab, "no key was split between a producer and native batches: {:?}", races?);

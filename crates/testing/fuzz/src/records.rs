@@ -1,11 +1,14 @@
 //! Any bytes as record batches: as they are, and with the length and checksum put right.
 
 use bytes::Bytes;
-use kore_model::{Event, Header, Offset, Timestamp};
+use kore_model::{Event, Header, Offset, TierObject, Timestamp};
 use kore_records::{RecordBatch, decode, encode, encoded_len};
+use kore_tier::ChunkIndex;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub fn run(bytes: &[u8]) {
     read(bytes.to_vec());
+    read_as_tier_index(bytes);
     sealed(bytes).into_iter().for_each(read);
 }
 
@@ -40,4 +43,10 @@ fn read(bytes: Vec<u8>) {
         assert_eq!(again.len(), encoded_len(record.time, &events));
         assert!(decode(again.into()).map(|it| it.map(|it| it.event)).eq(events.map(Ok)));
     }
+}
+
+/// The checksum is put right, as if the partition's log had listed the object.
+fn read_as_tier_index(bytes: &[u8]) {
+    let object = TierObject { checksum: xxh3_64(bytes), ..TierObject::default() };
+    ChunkIndex::decode(&object, bytes).expect("it has its checksum").chunks_from(Offset(1));
 }

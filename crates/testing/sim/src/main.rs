@@ -59,6 +59,9 @@ struct Args {
     /// Add Kafka's transactions, whose requests are delayed, repeated and reordered
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots"])]
     transactions: bool,
+    /// Keep old events in an object store that has faults. Some runs take backups, or end with a recovery
+    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots", "transactions"])]
+    tier: bool,
 }
 
 fn main() -> ExitCode {
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
     };
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
+        _ if args.tier => (kore_sim::run_with_tier, " --tier"),
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         _ if args.snapshots => (kore_sim::run_with_snapshots, " --snapshots"),
         _ if args.transactions => (kore_sim::run_with_transactions, " --transactions"),
@@ -114,6 +118,9 @@ fn summarise(report: &Report, with_paths: bool) {
     let mean = |sum: f64| sum / report.runs as f64;
     if report.backups > 0 {
         println!("Backups that completed under faults: {}", report.backups);
+    }
+    if report.objects_deleted > 0 {
+        println!("Objects deleted from the tier: {}", report.objects_deleted);
     }
     if report.scans > 0 {
         println!("Snapshot scans that were exact: {}", report.scans);

@@ -13,6 +13,7 @@ use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
 use crate::snapshot_scans::SnapshotScans;
+use crate::tiering::Tiering;
 use crate::timers::Timers;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
@@ -49,6 +50,9 @@ enum Extra {
     Recovery,
     /// The same, on machines that keep running out of memory.
     Memory,
+    Tier,
+    /// Like [`Self::Recovery`], with a tier.
+    TierAndRecovery,
 }
 
 /// The statistics of one run, or the sum of many.
@@ -70,6 +74,7 @@ pub struct Report {
     pub backups: u64,
     /// How many snapshot scans were read to their end, and checked.
     pub scans: u64,
+    pub objects_deleted: u64,
 }
 
 impl Report {
@@ -82,6 +87,7 @@ impl Report {
         self.timers_cancelled += other.timers_cancelled;
         self.backups += other.backups;
         self.scans += other.scans;
+        self.objects_deleted += other.objects_deleted;
         self.hash ^= other.hash;
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
@@ -135,7 +141,16 @@ pub fn run_with_little_memory(seed: u64, trace: Option<Level>) -> Judgement<Repo
 
 /// Like [`run`], for a run that takes backups and restores them.
 pub fn run_with_backups(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |_| crate::backup::simulate(seed))
+    run_traced(trace, |_| crate::backup::simulate(seed, false))
+}
+
+/// Like [`run`], with a tier. Every fourth seed ends with a recovery, and every fourth takes backups.
+pub fn run_with_tier(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| match seed % 4 {
+        2 => simulate(seed, Extra::TierAndRecovery, subscriber),
+        3 => crate::backup::simulate(seed, true),
+        _ => simulate(seed, Extra::Tier, subscriber),
+    })
 }
 
 /// Like [`run`], for a run in which a host forgets while one partition moves again and again.
@@ -212,7 +227,9 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let writer = (extra == Extra::Compaction)
         .then(|| KeyedWriter::new(SimRng::new(seed.rotate_left(8) ^ 5), &mut world));
     let mut writer = writer.transpose()?;
-    let recovers = matches!(extra, Extra::Recovery | Extra::Memory);
+    let has_tier = matches!(extra, Extra::Tier | Extra::TierAndRecovery);
+    let mut tiering = has_tier.then(|| Tiering::new(seed, &mut world)).transpose()?;
+    let recovers = matches!(extra, Extra::Recovery | Extra::Memory | Extra::TierAndRecovery);
     world.cluster.out_of_memory =
         (extra == Extra::Memory).then(|| (BTreeSet::new(), world.now() + MEMORY_SHORTAGE));
     let end = world.now() + if recovers { FAULT_PHASE / 4 } else { FAULT_PHASE };
@@ -227,6 +244,9 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         }
         if let Some(writer) = &mut writer {
             writer.act(&mut world);
+        }
+        if let Some(tiering) = &mut tiering {
+            tiering.act(&mut world);
         }
         if let Some(scans) = &mut scans {
             scans.act(&mut world)?;
@@ -258,6 +278,8 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     }
     world.recover_and_judge()?;
     let transactions = transactions.map_or(Ok(0), |it| it.judge(&mut world))?;
+    tiering.iter().try_for_each(|it| it.judge(&mut world))?;
+    world.cluster.store.iter_mut().for_each(|store| store.set_healed(false));
     let commits = world.history.commits() as u64;
     let is_torn =
         subscriber.rare_paths().contains("a home had lost the record of a committed batch");
@@ -299,6 +321,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;
         lost_majority::play(&mut world, &mut traffic, &mut rng)?;
     }
+    world.poll("the tier comes to rest", |world| world.cluster.check_tier_at_rest())?;
     let timers = timers.map(|timers| timers.judge(&mut world)).transpose()?.unwrap_or_default();
     Ok(Report {
         runs: 1,
@@ -311,6 +334,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         rare_paths: BTreeMap::new(),
         hash: world.cluster.hash(),
         backups: 0,
+        objects_deleted: world.cluster.store.as_ref().map_or(0, |it| it.objects_deleted),
         scans: scans.map_or(0, |scans| scans.completed),
     })
 }

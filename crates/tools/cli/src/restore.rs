@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use kore_backup::{Manifest, NodeDisks, Repository, Restore, restored_map};
-use kore_control::ClusterMap;
+use kore_backup::{Manifest, NodeDisks, Repository, Restore, claim_tier, restored_map};
+use kore_control::{ClusterMap, TierId};
 use kore_model::NodeId;
 use kore_objects::IfMissing;
+use kore_objects::object_store::ObjectStore;
 use kore_server::formats::{ClusterMembership, Identity};
 use kore_storage::{Disk, EventStoreConfig, RealDisk, WalConfig, identity};
 use serde::Serialize;
@@ -48,6 +49,10 @@ pub struct Args {
     /// that a directory from one restore cannot join the cluster of another
     #[arg(long, value_name = "TEXT", default_value = "")]
     label: String,
+    /// Put old events in this object store, and not on the disks. Give the same on each machine, and
+    /// restore every node before you start any
+    #[arg(long, value_name = "URL")]
+    tier: Option<String>,
     #[command(flatten)]
     outages: Outages,
 }
@@ -86,8 +91,11 @@ impl Args {
                 Arc::new(RealDisk::open(dir).map_err(kore_backup::Error::Disk)?);
             disks.push((node, disk));
         }
-        let contents =
-            write(&runtime, &repository, &manifest, &map, &disks).map_err(|failure| {
+        let open = |url| kore_objects::open(url, IfMissing::Fail, self.outages.stall_timeout);
+        let tier = self.tier.as_deref().map(open).transpose().map_err(Failure::usage)?;
+        tier.iter().try_for_each(|store| runtime.block_on(claim_tier(store, &map)))?;
+        let contents = write(&runtime, &repository, &manifest, &map, &disks, tier.as_deref())
+            .map_err(|failure| {
                 failure.advise(
                     "No node will start from what was written. Empty it before trying again.",
                 )
@@ -104,6 +112,8 @@ impl Args {
     fn how_to_start(&self, map: &ClusterMap, was_secured: Option<bool>) -> String {
         let seeds = Vec::from_iter(map.nodes().map(|(_, it)| it.address.as_str())).join(",");
         let quote = |word: &str| shlex::try_quote(word).map_or_else(|_| word.into(), String::from);
+        let tier =
+            self.tier.as_ref().map(|url| format!(" --tier {}", quote(url))).unwrap_or_default();
         let command = |(address, dir): &(String, PathBuf)| {
             let rack = map.node_at(address).map_or("", |node| &map.members[&node].rack);
             let rack = if rack.is_empty() { "".into() } else { format!(" --rack {}", quote(rack)) };
@@ -114,7 +124,7 @@ impl Args {
             };
             let (address, dir) = (quote(address), quote(&dir.to_string_lossy()));
             format!(
-                "  kore serve --listen {address} --data-dir {dir} --seeds {}{rack}{security}\n",
+                "  kore serve --listen {address} --data-dir {dir} --seeds {}{rack}{security}{tier}\n",
                 quote(&seeds)
             )
         };
@@ -152,7 +162,10 @@ impl Args {
         kore_control::ClusterSettings { replicas, ..manifest.settings }
             .check()
             .map_err(Failure::usage)?;
-        Ok(restored_map(manifest, &nodes, replicas, &self.label))
+        // Replicas that list objects and replicas that do not must never be of one cluster.
+        let tier = self.tier.as_ref().map(|_| TierId::RESTORED);
+        let label = format!("{}{}", self.label, if tier.is_some() { "\0tier" } else { "" });
+        Ok(ClusterMap { tier, ..restored_map(manifest, &nodes, replicas, &label) })
     }
 }
 
@@ -162,6 +175,7 @@ fn write(
     manifest: &Manifest,
     map: &ClusterMap,
     disks: &[(NodeId, Arc<dyn Disk>)],
+    tier: Option<&dyn ObjectStore>,
 ) -> Result<Contents, Failure> {
     let began = Instant::now();
     let of_node = |(node, disk): &(_, Arc<dyn Disk>)| NodeDisks {
@@ -171,7 +185,8 @@ fn write(
         wal: WAL,
         events: EventStoreConfig::default(),
     };
-    let restore = Restore::begin(repository, manifest, map, disks.iter().map(of_node).collect())?;
+    let restore = Restore::begin(repository, manifest, map, disks.iter().map(of_node).collect())?
+        .with_tier(tier);
     let write = |group| runtime.block_on(restore.write_group(group));
     let verified = read_groups("restoring", &restore.groups(), write)?;
     restore.finish()?;

@@ -4,8 +4,12 @@
 //! process. Clients sit on the bridge and reach every node: a leader that is cut off from its peers
 //! is still asked.
 
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsFd;
 use std::process::{Command, Stdio};
 use std::{env, io};
+
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use crate::{Error, Host};
 
@@ -70,6 +74,17 @@ pub fn build(nodes: usize) -> Result<Vec<Host>, Error> {
         hosts.push(Host { address: format!("{ip}:{PORT}"), prefix });
     }
     run(&script).map(|()| hosts)
+}
+
+/// Listens at `address` in the node's namespace, so that the node can reach the caller on loopback.
+pub fn listen_in(node: usize, address: SocketAddr) -> std::io::Result<TcpListener> {
+    let namespace = std::fs::File::open(format!("/run/netns/{}", namespace(node)))?;
+    // Only this thread enters the namespace, and its socket stays there.
+    let listen = move || {
+        move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+        TcpListener::bind(address)
+    };
+    std::thread::spawn(listen).join().expect("it does not panic")
 }
 
 /// From now on, `to` gets nothing from `from`.

@@ -178,6 +178,8 @@ impl Applier {
 
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
+        // This comes first, or what is in the tier would look like a hole for a moment.
+        super::tier::announce_objects(&partition, effects);
         effects.extend(entry::event_ages(&partition, partition.event_ages()));
         let offsets = partition.layout().split_offsets(partition.id(), partition.next_offsets());
         effects.extend(offsets.map(|(partition, next_offsets)| {

@@ -18,6 +18,7 @@ use rand::Rng;
 
 use super::cut::HeldCut;
 use super::snapshot_transfer::ChunkReads;
+use super::tier::SavedLists;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::replica::RaftGroup;
@@ -83,6 +84,7 @@ struct InProgress {
     unsaved: usize,
     /// The checkpoint's log index, if the last slice completed it.
     end_index: Option<LogIndex>,
+    tier_lists: SavedLists,
 }
 
 impl CheckpointScheduler {
@@ -170,7 +172,10 @@ impl CheckpointScheduler {
     }
 
     pub fn is_due(&self, partition: &Partition, raft: &RaftGroup, cx: &Context) -> bool {
-        let is_urgent = raft.is_restoring() || cx.now.instant >= self.due_at;
+        // No local event gives way to an object in the tier until a checkpoint lists that.
+        let is_urgent = raft.is_restoring()
+            || cx.now.instant >= self.due_at
+            || partition.last_tiered_index() > raft.checkpoint_index();
         let is_stale = || {
             partition.index() > raft.checkpoint_index()
                 && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age)
@@ -225,6 +230,7 @@ impl CheckpointScheduler {
             budget: slice,
             unsaved: usize::MAX,
             end_index: None,
+            tier_lists: SavedLists::default(),
         };
         if self.needs_new_file || is_too_large || self.wastes_scarce_room(partition, cx) {
             self.reserve(progress, partition, cx);
@@ -283,6 +289,7 @@ impl CheckpointScheduler {
         };
         raft.set_checkpoint_index(index);
         raft.truncate_to_checkpoint(cx);
+        progress.tier_lists.announce(cx.effects);
     }
 
     fn write(
@@ -306,7 +313,8 @@ impl CheckpointScheduler {
             progress.budget *= 2;
         }
         let end_index = slice.is_complete.then(|| partition.index());
-        self.progress = Some(InProgress { unsaved, end_index, ..progress });
+        let tier_lists = end_index.map(|_| SavedLists::of(partition)).unwrap_or_default();
+        self.progress = Some(InProgress { unsaved, end_index, tier_lists, ..progress });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
         let task = CheckpointTask::Write {
             fresh,

@@ -148,6 +148,10 @@ impl LeaderState {
         }
     }
 
+    pub fn propose(&mut self, command: PartitionCommand) {
+        self.actions.push(TxnAction::Propose(command));
+    }
+
     pub fn bytes_in_flight(&self) -> usize {
         self.txn_leader.bytes_in_flight()
     }

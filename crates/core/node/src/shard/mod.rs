@@ -40,6 +40,7 @@ mod snapshot_steps;
 mod snapshot_transfer;
 mod stale_state;
 mod tears;
+mod tier;
 mod time;
 mod unloading;
 mod vote_window;
@@ -158,7 +159,9 @@ impl Shard {
             self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
         if let Some(partition) = loader.finish().filter(|_| bytes > 0) {
             recovered.checkpoint = Some((partition.index(), bytes));
+            let saved = tier::SavedLists::of(&partition);
             recovered.applier.replace(partition, effects);
+            saved.announce(effects);
         }
         Ok(())
     }
@@ -298,6 +301,9 @@ impl Shard {
             }
             Input::Rebuild(order) => {
                 self.with_replica(order.group, |it| it.begin_rebuild(order, cx))
+            }
+            Input::Tier { group, term, command } => {
+                self.with_replica(group.into(), |it| it.propose_for_tier(term, command))
             }
             Input::ListUnsettled { caller, rebuilt } => {
                 let unsettled =

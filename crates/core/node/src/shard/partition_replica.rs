@@ -4,8 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads};
-use kore_model::{EventsChange, Instant, LogIndex, NodeId, NotAttempted, RaftGroupId};
-use kore_partition::{ApplyOutput, Partition, TimeBounds};
+use kore_model::{
+    EventsChange, Instant, LogIndex, NodeId, NotAttempted, RaftGroupId, Term, TierCommand,
+};
+use kore_partition::{ApplyOutput, Partition, PartitionCommand, TimeBounds};
 
 use super::RecoveredPartition;
 use super::applier::Applier;
@@ -203,6 +205,13 @@ impl PartitionReplica {
 
     pub fn is_paused(&self, now: Instant) -> bool {
         self.leader_state.as_ref().is_some_and(|it| now < it.paused_until)
+    }
+
+    /// Proposes the command if we lead in `term`.
+    pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>) {
+        if let Some(leader_state) = self.leader_state.as_mut().filter(|it| it.term == term) {
+            leader_state.propose(PartitionCommand::Tier(command));
+        }
     }
 
     /// The time for a Cut's entry.
@@ -468,6 +477,7 @@ impl PartitionReplica {
                 self.applier.truncate_events(cx.effects);
             }
             self.record_unsettled();
+            super::tier::announce_leading(&self.applier.partition, term, cx.effects);
             self.leader_state = Some(Box::new(LeaderState::new(term, &self.applier.partition, cx)));
         }
         let is_led = self.raft.leader().is_some() && !self.raft.is_leader();

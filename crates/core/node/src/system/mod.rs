@@ -297,7 +297,7 @@ impl SystemWorker {
                 self.next_map = self.control.rebuild(order, cx).map(Arc::new)
             }
             // The operator's command repeats it.
-            Input::Rebuild(_) => {}
+            Input::Rebuild(_) | Input::Tier { .. } => {}
             Input::AcceptClocks { after_pause } => self.clock.ask_to_accept(after_pause, cx),
             Input::Local(envelope) => match envelope.0 {
                 LocalMessage::Proven { shard, map_version } => {

@@ -72,13 +72,21 @@ impl Api {
                 self.read_files(move |node| stored(&node.events, partition)).await
             }
             NodeRequest::ReadEvents(read) => {
-                self.read_files(move |node| {
+                let local = self.read_files(move |node| {
                     read.answer(&node.events).unwrap_or_else(|error| {
                         warn!(%error, "cannot read events for a backup");
                         NodeResponse::Unavailable
                     })
-                })
-                .await
+                });
+                match local.await {
+                    NodeResponse::Unavailable => {
+                        let (stream, partition) = (read.stream, read.partition);
+                        let page =
+                            |from, bytes| self.fanout.tier_batches(stream, partition, from, bytes);
+                        read.answer_from_tier(&self.node.events, page).await
+                    }
+                    answer => answer,
+                }
             }
         }
     }

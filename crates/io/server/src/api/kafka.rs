@@ -250,6 +250,7 @@ impl BrokerBackend for KafkaBackend {
     ) -> Offset {
         let (node, stream, raft_partition) =
             (self.0.node.clone(), partition.stream, partition.raft_partition);
+        let from = self.0.fanout.skip_older_in_tier(stream, raft_partition, from, timestamp).await;
         let skip = move || node.events.skip_older(stream, raft_partition, from, timestamp);
         self.0.fanout.cold_reader.search(skip).await
     }

@@ -54,6 +54,7 @@ impl Api {
             silent_peers: silent_peers.into_iter().collect(),
             slowness,
             synced_map_version,
+            tier: self.fanout.tier.as_ref().map(|tier| tier.status()),
         }
     }
 }

@@ -26,6 +26,8 @@ const NEAR_LIMIT_LEAVE: u64 = 80;
 /// what the log holds.
 const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
+/// Above this percentage of its disk limit, a node keeps no event that is in the tier.
+const SHORT_OF_DISK: u64 = 70;
 /// Catching up stops at [`AT_LIMIT_ENTER`] of the memory limit too. Where it may pass that, it stops
 /// at this percentage of what the machine has.
 const MACHINE_FULL: u64 = 98;
@@ -58,6 +60,10 @@ impl ResourceGauges {
 }
 
 impl GaugeReadings {
+    pub fn is_short_of_disk(&self) -> bool {
+        self.disk.used > self.disk.limit / 100 * SHORT_OF_DISK
+    }
+
     fn update_disk_limit(&mut self, node: &Node, used: u64, limit: u64) {
         let is_at =
             used > limit / 100 * if self.at_disk_limit { AT_LIMIT_LEAVE } else { AT_LIMIT_ENTER };

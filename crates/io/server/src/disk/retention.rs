@@ -59,7 +59,9 @@ pub fn apply_retention(node: &Node) {
             && let Some((plan, settings, _)) = waiting.take()
         {
             let current = map.catalog.retentions();
-            plan.carry_out(|id| current.get(&id) == settings.retentions.get(&id));
+            node.propose_for_tier(
+                plan.carry_out(|id| current.get(&id) == settings.retentions.get(&id)),
+            );
         }
         remove_dropped_streams(node);
         is_disk_full_or_halt(node.events.maintain());

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kore_model::{Invalid, NotAttempted, Offset};
-use kore_storage::Hole;
+use kore_storage::{Hole, ObjectList};
 use kore_wire::{Page, Start};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -43,7 +43,7 @@ impl Fanout {
         let mut cursor = ReadCursor::at_hole(&self.node.view.map(), &hole)?;
         // The last free space on the disk is kept for the write-ahead log.
         let is_full = || self.node.is_disk_full.load(Relaxed) || self.gauges.read().at_disk_limit;
-        while !hole.offsets.is_empty() && !is_full() {
+        while !hole.offsets.is_empty() && !is_full() && !self.leaves_to_tier(&hole) {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
             // Try the local disk first, because most of a damaged segment can still be read.
@@ -69,6 +69,14 @@ impl Fanout {
             (hole.offsets.start > start).then_some(())?;
         }
         Some(())
+    }
+
+    /// A node that cannot use the cluster's store copies even what is listed there, since that may be its
+    /// last copy. But the whole history need not fit on its disk, and writes need the room.
+    fn leaves_to_tier(&self, &Hole { stream, partition, ref offsets, .. }: &Hole) -> bool {
+        let is_listed = |list: &ObjectList| list.readable_from(offsets.start).next().is_some();
+        self.gauges.read().is_short_of_disk()
+            && self.node.events.with_objects(stream, partition, is_listed)
     }
 
     /// Gives up the part of `hole` before `first`, which the peers have deleted. The replica catches up

@@ -78,7 +78,8 @@ impl Fanout {
             let page = match cursor.next_page(self, fetch.max_bytes as usize).await {
                 Ok(Some(page)) => page,
                 Ok(None) if !may_ask_peers => {
-                    return Err(NotAttempted::EventsMissing { partition: cursor.raft_partition });
+                    let page = self.tier_page(&cursor, fetch.max_bytes as usize).await;
+                    return page.ok_or_else(|| self.unreadable(&cursor));
                 }
                 Err(dropped) if fetch.epoch.is_some() => return Err(dropped),
                 _ => return self.read_lacking(&cursor, fetch.max_bytes as usize).await,

@@ -11,7 +11,8 @@
 //!
 //! A reader that is further behind reads from disk through the [`cold_reader`]. If this replica has
 //! a hole there, the page comes from a peer by [`remote_read`], and [`backfill`] fills the hole in
-//! the background. A busy leader sends readers to its followers ([`follower_reads`]).
+//! the background. A busy leader sends readers to its followers ([`follower_reads`]). Events that
+//! have moved to the object store come from there ([`tier_read`]).
 //!
 //! See `journal/tails.md` and `journal/fan-out.md`.
 
@@ -28,6 +29,7 @@ pub mod remote_read;
 pub mod subscription;
 pub mod tail;
 pub mod tail_cache;
+pub mod tier_read;
 
 use std::sync::Arc;
 
@@ -44,6 +46,7 @@ use crate::disk::gauges::ResourceGauges;
 use crate::os::sockets::DescriptorLimit;
 use crate::peer::forwarder::Forwarder;
 use crate::shared::node::Node;
+use crate::tier::Tier;
 
 /// The most subscriptions on one node. Each may hold one push that its consumer has yet to take.
 const SUBSCRIPTIONS_MAX: usize = 4096;
@@ -56,6 +59,7 @@ pub struct Fanout {
     memory: ClientMemory,
     pub notifier: Arc<Notifier>,
     pub cold_reader: ColdReader,
+    pub tier: Option<Arc<Tier>>,
     /// Has one permit for each subscription that may still be opened.
     pub subscriptions: Arc<Semaphore>,
     leader_ends: LeaderEnds,
@@ -71,6 +75,7 @@ impl Fanout {
         forwarder: Arc<Forwarder>,
         gauges: Arc<ResourceGauges>,
         memory: ClientMemory,
+        tier: Option<Arc<Tier>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             notifier: Arc::new(Notifier::new(node.view.map().settings.partitions)),
@@ -79,6 +84,7 @@ impl Fanout {
             gauges,
             cold_reader: ColdReader::new(&memory),
             memory,
+            tier,
             subscriptions: Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX)),
             leader_ends: LeaderEnds::default(),
             relay_connections: Arc::new(Semaphore::new(DescriptorLimit::of_process().for_relays())),

@@ -30,13 +30,16 @@ const ASK_LAST_FOR: Duration = Duration::from_secs(10);
 pub struct UnresponsivePeers(Mutex<BTreeMap<NodeId, Instant>>);
 
 impl Fanout {
-    /// Returns a reader's page that this replica lacks, whether in a hole or before its start.
+    /// Returns a reader's page that this replica lacks, whether in the tier, in a hole or before its start.
     /// A peer answers without catching up, so the page ends no earlier than this replica does.
     pub async fn read_lacking(
         &self,
         cursor: &ReadCursor,
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
+        if let Some(page) = self.tier_page(cursor, max_bytes).await {
+            return Ok(page);
+        }
         let Range { start: first, end } =
             self.node.events.retained_offsets(cursor.stream, cursor.raft_partition);
         let page = match cursor.at {
@@ -105,7 +108,7 @@ impl Fanout {
         }
         Err(match dropped.filter(|_| has_all_answers) {
             Some((first, asked)) => Invalid::OffsetDropped { asked, first }.into(),
-            None => NotAttempted::EventsMissing { partition: cursor.raft_partition },
+            None => self.unreadable(cursor),
         })
     }
 

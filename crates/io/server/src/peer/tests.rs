@@ -95,7 +95,8 @@ pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Peers> {
 pub fn open(native_listener: &NativeListener, peers: &Arc<Peers>) {
     let (node, gauges, memory) = (&peers.node, Arc::default(), ClientMemory::new(1 << 30));
     let forwarder = Forwarder::new(node.clone());
-    let fanout = Fanout::new(node.clone(), forwarder.clone(), Arc::clone(&gauges), memory.clone());
+    let fanout =
+        Fanout::new(node.clone(), forwarder.clone(), Arc::clone(&gauges), memory.clone(), None);
     let api =
         Api::new(node.clone(), forwarder, fanout, gauges, Handle::current(), memory, Duration::MAX);
     native_listener.open(peers.clone(), api.open());

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
     Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
+    TierCommand,
 };
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
@@ -172,6 +173,15 @@ impl Node {
             pause = (2 * pause).min(CURRENT_MAP_PAUSE_MAX);
         }
         Err(NotAttempted::Unavailable { partition: None })
+    }
+
+    /// Has each command proposed, if this node still leads its partition in that term.
+    pub fn propose_for_tier(&self, commands: impl IntoIterator<Item = (Term, TierCommand)>) {
+        for (term, command) in commands {
+            let group = self.view.map().layout().group_of(command.log.partition);
+            let worker = self.worker_of(group.into());
+            self.inbox(worker).post([Input::Tier { group, term, command: command.into() }]);
+        }
     }
 
     pub fn inbox(&self, worker: WorkerId) -> &'static Inbox {

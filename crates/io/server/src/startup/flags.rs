@@ -12,6 +12,7 @@ use kore_kafka::BrokerConfig;
 use serde::Deserialize;
 
 use super::settings::GivenSettings;
+use super::tier::TierConfig;
 use crate::Error;
 use crate::api::HttpSettings;
 use crate::disk::flusher::FlusherSettings;
@@ -30,6 +31,7 @@ const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 /// The default is about as many batches a second as a whole node coordinates on a busy cluster.
 const HOT_PARTITION_RATE: u32 = 4000;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
+const TIER: &str = "Tiered history";
 const SECURITY: &str = "Security";
 const BOOTSTRAP: &str =
     "When a cluster is founded (afterwards, repeat the value or leave the flag out)";
@@ -151,6 +153,18 @@ pub struct ServeArgs {
     /// packets [default: auto]
     #[arg(long, value_name = "WHEN")]
     pub fast_gets: Option<FastGets>,
+    /// Keep old events in this object store: s3://BUCKET/PREFIX, or a directory that all nodes share.
+    /// Give every node the same [default: none]
+    #[arg(long, value_name = "URL", help_heading = TIER)]
+    pub tier: Option<String>,
+    /// How long events also stay on this node's disk, while that has room [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(help_heading = TIER)]
+    #[serde(with = "humantime_serde")]
+    pub tier_after: Option<Duration>,
+    /// The size of the objects of a busy stream partition [default: 32MiB]
+    #[arg(long, value_name = "SIZE", help_heading = TIER)]
+    pub tier_object_size: Option<ByteSize>,
     /// Turn security on, with this node's directory from `kore certs`. Every port then needs TLS
     /// and a login. Changes to the files are picked up within a second
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
@@ -235,6 +249,7 @@ pub struct ServerConfig {
     pub fsync_delay_file: Option<PathBuf>,
     pub network_delay: Duration,
     pub fast_gets: FastGets,
+    pub tier: Option<TierConfig>,
     pub settings: ClusterSettings,
     pub given_settings: GivenSettings,
 }
@@ -325,6 +340,11 @@ impl ServeArgs {
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
             memory_limit,
             disk_limit,
+            tier: TierConfig::resolve(
+                self.tier.or(file.tier),
+                self.tier_after.or(file.tier_after),
+                self.tier_object_size.or(file.tier_object_size),
+            )?,
             disk_limit_grows: given_disk_limit.is_none(),
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             hot_partition_rate: self

@@ -15,6 +15,7 @@ pub mod planner;
 pub mod settings;
 pub mod shutdown;
 pub mod threads;
+pub mod tier;
 pub mod version;
 
 use std::io::Write;
@@ -81,6 +82,8 @@ const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
 /// The heap is prefaulted only with this many shards. A smaller node needs the memory more than the
 /// speed.
 const PREFAULT_SHARDS_MIN: usize = 3;
+/// They sign uploads and verify downloads, at about a gigabyte a second each.
+const TIER_THREADS: usize = 2;
 const READY_POLL: Duration = Duration::from_millis(10);
 /// This poll is slower than `READY_POLL`, because it asks every worker for its status.
 const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
@@ -144,6 +147,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     // An identity found on disk may be an old copy, even one that has yet to join.
     let mut is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
+    options.tier.iter().try_for_each(|tier| tier.check(identity.membership.is_some()))?;
     let info = NodeInfo {
         disk: identity.disk,
         address: address.clone(),
@@ -229,7 +233,17 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let forwarder = Forwarder::new(node.clone());
     let (gauges, memory) =
         (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));
-    let fanout = Fanout::new(node.clone(), forwarder.clone(), gauges.clone(), memory.clone());
+    let tier = options.tier.as_ref().map(|tier| {
+        let runtime = Box::leak(Box::new(runtime("kore-tier", TIER_THREADS, || {})?));
+        tier.start(&node, &gauges, runtime.handle().clone(), options.memory_limit)
+    });
+    let fanout = Fanout::new(
+        node.clone(),
+        forwarder.clone(),
+        gauges.clone(),
+        memory.clone(),
+        tier.transpose()?,
+    );
     let api = Api::new(
         node.clone(),
         forwarder,

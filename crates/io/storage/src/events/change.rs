@@ -25,6 +25,7 @@ impl EventStore {
                 self.keep_shared(partition, ends)?
             }
             EventsChange::Epoch { partition, epoch } => self.set_epoch(partition, epoch),
+            EventsChange::Tier { partition, ref update } => self.update_tier(partition, update),
             EventsChange::Ages { partition, ref ages } => self.set_ages(partition, ages.clone()),
             EventsChange::Unpublish { stream, partition } => self.remove(stream, partition),
             EventsChange::DeleteBefore { stream, partition, offset } => {

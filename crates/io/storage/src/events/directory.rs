@@ -11,6 +11,7 @@ use super::EventStoreConfig;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
 use super::logs::ChangedLogs;
 use super::salt::Salt;
+use super::tiered::TierLists;
 use crate::{Disk, Error, Result, file_number};
 
 /// What partition logs share: the disk, the configuration, file serial numbers and the directory's
@@ -26,6 +27,7 @@ pub struct EventDirectory {
     /// See [`super::EventStore::truncations`].
     pub truncations: AtomicU64,
     pub changed: Arc<ChangedLogs>,
+    pub tier: TierLists,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -56,6 +58,7 @@ impl EventDirectory {
                 salt: Salt::new(rand::random()).into(),
                 truncations: 0.into(),
                 changed: Arc::default(),
+                tier: TierLists::default(),
                 next_serial,
                 tagged: names
                     .iter()

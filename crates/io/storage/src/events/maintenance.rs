@@ -27,7 +27,7 @@ use crate::{Error, Result};
 const WRITE_BYTES: usize = 1 << 20;
 /// Retention deletes whole segments, so each holds only this fraction of the retained bytes or
 /// time.
-const SEGMENTS_PER_RETENTION: u32 = 8;
+pub const SEGMENTS_PER_RETENTION: u32 = 8;
 /// A smaller segment is not worth a file.
 const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 /// A segment spans at least this long, unless the retention age is shorter. Each file costs two
@@ -306,7 +306,7 @@ impl PartitionLog {
     }
 
     pub fn segment_limits(&self, retention: Retention) -> SegmentLimits {
-        let config = &self.directory.config;
+        let (config, retention) = (&self.directory.config, self.local_retention(retention));
         let bytes_per_segment =
             retention.bytes.unwrap_or(u64::MAX) / u64::from(SEGMENTS_PER_RETENTION);
         // Stagger the spans, or all of a stream's partitions would create and delete their files in

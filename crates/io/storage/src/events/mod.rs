@@ -8,7 +8,7 @@
 //!   [`EventStore::sync`], the write-ahead log is the durable copy.
 //! - Only retention, compaction, [`EventStore::delete_before`], [`EventStore::remove`],
 //!   [`EventStore::truncate`] and [`EventStore::keep_shared`] drop events. Any other missing range is
-//!   a [`Hole`], to be backfilled from another replica.
+//!   in the tier, or else a [`Hole`], to be backfilled from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
@@ -22,6 +22,7 @@ mod hold;
 mod index;
 mod logs;
 mod maintenance;
+mod object_list;
 mod oversized;
 mod partition_log;
 mod purge;
@@ -32,6 +33,7 @@ mod salvage;
 mod segment;
 mod segment_list;
 mod tail;
+mod tiered;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -46,11 +48,13 @@ pub use self::compaction::CompactionPass;
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
 use self::logs::{LogTable, log_id};
+pub use self::object_list::ObjectList;
 use self::partition_log::PartitionLog;
 pub use self::retention::{RetentionPlan, StoreTime};
 use self::salt::Salt;
 use self::segment::EventSegment;
 use self::tail::TailMemory;
+pub use self::tiered::{Evictable, LocalLimits};
 use crate::error::unless_full;
 use crate::{Disk, Error, Result};
 
@@ -400,15 +404,18 @@ impl EventStore {
     }
 
     pub fn set_epoch(&self, partition: PartitionId, epoch: u64) {
+        if epoch == NO_EPOCH {
+            self.directory.tier.forget(partition, |_| true);
+        }
         self.epochs.lock().insert(partition, epoch);
     }
 
-    /// For each partition, how many events are in holes, or have been backfilled but not yet
-    /// synced. A partition with none may be left out.
+    /// For each partition, how many events are in holes, have been backfilled but not yet synced, or
+    /// are in objects that it cannot yet rely on. A partition with none may be left out.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for log in self.changed_logs() {
-            let in_holes: u64 = log.holes().iter().map(|hole| hole.end.0 - hole.start.0).sum();
+            let in_holes: u64 = log.missing().iter().map(|hole| hole.end.0 - hole.start.0).sum();
             *missing.entry(log.id.partition).or_default() +=
                 in_holes + log.unsynced_backfill.load(SeqCst);
         }
@@ -472,7 +479,9 @@ impl EventStore {
 impl EventStore {
     /// Raises the log start offset. The next [`Self::maintain`] deletes the files below it.
     pub fn delete_before(&self, stream: StreamId, partition: PartitionId, offset: Offset) {
-        self.find_or_create(stream, partition).advance_start_offset(offset);
+        let log = self.find_or_create(stream, partition);
+        log.advance_start_offset(offset);
+        self.unlist_before(&log, offset);
     }
 
     /// For an hour, or until the next call, no event from `end` on replaces an earlier one. A backup
@@ -505,6 +514,11 @@ impl EventStore {
 
     /// Removes a stream partition. Its files are deleted by the next flush or [`Self::maintain`].
     pub fn remove(&self, stream: StreamId, partition: PartitionId) {
+        self.remove_log(stream, partition);
+        self.directory.tier.forget(partition, |it| it == stream);
+    }
+
+    fn remove_log(&self, stream: StreamId, partition: PartitionId) {
         let count = || _ = self.directory.truncations.fetch_add(1, SeqCst);
         let log = self.logs.remove(log_id(stream, partition), count);
         self.removed.lock().extend(log);
@@ -515,7 +529,8 @@ impl EventStore {
         self.logs
             .of_partition(partition)
             .iter()
-            .for_each(|it| self.remove(it.id.stream, partition));
+            .for_each(|it| self.remove_log(it.id.stream, partition));
+        self.directory.tier.forget(partition, |_| true);
     }
 
     /// Removes all of each stream that `should_remove` selects.
@@ -542,12 +557,13 @@ impl EventStore {
             let truncate = || (end > log.start_offset()).then(|| log.truncate(end)).transpose();
             if log.truncating(truncate)?.is_none() {
                 // No event survives, and the old start offset would hide the new events.
-                self.remove(stream, partition);
+                self.remove_log(stream, partition);
                 let empty = self.find_or_create(stream, partition);
                 self.extend_to(stream, partition, end);
                 empty.advance_start_offset(end);
             }
         }
+        self.directory.tier.forget(partition, |stream| !ends.contains_key(&stream));
         self.delete_removed()?;
         self.directory.sync()
     }
@@ -563,7 +579,7 @@ impl EventStore {
         for log in self.logs.of_partition(partition) {
             let end = ends.get(&log.id.stream).filter(|end| end.0 > 0);
             if !end.map_or(Ok(false), |&end| log.truncating(|| log.keep_before(end)))? {
-                self.remove(log.id.stream, partition);
+                self.remove_log(log.id.stream, partition);
             }
         }
         self.delete_removed()?;

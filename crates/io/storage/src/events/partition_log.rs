@@ -1,7 +1,8 @@
 //! The events of one stream on one partition: the newest in memory, and the rest in segments.
 //!
 //! - Each offset before the end is in one of three states: dropped (below the log start offset),
-//!   stored, or in a *hole*. A read never mistakes one state for another.
+//!   stored, or lacking. A read never mistakes one state for another. What is lacking, and is not
+//!   [in the tier](super::tiered), is a *hole*.
 //! - Appending and tailing take no lock that is held across a disk operation.
 //! - Locks are taken in the order of their fields.
 
@@ -123,7 +124,7 @@ impl PartitionLog {
         let start = self.start_offset();
         let saved = self.file_lock.lock().map_or(Offset(0), |name| name.file_id().first);
         // A backfill counts its events as unsynced before it closes the hole, so look in this order.
-        self.holes().is_empty()
+        self.missing().is_empty()
             && self.unsynced_backfill.load(SeqCst) == 0
             && saved == start
             && self.segment_list.lock().is_settled(start)
@@ -200,7 +201,8 @@ impl PartitionLog {
         drop(evicted);
     }
 
-    pub fn holes(&self) -> Vec<Range<Offset>> {
+    /// The retained ranges that are neither in memory nor in an intact segment.
+    pub fn lacking(&self) -> Vec<Range<Offset>> {
         // Events move from the tail to segments, and then below the start offset. Looking in that
         // order, we cannot miss one that is moving.
         let (unwritten, end) = {
@@ -224,7 +226,7 @@ impl PartitionLog {
             .flat_map(|it| it.salvageable(disk, purged_to, extent_bytes))
             .collect();
         readable.sort_unstable_by_key(|it| it.start);
-        self.holes().into_iter().flat_map(|hole| subtract(hole, readable.iter().cloned())).collect()
+        self.lost().into_iter().flat_map(|hole| subtract(hole, readable.iter().cloned())).collect()
     }
 
     /// Answers from memory, or returns `None` if the read needs the disk.
@@ -272,7 +274,7 @@ impl PartitionLog {
     pub fn offset_at(&self, time: Timestamp) -> Result<EventLookup<Offset>> {
         // Collect the holes before and after the search, because one may be filled or appear during
         // it.
-        let mut holes = self.holes();
+        let mut holes = self.lacking_since(time);
         let in_tail = self.tail.lock().offset_at(time);
         // A record batch with no events is passed over. If a backfill has clipped it, it has the time
         // of the whole, and earlier events may follow it.
@@ -290,7 +292,7 @@ impl PartitionLog {
             }
             from = batch.end().min(end);
         };
-        holes.extend(self.holes());
+        holes.extend(self.lacking_since(time));
         let follows_hole = holes.iter().any(|hole| hole.start < found && first_tried <= hole.end);
         Ok(if follows_hole { Err(ReadMiss::Missing) } else { Ok(found.max(self.start_offset())) })
     }

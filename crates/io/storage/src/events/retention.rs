@@ -5,13 +5,21 @@
 //! therefore expired at a moment when those settings held.
 //!
 //! Only its partition's [`EventAges`] say how old an event is. One that they do not cover is kept.
+//!
+//! Objects in the tier expire by the same plan. A leader then has its log unlist them, so that they
+//! can be deleted. It goes by the objects' own ages and sizes, and never by its log start offset,
+//! which may have passed events that other replicas rightly keep.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{EventAges, Instant, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{
+    EventAges, EventLogId, Instant, Offset, PartitionId, Retention, StreamId, Term, TierChange,
+    TierCommand, Timestamp,
+};
 
 use super::EventStore;
+use super::file_name::PartitionLogId;
 use super::partition_log::PartitionLog;
 use crate::Result;
 
@@ -32,6 +40,8 @@ pub struct RetentionPlan {
     truncations: u64,
     /// Each log that has expired events, and the offset at which they end.
     expired: Vec<(Arc<PartitionLog>, Offset)>,
+    /// What to propose for the objects that have expired, each with the last term that was led.
+    commands: Vec<(Term, TierCommand)>,
 }
 
 impl StoreTime {
@@ -69,16 +79,28 @@ impl EventStore {
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Result<RetentionPlan> {
         let (truncations, mut expired) = (self.truncations(), Vec::new());
+        let mut commands = Vec::new();
         for log in self.all_logs() {
             log.end_expired_holds(now.date);
-            let Some(retention) = retention(log.id.stream) else { continue };
-            let (end, cutoff) = (log.end(), self.cutoff(log.id.partition, retention.age, now));
-            let expiry = log.expiry(retention, cutoff)?.min(end);
+            self.release_objects(&log);
+            let PartitionLogId { stream, partition } = log.id;
+            // It is read first, because a later term may have other events at the same offsets.
+            let term = self.term_led(partition);
+            let Some(retention) = retention(stream) else { continue };
+            let (end, cutoff) = (log.end(), self.cutoff(partition, retention.age, now));
+            let of_objects = log.objects_expiry(retention, cutoff);
+            let command = |end| TierCommand {
+                log: EventLogId { stream, partition },
+                change: TierChange::Expire(end),
+            };
+            commands.extend(term.zip(of_objects.map(command)));
+            let expiry =
+                log.expiry(retention, cutoff)?.max(of_objects.unwrap_or_default()).min(end);
             if expiry > log.start_offset() {
                 expired.push((log, expiry));
             }
         }
-        Ok(RetentionPlan { truncations, expired })
+        Ok(RetentionPlan { truncations, expired, commands })
     }
 
     /// Plans, carries out the plan and deletes the files, for a caller whose settings cannot change.
@@ -94,17 +116,23 @@ impl EventStore {
 
 impl RetentionPlan {
     pub fn is_empty(&self) -> bool {
-        self.expired.is_empty()
+        self.expired.is_empty() && self.commands.is_empty()
     }
 
     /// Raises the log start offsets of the streams that `is_confirmed` selects. Their settings must
     /// have held at some moment after the plan was made. [`EventStore::maintain`] deletes the files.
-    pub fn carry_out(self, is_confirmed: impl Fn(StreamId) -> bool) {
+    /// Returns the commands that the caller must have proposed, each in its term or not at all.
+    pub fn carry_out(
+        mut self,
+        is_confirmed: impl Fn(StreamId) -> bool,
+    ) -> Vec<(Term, TierCommand)> {
         for (log, expiry) in self.expired.iter().filter(|(log, _)| is_confirmed(log.id.stream)) {
             // A truncation may since have given these offsets to new events.
             if let Some(_guard) = log.lock_unless_truncated(self.truncations) {
                 log.advance_start_offset(*expiry);
             }
         }
+        self.commands.retain(|(_, command)| is_confirmed(command.log.stream));
+        self.commands
     }
 }

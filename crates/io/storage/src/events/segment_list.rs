@@ -231,6 +231,18 @@ impl SegmentList {
         dropped
     }
 
+    /// Removes and returns the segments, of either kind, that `is_needless` selects.
+    pub fn drop_if(
+        &mut self,
+        is_needless: impl Fn(&EventSegment) -> bool,
+    ) -> Vec<Arc<EventSegment>> {
+        self.flag.raise();
+        let (dropped, kept): (VecDeque<_>, _) =
+            self.intact.drain(..).partition(|it| is_needless(it));
+        self.intact = kept;
+        dropped.into_iter().chain(self.quarantined.extract_if(.., |it| is_needless(it))).collect()
+    }
+
     /// Removes and returns the segments that reach past `end`, each with whether it was intact.
     pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<EventSegment>, bool)> {
         self.flag.raise();

@@ -1,7 +1,7 @@
 //! `kore-faults backups`: takes backups under the main job while nodes are killed, stopped and
 //! frozen, and then restores each to a cluster of another size and checks it.
 
-mod command;
+pub mod command;
 mod journal;
 pub mod speed;
 

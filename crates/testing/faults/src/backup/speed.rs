@@ -104,7 +104,7 @@ impl Args {
     }
 }
 
-fn print_latency(what: &str, report: &Value) {
+pub fn print_latency(what: &str, report: &Value) {
     let [rate, p50, p99, p999, max, failed] =
         ["updates_per_s", "p50_ms", "p99_ms", "p999_ms", "max_ms", "failed"]
             .map(|it| figure(report, it));

@@ -46,11 +46,30 @@ impl Lab {
 
     /// Waits until every group has all its voters, and each has what any had at the start.
     async fn expect_catch_up(&mut self) -> Result<()> {
+        self.expect_catch_up_as(|_| {}).await
+    }
+
+    /// The same while the tier's store is away. A node may then miss the events whose objects it cannot
+    /// look for, and no others.
+    pub async fn expect_catch_up_without_store(&mut self) -> Result<()> {
+        self.expect_catch_up_as(|status| {
+            let missing: u64 = status.replicas.iter().map(|it| it.missing_events).sum();
+            if status.tier.as_ref().is_some_and(|it| it.unverified_events == missing) {
+                status.replicas.iter_mut().for_each(|it| it.missing_events = 0);
+            }
+        })
+        .await
+    }
+
+    /// `adjust` changes each node's status before it is judged.
+    async fn expect_catch_up_as(&mut self, adjust: fn(&mut NodeStatus)) -> Result<()> {
         let nodes = &self.load.clients.nodes;
         let recovery = async {
             let first = wait::until("every node answers", || groups(nodes)).await?;
             wait::until("every replica has caught up", || async {
-                let now = groups(nodes).await?;
+                let mut statuses = try_join_all(nodes.iter().map(Node::status)).await?;
+                statuses.iter_mut().for_each(adjust);
+                let now = by_group(statuses);
                 first.iter().try_for_each(|(group, then)| {
                     let target = then.values().map(|replica| replica.applied_index).max();
                     is_whole(
@@ -185,13 +204,17 @@ async fn clear_if_torn(operator: &Client, status: &ClusterStatus) -> Result<()> 
 }
 
 async fn groups(nodes: &[Node]) -> Result<Groups> {
+    Ok(by_group(try_join_all(nodes.iter().map(Node::status)).await?))
+}
+
+fn by_group(statuses: Vec<NodeStatus>) -> Groups {
     let mut groups = Groups::new();
-    for status in try_join_all(nodes.iter().map(Node::status)).await? {
+    for status in statuses {
         for replica in status.replicas {
             groups.entry(replica.group).or_default().insert(status.node, replica);
         }
     }
-    Ok(groups)
+    groups
 }
 
 fn is_whole(replicas: &BTreeMap<NodeId, ReplicaStatus>, target: u64) -> Result<()> {

@@ -8,6 +8,7 @@ pub mod disk;
 mod health;
 mod identity;
 mod stalled;
+mod tier;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ use xshell::{Shell, cmd};
 
 use self::clock::Clocks;
 use self::disk::{Damage, LogEnd};
+use self::tier::LabTier;
 use crate::clients::{Clients, Naming};
 use crate::load::Load;
 use crate::recorder::micros;
@@ -60,6 +62,7 @@ pub struct Lab {
     sh: Shell,
     frozen: BTreeSet<usize>,
     cuts: BTreeSet<(usize, usize)>,
+    tier: Option<LabTier>,
 }
 
 impl Lab {
@@ -69,6 +72,7 @@ impl Lab {
         drivers: Option<&Path>,
         rate: u32,
         seed: u64,
+        has_tier: bool,
     ) -> Result<Self> {
         let (sh, dir, is_enclosed) = (Shell::new()?, out.join("cluster"), network::is_enclosed());
         sh.create_dir(&dir)?;
@@ -89,6 +93,7 @@ impl Lab {
         }
         let bad_sectors = BadSectors::new()?;
         options.env = bad_sectors.env();
+        let mut tier = has_tier.then(|| LabTier::start(&mut options)).transpose()?;
         // However busy the machine. Gets that go straight to a node are still confirmed by leaders.
         options.flags.push("--fast-gets=on".into());
         // The machines stand for ones with NTP, whatever this one's kernel says. Wrong clocks lie.
@@ -105,6 +110,7 @@ impl Lab {
         let clients =
             Clients::connect(&cluster.addresses(), &settings, &Naming::default(), out).await?;
         let replicas = health::placement(&clients.map, &cluster);
+        tier.iter_mut().for_each(|tier| tier.start_replays(clients.clone()));
         Ok(Self {
             load: Load::start(clients, drivers, rate, seed),
             rng: StdRng::seed_from_u64(seed),
@@ -118,6 +124,7 @@ impl Lab {
             sh,
             frozen: BTreeSet::new(),
             cuts: BTreeSet::new(),
+            tier,
         })
     }
 
@@ -395,6 +402,7 @@ impl Lab {
 
     /// Undoes all but what a disk has forgotten. The nodes are told nothing.
     pub fn heal(&mut self) -> Result<()> {
+        self.set_store(kore_s3::StoreCondition::Well);
         self.heal_network()?;
         for node in 0..self.nodes() {
             if self.is_enclosed {

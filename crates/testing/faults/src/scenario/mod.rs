@@ -9,6 +9,7 @@ mod lost_majority;
 mod misled;
 mod overload;
 mod restarts;
+mod store_outage;
 mod trust_disk;
 mod unsettled;
 
@@ -123,6 +124,8 @@ pub enum Scenario {
     PartialReturn,
     /// The same with no operator, where disks are always trusted
     AlwaysTrusted,
+    /// With `--tier`: the store hangs, is away, is slow and loses answers, while nodes fail too
+    StoreOutage,
     /// After the audit: damage the logs of two replicas that alone have the newest writes; recover
     DamagedMajority,
     /// After the audit: lose two replicas for good, recover, let one return, and replace both
@@ -206,6 +209,7 @@ impl Scenario {
         let [a, b, c] = cast(lab);
         match self {
             Self::Kill => lab.kill(a)?,
+            Self::StoreOutage => store_outage::play(lab, [a, b]).await?,
             Self::Freeze => lab.freeze(a),
             Self::Isolate => lab.isolate(a)?,
             Self::OneWayCut => {

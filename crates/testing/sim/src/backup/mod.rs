@@ -43,7 +43,7 @@ struct Backups {
     batches: Vec<OperationId>,
 }
 
-pub fn simulate(seed: u64) -> Judgement<Report> {
+pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut shape = Shape::draw(&mut rng).with_clocks(&mut SimRng::new(!seed));
     if rng.percent(25) {
@@ -51,6 +51,9 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     }
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
+    if has_tier {
+        crate::tiering::add_tier(seed, &mut world)?;
+    }
     let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut backups = Backups::new(rng.fork());

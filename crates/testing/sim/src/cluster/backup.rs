@@ -1,8 +1,10 @@
 //! The hosts' side of backups: reading a running process's files, and starting a cluster from
 //! restored disks.
 
+use std::future::ready;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use kore_backup::NodeDisks;
 use kore_backup::protocol::{HoldEvents, NodeResponse, ReadEvents, ReadFile};
 use kore_control::ClusterMap;
@@ -65,6 +67,15 @@ impl Cluster {
 
     pub(crate) fn read_events(&mut self, host: HostId, read: ReadEvents) -> NodeResponse {
         self.fill_holes(host);
-        read.answer(&self.running(host).events).unwrap_or(NodeResponse::Unavailable)
+        let events = &self[host].process().expect("only a process is asked").events;
+        let page =
+            |from, bytes| ready(self.tier_page(host, (read.stream, read.partition), from, bytes));
+        match read.answer(events) {
+            Ok(NodeResponse::Unavailable) | Err(_) => read
+                .answer_from_tier(events, page)
+                .now_or_never()
+                .expect("it awaits only what is ready"),
+            Ok(answer) => answer,
+        }
     }
 }

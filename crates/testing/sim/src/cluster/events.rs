@@ -10,8 +10,10 @@ use std::sync::Arc;
 
 use kore_model::{EventsChange, Offset, PartitionId, StreamId, Timestamp};
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
+use tracing::debug;
 
 use super::{Cluster, HostId, Observation, Process};
+use crate::tiering::EXPIRING_STREAM;
 
 /// The sizes are small, so that a short run flushes events and closes segments.
 pub(super) const CONFIG: EventStoreConfig =
@@ -77,7 +79,7 @@ impl Cluster {
                     let page = page(store, (hole.stream, hole.partition), hole.offsets.start);
                     page.filter(|(bytes, _)| ours.admits(hole.stream, hole.partition, bytes))
                 };
-                let stores = self.hosts().filter_map(|host| self.store(host));
+                let stores = self.hosts().filter_map(|host| self.events_of(host));
                 let epoch = ours.first_term(hole.partition);
                 let mut stores = stores.filter(|store| store.may_serve(hole.partition, epoch));
                 let Some((bytes, _)) = stores.find_map(read) else {
@@ -85,18 +87,31 @@ impl Cluster {
                         gaps.push(((hole.stream, hole.partition), hole.offsets.start));
                         ours.delete_before(hole.stream, hole.partition, hole.offsets.end);
                     }
-                    // As the server does, if every other holder runs and retention has passed it.
+                    // As the server does, if a holder's retention has passed it, and all others run or are silent.
                     let Some(placement) = map.placement(map.group_of(hole.partition)) else {
                         break;
                     };
-                    let holders = placement.holders();
-                    let peers = holders.map(|node| self.host_of(node)).filter(|&it| it != host);
-                    let starts =
-                        peers.map(|it| self.first_stored(it, (hole.stream, hole.partition)));
-                    match starts.min().filter(|&first| first > hole.offsets.start) {
-                        Some(first) => _ = ours.skip_dropped(&mut hole, first),
-                        None => break,
-                    }
+                    let peers = || {
+                        placement
+                            .holders()
+                            .map(|node| (node, self.host_of(node)))
+                            .filter(|it| it.1 != host)
+                    };
+                    let has_all_answers = peers()
+                        .all(|(node, it)| self.events_of(it).is_some() || map.is_silent(node));
+                    let may_serve = |it: &(_, HostId)| {
+                        self.events_of(it.1).is_some_and(|it| it.may_serve(hole.partition, epoch))
+                    };
+                    let starts = peers()
+                        .filter(may_serve)
+                        .map(|(_, it)| self.first_stored(it, (hole.stream, hole.partition)));
+                    let first =
+                        starts.filter(|&first| first > hole.offsets.start && has_all_answers).min();
+                    let Some(first) = first else {
+                        debug!("{host} cannot fill {hole:?}");
+                        break;
+                    };
+                    ours.skip_dropped(&mut hole, first);
                     continue;
                 };
                 let start = hole.offsets.start;
@@ -114,22 +129,26 @@ impl Cluster {
 
     /// The partitions of which the host lacks some events, or has yet to sync them.
     pub(crate) fn partitions_missing_events(&self, host: HostId) -> Vec<PartitionId> {
-        let missing = self.store(host).into_iter().flat_map(EventStore::missing_events);
+        let missing = self.events_of(host).into_iter().flat_map(EventStore::missing_events);
         missing.filter(|&(_, events)| events > 0).map(|(partition, _)| partition).collect()
     }
 
     /// The record batches that the host has from offset 0 up to its first hole, and their end. If
-    /// the operator has deleted some, it gives only the end.
+    /// the operator has deleted some, or retention may have, it gives only the end.
     pub fn stored(
         &self,
         host: HostId,
         stream_partition: (StreamId, PartitionId),
     ) -> (Vec<u8>, Offset) {
         let (stream, partition) = stream_partition;
-        let store = self.store(host).filter(|_| self.without_whole_copy.contains(&partition));
+        let expires =
+            self.map.catalog.streams.get(EXPIRING_STREAM).is_some_and(|it| it.id == stream);
+        let store = self
+            .events_of(host)
+            .filter(|_| expires || self.without_whole_copy.contains(&partition));
         let start = store.map_or(Offset(0), |it| it.retained_offsets(stream, partition).start);
         let (all, end) = self.stored_from(host, stream_partition, start);
-        (if start == Offset(0) { all } else { Vec::new() }, end)
+        (if start == Offset(0) && !expires { all } else { Vec::new() }, end)
     }
 
     /// The record batches that the host has from `start` up to its next hole, and their end.
@@ -140,8 +159,14 @@ impl Cluster {
         start: Offset,
     ) -> (Vec<u8>, Offset) {
         let (mut all, mut end) = (Vec::new(), start);
-        while let Some((bytes, next)) =
-            self.store(host).and_then(|store| page(store, stream_partition, end))
+        let in_tier = |from| {
+            self.tier_page(host, stream_partition, from, usize::MAX)
+                .map(|(bytes, next)| (bytes.into(), next))
+        };
+        while let Some((bytes, next)) = self
+            .events_of(host)
+            .and_then(|store| page(store, stream_partition, end))
+            .or_else(|| in_tier(end))
         {
             all.extend(bytes);
             end = next;
@@ -151,10 +176,10 @@ impl Cluster {
 
     /// The host's log start offset.
     pub fn first_stored(&self, host: HostId, (stream, id): (StreamId, PartitionId)) -> Offset {
-        self.store(host).map_or(Offset(0), |it| it.retained_offsets(stream, id).start)
+        self.events_of(host).map_or(Offset(0), |it| it.retained_offsets(stream, id).start)
     }
 
-    fn store(&self, host: HostId) -> Option<&EventStore> {
+    fn events_of(&self, host: HostId) -> Option<&EventStore> {
         self[host].process().map(|process| &process.events)
     }
 }

@@ -17,6 +17,7 @@ mod network;
 mod planning;
 mod process;
 mod retention;
+mod tier;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -67,6 +68,8 @@ pub struct Cluster {
     /// The machines that have no memory left, and the time until which others keep running out.
     pub(crate) out_of_memory: Option<(BTreeSet<HostId>, Time)>,
     pub network: Network,
+    /// The tier's object store, in a run that has one.
+    pub(crate) store: Option<tier::SimStore>,
     pub(crate) schedule: Schedule<Due>,
     /// The observations that the world has yet to take.
     pub(crate) observations: VecDeque<Observation>,
@@ -91,6 +94,10 @@ pub(crate) enum Due {
     Checkpointed(HostId, Incarnation),
     Join(HostId, Incarnation),
     Plan(HostId, Incarnation),
+    TierRound(HostId, Incarnation),
+    /// A request reaches the tier's store, whatever has become of its process.
+    StoreRequest(Box<(tier::StoreCall, kore_tier::Request)>),
+    StoreAnswer(HostId, Incarnation, Box<(tier::StoreCall, Option<kore_tier::Found>)>),
     /// The process has been told of this later epoch of its node.
     Fenced(HostId, Incarnation, Epoch),
     /// The process has found that its machine was resumed from a snapshot.
@@ -193,6 +200,7 @@ impl Cluster {
             has_idle_cores: false,
             out_of_memory: None,
             network: Network::default(),
+            store: None,
             schedule: Schedule::new(),
             observations: VecDeque::new(),
             shape,
@@ -287,12 +295,15 @@ impl Cluster {
             Due::Arrival(host, packet) => return self.deliver_at(host, *packet),
             Due::Start(host, cuts) if cuts == self[host].power_cuts => return self.start(host),
             Due::Start(..) => return,
+            Due::StoreRequest(call) => return self.serve_store_request(*call),
             Due::Tick(host, incarnation)
             | Due::Wake(host, incarnation, _)
             | Due::Input(host, incarnation, ..)
             | Due::Flushed(host, incarnation)
             | Due::Checkpointed(host, incarnation)
             | Due::Plan(host, incarnation)
+            | Due::TierRound(host, incarnation)
+            | Due::StoreAnswer(host, incarnation, _)
             | Due::Fenced(host, incarnation, _)
             | Due::GoneBack(host, incarnation, _)
             | Due::Join(host, incarnation) => (host, incarnation),
@@ -308,10 +319,14 @@ impl Cluster {
             Due::Flushed(..) => self.finish_flush(host),
             Due::Checkpointed(..) => self.finish_task(host),
             Due::Plan(..) => self.plan(host),
+            Due::TierRound(..) => self.run_tier_round(host, incarnation),
+            Due::StoreAnswer(.., call) => self.finish_store_call(*call),
             Due::Join(..) => self.try_to_join(host),
             Due::Fenced(.., later) => self.stop_fenced(host, later),
             Due::GoneBack(.., rollback) => self.start_again(host, rollback),
-            Due::Arrival(..) | Due::Start(..) => unreachable!("these are for no one process"),
+            Due::Arrival(..) | Due::Start(..) | Due::StoreRequest(_) => {
+                unreachable!("these are for no one process")
+            }
         }
         set_trace_context(self.now(), None);
     }

@@ -52,6 +52,7 @@ pub struct Process {
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
     pub(super) deletions: Option<PlannedDeletions>,
+    pub(super) keepers: super::tier::Keepers,
     /// The system worker's connections.
     pub(super) connections: BTreeMap<NodeId, SystemConnection>,
     pub(super) planning: Planning,
@@ -355,6 +356,7 @@ impl Cluster {
             checkpointer,
             events: events::open(&self[host].events_disk),
             deletions: None,
+            keepers: BTreeMap::new(),
             connections: BTreeMap::new(),
             planning: Planning::default(),
             unawaited: BTreeSet::new(),
@@ -364,6 +366,7 @@ impl Cluster {
         };
         let workers = process.workers();
         self[host].state = HostState::Running(Box::new(process));
+        self.start_tier(host);
         self.run_effects(host, WorkerId::SYSTEM, effects);
         workers.for_each(|worker| self.schedule_wake(host, worker));
         self.schedule.after(self.shape.tick, Due::Tick(host, config.incarnation));

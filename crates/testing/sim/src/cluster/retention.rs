@@ -56,10 +56,11 @@ impl Cluster {
         let (current, (now, _)) =
             (process.map.catalog.retentions(), process.time.expect("it planned at some time"));
         let is_confirmed = |id| current.get(&id) == plan.retentions.get(&id);
-        plan.expired.carry_out(is_confirmed);
+        let commands = plan.expired.carry_out(is_confirmed);
         process.events.maintain().expect(SOUND);
         for mut pass in plan.passes.into_iter().filter(|it| is_confirmed(it.stream())) {
             while pass.step(now).expect(SOUND).is_some() {}
         }
+        self.propose_for_tier(host, commands);
     }
 }

@@ -24,8 +24,7 @@ impl History {
             "{stream_partition:?} is out of order"
         );
         for record in &kept {
-            let original = &published[record.offset.0 as usize];
-            let is_same = (&record.event, record.time) == (&original.event, original.timestamp);
+            let is_same = self.has_published(stream_partition, record);
             require!(is_same, "compaction has changed {record:?} of {stream_partition:?}");
         }
         let (is, was) =

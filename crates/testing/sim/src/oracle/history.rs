@@ -212,6 +212,16 @@ impl History {
         Ok(Some(by))
     }
 
+    /// Whether a replica's record is the event that was published at its offset.
+    pub fn has_published(
+        &self,
+        stream_partition: StreamPartitionKey,
+        record: &kore_records::Record,
+    ) -> bool {
+        let original = &self.stream_partitions[&stream_partition][record.offset.0 as usize];
+        (&record.event, record.time) == (&original.event, original.timestamp)
+    }
+
     /// Nothing is under way anywhere. So a batch whose events have not shown has not committed,
     /// and only a new copy can change that.
     pub fn came_to_rest(&mut self) {

@@ -98,7 +98,7 @@ impl World {
     }
 
     /// How many events each stream partition has had on any replica, change streams included.
-    pub(super) fn ends(&self) -> impl Iterator<Item = (StreamPartitionKey, u64)> {
+    pub(crate) fn ends(&self) -> impl Iterator<Item = (StreamPartitionKey, u64)> {
         let changes = self.changes.published.iter().map(|(&of, events)| (of, events.len() as u64));
         self.history.ends().chain(changes)
     }

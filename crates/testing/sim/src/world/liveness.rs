@@ -163,6 +163,7 @@ impl World {
         info!("all is healed");
         let cluster = &mut self.cluster;
         cluster.network.heal();
+        cluster.store.iter_mut().for_each(|store| store.set_healed(true));
         cluster.destroy_clone();
         cluster
             .hosts()
@@ -201,7 +202,11 @@ impl World {
     }
 
     /// Runs until `check` passes.
-    fn poll(&mut self, what: &str, mut check: impl FnMut(&mut Self) -> Judgement) -> Judgement {
+    pub(crate) fn poll(
+        &mut self,
+        what: &str,
+        mut check: impl FnMut(&mut Self) -> Judgement,
+    ) -> Judgement {
         let deadline = self.now() + RECOVERY_TIMEOUT;
         while let Err(why) = check(self) {
             require!(self.now() < deadline, "it never happened that {what}: {why}");

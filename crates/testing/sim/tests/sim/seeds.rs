@@ -91,6 +91,16 @@ fn a_fixed_set_passes_with_a_host_that_forgets_amid_moves() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_a_tier_whose_store_fails() {
+    let run = |seed| match kore_sim::run_with_tier(seed, None) {
+        Ok(report) => report,
+        Err(violation) => panic!("cargo xtask sim --seed {seed} --tier --trace\n{violation}"),
+    };
+    let report = (0..80).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.objects_deleted > report.runs && report.backups > 0, "{report:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
     pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));

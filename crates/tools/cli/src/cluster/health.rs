@@ -81,6 +81,8 @@ pub struct Health {
     problems: Vec<Problem>,
     #[serde(flatten)]
     gaps: Gaps,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tier: Option<TierTotals>,
     #[serde(skip)]
     is_summary: bool,
 }
@@ -98,6 +100,32 @@ struct Node {
     intents: Option<u64>,
     memory: Option<ResourceUsage>,
     disk: Option<ResourceUsage>,
+}
+
+/// What is in the tier, as far as the leaders that answered know.
+#[derive(Default, Serialize)]
+struct TierTotals {
+    objects: u64,
+    stored_bytes: u64,
+    pending_bytes: u64,
+}
+
+impl TierTotals {
+    fn of(status: &ClusterStatus) -> Self {
+        let tiers = status.members.iter().filter_map(|it| it.status.as_ref().ok()?.tier.as_ref());
+        tiers.fold(Self::default(), |sum, tier| Self {
+            objects: sum.objects + tier.objects,
+            stored_bytes: sum.stored_bytes + tier.stored_bytes,
+            pending_bytes: sum.pending_bytes + tier.pending_bytes,
+        })
+    }
+}
+
+impl fmt::Display for TierTotals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [stored, pending] = [self.stored_bytes, self.pending_bytes].map(ByteSize);
+        write!(f, "The tier has {stored} in {} objects, and {pending} has yet to go.", self.objects)
+    }
 }
 
 impl Health {
@@ -119,6 +147,7 @@ impl Health {
             nodes: status.members.iter().map(node).collect(),
             problems: health.problems,
             gaps: Gaps::default(),
+            tier: status.map.tier.map(|_| TierTotals::of(status)),
             is_summary: status.map.is_large() && !all,
         }
     }
@@ -261,6 +290,7 @@ impl fmt::Display for Health {
             "DISK",
         ];
         columns(f, heading, self.nodes.iter().map(Node::row))?;
+        self.tier.iter().try_for_each(|tier| writeln!(f, "\n{tier}"))?;
         if !self.problems.is_empty() {
             writeln!(f)?;
         }

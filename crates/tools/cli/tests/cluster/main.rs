@@ -4,6 +4,7 @@
 
 mod snapshot_scans;
 mod support;
+mod tier;
 
 mod added_partitions;
 mod backup;

@@ -180,17 +180,19 @@ class LeaderUpdates(_message.Message):
     def __init__(self, leaders: _Optional[_Iterable[_Union[Leadership, _Mapping]]] = ..., hot_partitions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Leadership(_message.Message):
-    __slots__ = ("partition", "leader", "term")
+    __slots__ = ("partition", "leader", "term", "is_repeat")
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
+    IS_REPEAT_FIELD_NUMBER: _ClassVar[int]
     partition: int
     leader: int
     term: int
-    def __init__(self, partition: _Optional[int] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
+    is_repeat: bool
+    def __init__(self, partition: _Optional[int] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ..., is_repeat: bool = ...) -> None: ...
 
 class ClusterMap(_message.Message):
-    __slots__ = ("cluster", "version", "settings", "members", "control", "partitions", "tables", "streams", "last_name_id", "recent_change_ids", "last_initial_node", "dropping", "ring", "voters_are_chosen", "trusts_disks", "lost", "cluster_version", "target_cluster_version", "first_cluster_version")
+    __slots__ = ("cluster", "version", "settings", "members", "control", "partitions", "tables", "streams", "last_name_id", "recent_change_ids", "last_initial_node", "dropping", "ring", "voters_are_chosen", "trusts_disks", "lost", "cluster_version", "target_cluster_version", "first_cluster_version", "tier")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     SETTINGS_FIELD_NUMBER: _ClassVar[int]
@@ -210,6 +212,7 @@ class ClusterMap(_message.Message):
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     TARGET_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     FIRST_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TIER_FIELD_NUMBER: _ClassVar[int]
     cluster: int
     version: int
     settings: ClusterSettings
@@ -229,7 +232,8 @@ class ClusterMap(_message.Message):
     cluster_version: int
     target_cluster_version: int
     first_cluster_version: int
-    def __init__(self, cluster: _Optional[int] = ..., version: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., control: _Optional[_Union[Placement, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[TableInfo, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., last_name_id: _Optional[int] = ..., recent_change_ids: _Optional[_Iterable[int]] = ..., last_initial_node: _Optional[int] = ..., dropping: _Optional[_Iterable[_Union[PendingDrop, _Mapping]]] = ..., ring: _Optional[_Iterable[int]] = ..., voters_are_chosen: bool = ..., trusts_disks: bool = ..., lost: _Optional[_Iterable[int]] = ..., cluster_version: _Optional[int] = ..., target_cluster_version: _Optional[int] = ..., first_cluster_version: _Optional[int] = ...) -> None: ...
+    tier: int
+    def __init__(self, cluster: _Optional[int] = ..., version: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., control: _Optional[_Union[Placement, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[TableInfo, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., last_name_id: _Optional[int] = ..., recent_change_ids: _Optional[_Iterable[int]] = ..., last_initial_node: _Optional[int] = ..., dropping: _Optional[_Iterable[_Union[PendingDrop, _Mapping]]] = ..., ring: _Optional[_Iterable[int]] = ..., voters_are_chosen: bool = ..., trusts_disks: bool = ..., lost: _Optional[_Iterable[int]] = ..., cluster_version: _Optional[int] = ..., target_cluster_version: _Optional[int] = ..., first_cluster_version: _Optional[int] = ..., tier: _Optional[int] = ...) -> None: ...
 
 class ClusterSettings(_message.Message):
     __slots__ = ("partitions", "replicas", "nodes", "id_window_ms", "replace_after_ms")
@@ -316,7 +320,7 @@ class StreamInfo(_message.Message):
     def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ..., first: _Optional[int] = ..., partitions: _Optional[int] = ..., retention: _Optional[_Union[Retention, _Mapping]] = ..., revision: _Optional[int] = ..., configs: _Optional[_Union[TopicConfigs, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "replicas", "cpu_us", "peak_rss_bytes", "memory", "disk", "transferred_bytes", "transfers_finished", "transfers_restarted", "disk_is_hung", "disk_is_full", "is_stopping", "silent_peers", "slowness", "synced_map_version", "clocks")
+    __slots__ = ("node", "replicas", "cpu_us", "peak_rss_bytes", "memory", "disk", "transferred_bytes", "transfers_finished", "transfers_restarted", "disk_is_hung", "disk_is_full", "is_stopping", "silent_peers", "slowness", "synced_map_version", "clocks", "tier")
     NODE_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     CPU_US_FIELD_NUMBER: _ClassVar[int]
@@ -333,6 +337,7 @@ class NodeStatus(_message.Message):
     SLOWNESS_FIELD_NUMBER: _ClassVar[int]
     SYNCED_MAP_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLOCKS_FIELD_NUMBER: _ClassVar[int]
+    TIER_FIELD_NUMBER: _ClassVar[int]
     node: int
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaStatus]
     cpu_us: int
@@ -349,7 +354,30 @@ class NodeStatus(_message.Message):
     slowness: Slowness
     synced_map_version: int
     clocks: ClockStatus
-    def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., synced_map_version: _Optional[int] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ...) -> None: ...
+    tier: TierStatus
+    def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., synced_map_version: _Optional[int] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ..., tier: _Optional[_Union[TierStatus, _Mapping]] = ...) -> None: ...
+
+class TierStatus(_message.Message):
+    __slots__ = ("objects", "stored_bytes", "pending_bytes", "overdue_ms", "uploaded_bytes", "read_bytes", "failure", "is_usable", "unverified_events")
+    OBJECTS_FIELD_NUMBER: _ClassVar[int]
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    PENDING_BYTES_FIELD_NUMBER: _ClassVar[int]
+    OVERDUE_MS_FIELD_NUMBER: _ClassVar[int]
+    UPLOADED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    READ_BYTES_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    IS_USABLE_FIELD_NUMBER: _ClassVar[int]
+    UNVERIFIED_EVENTS_FIELD_NUMBER: _ClassVar[int]
+    objects: int
+    stored_bytes: int
+    pending_bytes: int
+    overdue_ms: int
+    uploaded_bytes: int
+    read_bytes: int
+    failure: str
+    is_usable: bool
+    unverified_events: int
+    def __init__(self, objects: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., pending_bytes: _Optional[int] = ..., overdue_ms: _Optional[int] = ..., uploaded_bytes: _Optional[int] = ..., read_bytes: _Optional[int] = ..., failure: _Optional[str] = ..., is_usable: bool = ..., unverified_events: _Optional[int] = ...) -> None: ...
 
 class Slowness(_message.Message):
     __slots__ = ("bottleneck", "measured", "usual")

@@ -62,6 +62,7 @@ pub fn command(command: &PartitionCommand) -> String {
         PartitionCommand::SetReservations(_) => "set reservations".into(),
         PartitionCommand::Cut(_) => "cut".into(),
         PartitionCommand::Snapshot(_) => "snapshot".into(),
+        PartitionCommand::Tier(_) => "tier".into(),
     }
 }
 

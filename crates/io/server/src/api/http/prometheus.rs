@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use kore_wire::{NodeStatus, ReplicaStatus};
+use kore_wire::{NodeStatus, ReplicaStatus, TierStatus};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
@@ -41,6 +41,7 @@ pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
         cluster(&mut out, api);
         if let Ok(status) = &status {
             replicas(&mut out, status);
+            tier(&mut out, &status.tier.clone().unwrap_or_default());
             problems(&mut out, api, status);
         }
         groups(&mut out, &lags);
@@ -207,6 +208,22 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
         .value(sum(|it| it.missing_events));
     out.counter("kore_snapshot_received_bytes_total", "Bytes of snapshots fetched from peers.")
         .value(status.transferred_bytes);
+}
+
+fn tier(out: &mut Exposition, tier: &TierStatus) {
+    out.gauge("kore_tier_objects", "Objects in the tier, of the partitions that this node leads.")
+        .value(tier.objects);
+    out.gauge("kore_tier_bytes", "Their events' bytes, and about how many have yet to go there.")
+        .labelled(&[("state", "stored")], tier.stored_bytes)
+        .labelled(&[("state", "pending")], tier.pending_bytes);
+    out.gauge(
+        "kore_tier_overdue_seconds",
+        "The longest that a partition has had an upload due, or 0.",
+    )
+    .value(tier.overdue.as_secs_f64());
+    out.counter("kore_tier_transferred_bytes_total", "Bytes uploaded, and served from the tier.")
+        .labelled(&[("direction", "in")], tier.read_bytes)
+        .labelled(&[("direction", "out")], tier.uploaded_bytes);
 }
 
 fn problems(out: &mut Exposition, api: &Api, status: &NodeStatus) {

@@ -1,0 +1,39 @@
+//! Tells the driver which of a replica's events are in the tier. See [`kore_model::TierUpdate`].
+
+use kore_model::{EventLogId, EventsChange, PartitionId, Term, TierUpdate};
+use kore_partition::Partition;
+
+use crate::Effect;
+
+/// What a checkpoint of the state lists, to be told once that checkpoint is durable.
+#[derive(Default)]
+pub(super) struct SavedLists(Vec<(PartitionId, TierUpdate)>);
+
+impl SavedLists {
+    pub fn of(state: &Partition) -> Self {
+        let saved = |(EventLogId { stream, partition }, offsets)| {
+            (partition, TierUpdate::Saved(stream, offsets))
+        };
+        Self(state.tiered_offsets().map(saved).collect())
+    }
+
+    pub fn announce(self, effects: &mut Vec<Effect>) {
+        effects.extend(self.0.into_iter().map(|(partition, update)| effect(partition, update)));
+    }
+}
+
+/// Announces all the objects of a state that has been loaded.
+pub(super) fn announce_objects(state: &Partition, effects: &mut Vec<Effect>) {
+    effects.extend(state.tiered_offsets().map(|(log @ EventLogId { stream, partition }, _)| {
+        effect(partition, TierUpdate::Replaced(stream, state.tier_objects(log).collect()))
+    }));
+}
+
+pub(super) fn announce_leading(state: &Partition, term: Term, effects: &mut Vec<Effect>) {
+    effects
+        .extend(state.partitions().map(|partition| effect(partition, TierUpdate::Leading(term))));
+}
+
+pub(super) fn effect(partition: PartitionId, update: TierUpdate) -> Effect {
+    Effect::Events(EventsChange::Tier { partition, update })
+}

@@ -1,0 +1,115 @@
+//! The flags of tiered history, and the start of a node's use of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kore_control::{MetadataChange, MetadataProposal, TierId};
+use kore_model::limits;
+use kore_objects::IfMissing;
+use kore_objects::object_store::ObjectStore;
+use kore_tier::{TierRoot, TierSettings};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use super::joining::{Backoff, propose};
+use crate::Error;
+use crate::disk::gauges::ResourceGauges;
+use crate::shared::node::Node;
+use crate::tier::Tier;
+
+const OBJECT_SIZE_MIN: ByteSize = ByteSize::kib(4);
+const OBJECT_SIZE_MAX: ByteSize = ByteSize::mib(256);
+/// A request is tried again only for this long, so that the status soon has the store's own reason.
+/// The tier then repeats it for as long as the outage lasts.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The `--tier` flags, checked and with their defaults.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TierConfig {
+    location: String,
+    settings: TierSettings,
+}
+
+impl TierConfig {
+    pub fn resolve(
+        location: Option<String>,
+        after: Option<Duration>,
+        object_size: Option<ByteSize>,
+    ) -> Result<Option<Self>, Error> {
+        let refuse = |why: &str| Err(Error::TierFlags(why.into()));
+        let Some(location) = location else {
+            let is_given = after.is_some() || object_size.is_some();
+            return if is_given {
+                refuse("--tier-after and --tier-object-size need --tier")
+            } else {
+                Ok(None)
+            };
+        };
+        let usual = TierSettings::default();
+        let local_age = after.unwrap_or(usual.local_age).min(limits::LIFETIME);
+        let object_size = object_size.unwrap_or(ByteSize(usual.object_bytes));
+        if local_age < Duration::from_secs(1) {
+            return refuse("--tier-after must be at least 1s");
+        } else if !(OBJECT_SIZE_MIN..=OBJECT_SIZE_MAX).contains(&object_size) {
+            return refuse(&format!(
+                "--tier-object-size must be {OBJECT_SIZE_MIN} to {OBJECT_SIZE_MAX}"
+            ));
+        }
+        let settings = TierSettings { local_age, object_bytes: object_size.as_u64(), ..usual };
+        Ok(Some(Self { location, settings }))
+    }
+
+    /// Refuses a location that cannot be right. A member of a cluster starts even if the directory is
+    /// missing, because its volume may only be late, and writes do not need it.
+    pub fn check(&self, is_member: bool) -> Result<(), Error> {
+        self.open(if is_member { IfMissing::Ignore } else { IfMissing::Fail }).map(drop)
+    }
+
+    /// Call it before the log is replayed.
+    pub fn start(
+        &self,
+        node: &Arc<Node>,
+        gauges: &Arc<ResourceGauges>,
+        runtime: Handle,
+        memory_limit: u64,
+    ) -> Result<Arc<Tier>, Error> {
+        let store = self.open(IfMissing::Ignore)?;
+        let tier = Tier::new(node.clone(), store, self.settings, runtime.clone(), memory_limit);
+        runtime.spawn(tier.clone().run(gauges.clone()));
+        runtime.spawn(self.clone().enable(node.clone(), tier.clone()));
+        Ok(tier)
+    }
+
+    /// Gives the cluster a tier, unless it has one. Of several nodes that try, the first one's store
+    /// becomes the cluster's.
+    async fn enable(self, node: Arc<Node>, tier: Arc<Tier>) {
+        let (mut backoff, mut has_marker) = (Backoff::default(), false);
+        let ours = TierRoot { cluster: node.view.map().cluster, tier: TierId(rand::random()) };
+        while node.view.map().tier.is_none() {
+            if let Some(map) = node.current_map().await.ok().filter(|it| it.tier.is_none()) {
+                let opened = self
+                    .open(IfMissing::Fail)
+                    .inspect_err(|why| tier.failure.note(why.to_string()));
+                has_marker |= opened.is_ok();
+                if opened.is_ok() && tier.put_marker(ours.marker()).await.is_some() {
+                    let change = MetadataChange::EnableTier(ours.tier);
+                    propose(
+                        &node.security,
+                        &map,
+                        MetadataProposal { token: rand::random(), change },
+                    )
+                    .await;
+                }
+            }
+            sleep(backoff.next(node.view.map().ring.len())).await;
+        }
+        if has_marker && node.view.map().tier != Some(ours.tier) {
+            tier.delete(vec![ours.marker()]).await;
+        }
+    }
+
+    fn open(&self, if_missing: IfMissing) -> Result<Arc<dyn ObjectStore>, Error> {
+        kore_objects::open(&self.location, if_missing, STALL_TIMEOUT).map_err(Error::Tier)
+    }
+}

@@ -1,0 +1,92 @@
+//! Carries out the decisions of [`kore_tier`] against a real store, on a runtime of its own. A node
+//! without `--tier` has none of this.
+//!
+//! Nothing here is on the path of a write. If the store is away, events stay on the local disk, and
+//! the node's status says so.
+
+mod dropped;
+mod failures;
+mod pacer;
+mod probe;
+mod requests;
+mod rounds;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use kore_objects::object_store::ObjectStore;
+use kore_tier::{TierReader, TierSettings};
+use kore_wire::TierStatus;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use self::failures::RecentFailure;
+use self::pacer::ReadPacer;
+use self::probe::StoreState;
+use crate::shared::node::Node;
+
+/// Each upload holds its object in memory. They may take this share of the memory limit, and so may
+/// the cache of reads.
+const MEMORY_DIVISOR: u64 = 32;
+const UPLOADS_MAX: u64 = 8;
+const CACHE_BYTES_MAX: u64 = 256 << 20;
+/// Requests that carry no events.
+const SMALL_REQUESTS_MAX: usize = 16;
+
+/// A node's connection to the tier.
+pub struct Tier {
+    node: Arc<Node>,
+    store: Arc<dyn ObjectStore>,
+    settings: TierSettings,
+    pub reader: TierReader,
+    pub pacer: ReadPacer,
+    pub failure: RecentFailure,
+    state: Mutex<StoreState>,
+    uploads: Semaphore,
+    small_requests: Semaphore,
+    /// The totals of the last round.
+    totals: Mutex<TierStatus>,
+    uploaded_bytes: AtomicU64,
+    pub read_bytes: AtomicU64,
+}
+
+impl Tier {
+    pub fn new(
+        node: Arc<Node>,
+        store: Arc<dyn ObjectStore>,
+        settings: TierSettings,
+        runtime: Handle,
+        memory_limit: u64,
+    ) -> Arc<Self> {
+        let memory = memory_limit / MEMORY_DIVISOR;
+        node.events.use_tier(settings.local_limits());
+        Arc::new(Self {
+            node,
+            reader: TierReader::new(store.clone(), runtime, memory.min(CACHE_BYTES_MAX)),
+            store,
+            settings,
+            failure: RecentFailure::default(),
+            pacer: ReadPacer::new(),
+            state: StoreState::Unknown.into(),
+            uploads: Semaphore::new((memory / settings.object_bytes).clamp(1, UPLOADS_MAX) as usize),
+            small_requests: Semaphore::new(SMALL_REQUESTS_MAX),
+            totals: Mutex::default(),
+            uploaded_bytes: 0.into(),
+            read_bytes: 0.into(),
+        })
+    }
+
+    pub fn status(&self) -> TierStatus {
+        let totals = self.totals.lock().clone();
+        TierStatus {
+            uploaded_bytes: self.uploaded_bytes.load(Relaxed),
+            read_bytes: self.read_bytes.load(Relaxed),
+            failure: self.failure.get().or(totals.failure),
+            is_usable: self.is_usable(),
+            unverified_events: self.node.events.unverified_events(),
+            ..totals
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Makes a [`Request`] of the store, within a time limit, and notes any failure for the status.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kore_objects::object_store::path::Path;
+use kore_objects::object_store::{self, Error, ObjectStoreExt};
+use kore_tier::{Found, NewObject, ObjectName, Request, TierLog};
+use tokio::time::timeout;
+
+use super::Tier;
+
+pub const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub const LISTING_TIMEOUT: Duration = Duration::from_secs(300);
+/// An upload may take [`SMALL_REQUEST_TIMEOUT`] longer than it would at this rate.
+const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 128 << 10;
+
+impl Tier {
+    pub async fn put_marker(&self, marker: Path) -> Option<()> {
+        let put = self.store.put(&marker, Default::default());
+        self.ask("write to the store", SMALL_REQUEST_TIMEOUT, put).await.map(drop)
+    }
+
+    /// Returns `None` if the request failed, or its outcome is unknown.
+    pub(super) async fn send(&self, log: &TierLog, request: Request) -> Option<Found> {
+        match request {
+            Request::Put(new) => self.upload(log, new).await.map(|()| Found::new()),
+            Request::Delete(names) => {
+                let paths = names.into_iter().map(|name| log.path(name)).collect();
+                self.delete(paths).await.map(|()| Found::new())
+            }
+            Request::Head(names) => {
+                let found = self.find(log, &names).await?;
+                (found.len() == names.len() || self.probe(log.root).await).then_some(found)
+            }
+            Request::List => {
+                let listed = self.list(&log.directory()).await?.into_iter();
+                let found = listed.filter_map(|(path, size)| Some((log.parse(&path)?, size)));
+                self.probe(log.root).await.then(|| found.collect())
+            }
+        }
+    }
+
+    /// Each object under `directory`, with its size.
+    pub(super) async fn list(&self, directory: &Path) -> Option<Vec<(Path, u64)>> {
+        let _permit = self.small_requests.acquire().await;
+        let listed = self.store.list(Some(directory)).map_ok(|it| (it.location, it.size));
+        self.ask("list objects", LISTING_TIMEOUT, listed.try_collect()).await
+    }
+
+    pub async fn delete(&self, paths: Vec<Path>) -> Option<()> {
+        let _permit = self.small_requests.acquire().await;
+        let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let all = results.map(unless_not_found).try_for_each(async |_| Ok(()));
+        self.ask("delete objects", LISTING_TIMEOUT, all).await
+    }
+
+    /// Returns `None` if the store has no such object.
+    pub(super) async fn size_of(&self, path: &Path) -> object_store::Result<Option<u64>> {
+        unless_not_found(self.store.head(path).await.map(|it| it.size))
+    }
+
+    /// Waits for the store's answer, and notes any failure. `what` completes "cannot".
+    pub(super) async fn ask<T>(
+        &self,
+        what: &str,
+        limit: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Option<T> {
+        let why = match timeout(limit, request).await {
+            Ok(Ok(answer)) => return Some(answer),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no answer within {limit:?}"),
+        };
+        self.failure.note(format!("cannot {what}: {why}"));
+        None
+    }
+
+    async fn upload(&self, log: &TierLog, NewObject { object, contents }: NewObject) -> Option<()> {
+        let (path, bytes) = (log.path(&object), contents.len() as u64);
+        let limit =
+            SMALL_REQUEST_TIMEOUT + Duration::from_secs(bytes / UPLOAD_BYTES_PER_SECOND_MIN);
+        self.ask("upload an object", limit, self.store.put(&path, contents.into())).await?;
+        self.uploaded_bytes.fetch_add(bytes, Relaxed);
+        Some(())
+    }
+
+    async fn find(&self, log: &TierLog, names: &[ObjectName]) -> Option<Found> {
+        let (_permit, mut found) = (self.small_requests.acquire().await, Found::new());
+        for &name in names {
+            let path = log.path(name);
+            let size = self.ask("look for an object", SMALL_REQUEST_TIMEOUT, self.size_of(&path));
+            found.extend(size.await?.map(|size| (name, size)));
+        }
+        Some(found)
+    }
+}
+
+fn unless_not_found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match result {
+        Err(Error::NotFound { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,296 @@
+//! What a replica uploads, deletes and reads, with a real event store and a store in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{ClusterId, TierId};
+use kore_model::{
+    CutId, Event, EventAges, Instant, Offset, PartitionId, Retention, StreamId, Term, TierChange,
+    TierCommand, TierObject, TierUpdate, Timestamp,
+};
+use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, ReadMiss, StoreTime};
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+
+use crate::{
+    Found, LogConditions, LogContext, LogKeeper, NewObject, NodeConditions, ObjectName, Request,
+    TierLog, TierReader, TierRoot, TierSettings,
+};
+
+const STREAM: StreamId = StreamId(1);
+const PARTITION: PartitionId = PartitionId(0);
+const ROOT: TierRoot = TierRoot { cluster: ClusterId(1), tier: TierId(2) };
+const LOG: TierLog = TierLog { root: ROOT, stream: STREAM, partition: PARTITION };
+/// An object has ten events or spans 100 s, and a chunk has three.
+const SETTINGS: TierSettings = TierSettings {
+    local_age: Duration::from_secs(400),
+    object_bytes: 10_000,
+    chunk_bytes: 3000,
+    inventory_period: Duration::from_secs(3600),
+};
+/// No span is over yet.
+const SOON: Timestamp = Timestamp(50_000);
+/// Every span is over, but no event is old enough to leave the disk.
+const AFTER_SPANS: Timestamp = Timestamp(200_000);
+const LATER: Timestamp = Timestamp(1_000_000);
+
+/// A leader whose log accepts every command at once, and its store.
+struct Replica {
+    events: EventStore,
+    keeper: LogKeeper,
+    store: BTreeMap<ObjectName, NewObject>,
+    now: Instant,
+}
+
+impl Replica {
+    /// Event `n` commits at `n` seconds.
+    fn with(offsets: impl Iterator<Item = u64>, segment_bytes: u64) -> Self {
+        let config = EventStoreConfig { segment_bytes, extent_bytes: 512, ..Default::default() };
+        let events = EventStore::open(Arc::new(MemoryDisk::default()), config).unwrap();
+        events.use_tier(SETTINGS.local_limits());
+        events.update_tier(PARTITION, &TierUpdate::Leading(Term(1)));
+        let mut ages = EventAges::default();
+        ages.push(LATER, LATER, 0);
+        events.set_ages(PARTITION, ages);
+        for n in offsets {
+            let event = Event::new("key", vec![n as u8; 980]);
+            events.append(STREAM, PARTITION, Offset(n), Timestamp(1000 * n), &[event]).unwrap();
+        }
+        events.sync(STREAM, PARTITION).unwrap();
+        Self { events, keeper: LogKeeper::default(), store: BTreeMap::new(), now: Instant(0) }
+    }
+
+    /// Does all that falls due within a few seconds.
+    fn work(&mut self, date: Timestamp) {
+        let node = NodeConditions { settings: SETTINGS, date, is_short_of_disk: false };
+        let (term, retention) = (Some(Term(1)), Retention::FOR_EVER);
+        let conditions = LogConditions { node, log: LOG, term, retention, is_taken: true };
+        for _ in 0..100 {
+            self.now = self.now + Duration::from_millis(100);
+            let cx = LogContext { conditions, events: &self.events, now: self.now };
+            match self.keeper.begin(&cx, true).unwrap() {
+                None => continue,
+                Some(Request::Put(new)) => _ = self.store.insert((&new.object).into(), new),
+                Some(Request::Delete(names)) => self.store.retain(|it, _| !names.contains(it)),
+                Some(Request::Head(_) | Request::List) => {}
+            }
+            let found: Found =
+                self.store.iter().map(|(&name, it)| (name, it.contents.len() as u64)).collect();
+            let command = self.keeper.finish(&cx, Some(found)).unwrap();
+            command.into_iter().for_each(|it| self.apply(it));
+        }
+    }
+
+    fn apply(&self, (_, command): (Term, TierCommand)) {
+        match command.change {
+            TierChange::Add(new) => {
+                self.events.update_tier(PARTITION, &TierUpdate::Added(STREAM, new.into()))
+            }
+            TierChange::Expire(offset) => self.events.delete_before(STREAM, PARTITION, offset),
+        }
+    }
+
+    fn checkpoint(&self) {
+        let offsets = self.listed().iter().map(TierObject::offsets).collect();
+        self.events.update_tier(PARTITION, &TierUpdate::Saved(STREAM, offsets));
+    }
+
+    /// The commands that retention gives, if its settings are confirmed.
+    fn expire(&self, retention: Retention, is_confirmed: bool) -> Vec<(Term, TierCommand)> {
+        let plan = self.events.plan_retention(StoreTime::steady(LATER), |_| Some(retention));
+        plan.unwrap().carry_out(|_| is_confirmed)
+    }
+
+    fn listed(&self) -> Vec<TierObject> {
+        self.events
+            .with_objects(STREAM, PARTITION, |list| list.from(list.start()).copied().collect())
+    }
+
+    fn stored(&self) -> Vec<(u64, u64)> {
+        self.store.keys().map(|it| (it.first.0, it.end.0)).collect()
+    }
+
+    fn first_local(&self) -> Option<u64> {
+        let end = self.events.end(STREAM, PARTITION).0;
+        (0..end).find(|&n| self.events.bytes_in(STREAM, PARTITION, &(Offset(n)..Offset(n + 1))) > 0)
+    }
+
+    fn missing(&self) -> u64 {
+        self.events.missing_events().into_values().sum()
+    }
+}
+
+fn for_seconds(seconds: u64) -> Retention {
+    Retention { age: Duration::from_secs(seconds), ..Retention::FOR_EVER }
+}
+
+#[test]
+fn replicas_with_other_segments_cut_the_same_objects_by_size_and_then_by_time() {
+    let [mut one, mut other] =
+        [4000, 1 << 20].map(|segment_bytes| Replica::with(0..25, segment_bytes));
+    one.work(SOON);
+    assert_eq!(one.stored(), [(0, 10), (10, 20)]);
+    one.work(LATER);
+    assert_eq!(one.stored(), [(0, 10), (10, 20), (20, 25)]);
+    other.work(LATER);
+    assert_eq!(other.listed(), one.listed());
+}
+
+#[test]
+fn a_hole_stops_no_upload_and_is_uploaded_once_it_is_filled() {
+    let mut replica = Replica::with((0..4).chain(8..25), 4000);
+    replica.work(LATER);
+    assert_eq!(replica.stored(), [(0, 4), (8, 18), (18, 25)]);
+    let peer = Replica::with(0..25, 1 << 20).events.read(STREAM, PARTITION, Offset(4), usize::MAX);
+    let batches = peer.unwrap().unwrap().record_batches.concat();
+    replica.events.fill(&mut replica.events.holes()[0], batches.into()).unwrap();
+    replica.work(LATER);
+    assert_eq!(replica.stored(), [(0, 4), (4, 8), (8, 18), (18, 25)]);
+}
+
+#[test]
+fn an_object_is_deleted_only_if_it_can_never_be_listed() {
+    let mut replica = Replica::with(0..25, 4000);
+    replica.work(SOON);
+    let (&first, new) = replica.store.first_key_value().unwrap();
+    assert_eq!(LOG.parse(&LOG.path(first)), Some(first));
+    let of_deposed_leader = ObjectName { end: Offset(12), ..first };
+    let of_later_leader = ObjectName { first: Offset(20), end: Offset(25), ..first };
+    let of_later_epoch = ObjectName { end: Offset(7), first_term: 1 << 20, ..first };
+    let others = [of_deposed_leader, of_later_leader, of_later_epoch].map(|it| (it, new.clone()));
+    replica.store.extend(others);
+    replica.events.delete_before(STREAM, PARTITION, Offset(10));
+    replica.work(SOON);
+    assert_eq!(replica.stored(), [(0, 7), (10, 20), (20, 25)]);
+}
+
+#[test]
+fn a_segment_gives_way_only_once_a_checkpoint_lists_its_objects_and_leaves_no_hole() {
+    let mut replica = Replica::with(0..25, 4000);
+    replica.work(SOON);
+    replica.checkpoint();
+    replica.work(AFTER_SPANS);
+    assert_eq!(replica.first_local(), Some(0), "the events are too recent");
+    replica.work(LATER);
+    assert_eq!((replica.first_local(), replica.missing()), (Some(20), 0));
+    let events = &replica.events;
+    assert_eq!(events.retained_offsets(STREAM, PARTITION), Offset(0)..Offset(25));
+    assert_eq!(events.holes(), []);
+}
+
+#[test]
+fn a_segment_whose_object_has_vanished_stays_and_is_uploaded_again() {
+    let mut replica = Replica::with(0..25, 4000);
+    replica.work(AFTER_SPANS);
+    replica.checkpoint();
+    replica.store.pop_first();
+    replica.work(LATER);
+    assert_eq!((replica.stored().len(), replica.first_local()), (3, None));
+}
+
+#[test]
+fn a_new_replica_is_whole_only_once_it_has_seen_the_objects_and_saved_their_list() {
+    let (mut old, mut new) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
+    old.work(LATER);
+    new.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, old.listed()));
+    new.events.extend_to(STREAM, PARTITION, Offset(30));
+    new.checkpoint();
+    assert_eq!((new.missing(), new.events.holes()), (30, vec![]));
+
+    let last = old.store.pop_last();
+    new.store = old.store;
+    new.work(LATER);
+    assert_eq!((new.missing(), &new.events.holes()[0].offsets), (10, &(Offset(20)..Offset(30))));
+    new.store.extend(last);
+    new.work(LATER);
+    assert_eq!(new.missing(), 0);
+    let at = |time| new.events.offset_at(STREAM, PARTITION, Timestamp(time)).unwrap();
+    assert_eq!([at(29_000), at(29_001)], [Err(ReadMiss::Missing), Ok(Offset(30))]);
+
+    new.events.update_tier(PARTITION, &TierUpdate::Saved(STREAM, vec![Offset(0)..Offset(10)]));
+    assert_eq!(new.missing(), 20);
+}
+
+#[test]
+fn retention_unlists_whole_objects_and_only_once_it_is_confirmed() {
+    let mut replica = Replica::with(0..30, 4000);
+    replica.work(LATER);
+    replica.checkpoint();
+    replica.work(LATER);
+    let keeping = |bytes| Retention { bytes: Some(bytes), ..Retention::FOR_EVER };
+    let bytes = replica.listed()[0].bytes;
+    for (retention, is_confirmed, kept) in [
+        (keeping(2 * bytes + 1), true, 3),
+        (keeping(2 * bytes), false, 3),
+        (keeping(2 * bytes), true, 2),
+        (for_seconds(975), true, 1),
+    ] {
+        replica.expire(retention, is_confirmed).into_iter().for_each(|it| replica.apply(it));
+        replica.work(LATER);
+        assert_eq!(replica.store.len(), kept, "{retention:?}");
+    }
+}
+
+#[test]
+fn a_leaders_own_log_start_offset_is_never_proposed() {
+    let mut replica = Replica::with(0..30, 4000);
+    // Its retention has passed these events, and is raised before the other replicas apply it.
+    assert_eq!(replica.expire(for_seconds(995), true), []);
+    replica.work(SOON);
+    assert_eq!(replica.stored(), [(4, 14), (14, 24)]);
+    let mut hole = replica.events.hole(STREAM, PARTITION, Offset(4)..Offset(30));
+    replica.events.skip_dropped(&mut hole, Offset(28));
+    assert_eq!(replica.expire(Retention::FOR_EVER, true), []);
+    replica.work(LATER);
+    assert_eq!(replica.stored(), [(4, 14), (14, 24), (28, 30)]);
+    assert_eq!(replica.events.with_objects(STREAM, PARTITION, |list| list.start()), Offset(0));
+}
+
+#[test]
+fn an_expired_object_stays_while_a_backup_holds_its_events() {
+    let mut replica = Replica::with(0..30, 4000);
+    replica.work(LATER);
+    replica.events.hold_events(STREAM, PARTITION, CutId(1), Offset(30), LATER);
+    replica.expire(for_seconds(975), true).into_iter().for_each(|it| replica.apply(it));
+    replica.work(LATER);
+    assert_eq!((replica.listed().len(), replica.store.len()), (1, 3));
+    replica.events.release_holds(CutId(1));
+    replica.expire(for_seconds(975), true);
+    replica.work(LATER);
+    assert_eq!(replica.stored(), [(20, 30)]);
+}
+
+#[tokio::test]
+async fn a_reader_finds_every_offset_and_time_and_refuses_any_flipped_bit() {
+    let (mut replica, store) = (Replica::with(0..25, 4000), Arc::new(InMemory::new()));
+    replica.work(LATER);
+    let uploaded = Vec::from_iter(replica.store.values().cloned());
+    for NewObject { object, contents } in &uploaded {
+        store.put(&LOG.path(object), contents.clone().into()).await.unwrap();
+    }
+    let new_reader = || TierReader::new(store.clone(), tokio::runtime::Handle::current(), 1 << 20);
+    let (reader, events) = (new_reader(), &replica.events);
+    for n in 0..25 {
+        let local = replica.events.read(STREAM, PARTITION, Offset(n), 1).unwrap().unwrap();
+        let read = reader.read(events, &LOG, Offset(n), 1).await.unwrap();
+        assert_eq!(read, Some((local.record_batches[0].clone(), Offset(n + 1))));
+        let time = Timestamp((1000 * n).saturating_sub(1));
+        assert_eq!(reader.offset_at(events, &LOG, time).await.unwrap(), Some(Offset(n)));
+        let skipped = reader.skip_older(events, &LOG, Offset(0), time).await.unwrap();
+        assert!((n.saturating_sub(2)..=n).contains(&skipped.0), "{skipped} for {n}");
+    }
+    assert_eq!(reader.read(events, &LOG, Offset(25), 1).await.unwrap(), None);
+
+    let NewObject { object, contents } = &uploaded[0];
+    for at in (0..contents.len()).rev().step_by(37) {
+        let mut damaged = contents.to_vec();
+        damaged[at] ^= 1;
+        store.put(&LOG.path(object), damaged.into()).await.unwrap();
+        let (reader, mut failures) = (new_reader(), 0);
+        for n in 0..10 {
+            failures += u32::from(reader.read(events, &LOG, Offset(n), 1 << 20).await.is_err());
+        }
+        assert!(failures > 0, "a flip at byte {at} went unnoticed");
+    }
+}

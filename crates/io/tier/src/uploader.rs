@@ -1,0 +1,130 @@
+//! Decides when a leader cuts the next object of a stream partition, and where that ends.
+//!
+//! An object begins at the first event that the leader holds and no listed object does. So a hole
+//! stops no upload, and is uploaded once it has been filled. An object ends at a size or at a span of
+//! commit times. Every replica has the same record batches, so a new leader cuts the same object as
+//! the old one did, under the same name, and leaves no second copy in the store.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kore_model::{Instant, Offset, TierObject, Timestamp};
+use kore_records::RecordBatch;
+use kore_storage::Result;
+
+use crate::{LogContext, NewObject, ObjectBuilder};
+
+/// A node that is short of disk also uploads an object that has only this fraction of its size.
+const SHORT_OBJECT_DIVISOR: u64 = 64;
+/// How long after the end of its span an object waits for events that committed within the span.
+const SPAN_GRACE: Duration = Duration::from_millis(500);
+
+/// What a leader remembers about the events that are next to go, so as not to read them again.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uploader {
+    /// The first such event, and its commit time.
+    first: Option<(Offset, Timestamp)>,
+    /// When that was read. Its span ends by this too, in case cluster time is set back.
+    noted: Instant,
+    /// By how much the estimate of their bytes was last found to be too high.
+    overestimate: u64,
+}
+
+impl Uploader {
+    /// Whether [`Self::cut`] has anything to do. It reads no file.
+    pub fn may_be_due(&self, cx: &LogContext) -> bool {
+        next_offsets(cx).is_some_and(|it| !self.knows(&it) || self.is_due(cx, &it))
+    }
+
+    /// Reads the next object from the event store, if it is due.
+    pub fn cut(&mut self, cx: &LogContext) -> Result<Option<NewObject>> {
+        let Some(offsets) = next_offsets(cx) else { return Ok(None) };
+        if !self.knows(&offsets) {
+            *self = Self { noted: cx.now, ..Self::default() };
+            read_batches(cx, offsets.clone(), 1, |batch, _| {
+                self.first = Some((batch.first, batch.time));
+                false
+            })?;
+        }
+        let Some((_, began)) = self.first.filter(|_| self.is_due(cx, &offsets)) else {
+            return Ok(None);
+        };
+        let estimate = cx.bytes_in(&offsets);
+        let expected = estimate.min(cx.settings.object_bytes(cx.retention));
+        let mut builder = ObjectBuilder::new(cx.settings.chunk_bytes, expected);
+        let mut is_full = false;
+        read_batches(cx, offsets.clone(), cx.settings.chunk_bytes, |batch, bytes| {
+            is_full = cx.settings.is_full(cx.retention, builder.bytes(), began..batch.time);
+            if !is_full {
+                builder.push(batch, bytes);
+            }
+            !is_full
+        })?;
+        self.overestimate = estimate.saturating_sub(builder.bytes());
+        let is_due = is_full || self.is_complete(cx, &offsets) || builder.bytes() >= due_bytes(cx);
+        if is_due {
+            self.overestimate = 0;
+        }
+        Ok(is_due.then(|| builder.finish(cx.events.first_term(cx.log.partition))).flatten())
+    }
+
+    fn knows(&self, offsets: &Range<Offset>) -> bool {
+        self.first.is_some_and(|(offset, _)| offset == offsets.start)
+    }
+
+    fn is_due(&self, cx: &LogContext, offsets: &Range<Offset>) -> bool {
+        self.is_complete(cx, offsets) || cx.bytes_in(offsets) >= due_bytes(cx) + self.overestimate
+    }
+
+    /// Whether the object's span is over, or a listed object follows it.
+    fn is_complete(&self, cx: &LogContext, offsets: &Range<Offset>) -> bool {
+        let span = cx.settings.object_span(cx.retention) + SPAN_GRACE;
+        self.first.is_some_and(|(_, time)| time + span < cx.date || self.noted + span < cx.now)
+            || cx.with_objects(|list| list.from(offsets.end).next().is_some())
+    }
+}
+
+/// Makes a listed object again, if this replica still has all its events.
+pub fn cut_again(cx: &LogContext, object: &TierObject) -> Result<Option<NewObject>> {
+    let mut builder = ObjectBuilder::new(cx.settings.chunk_bytes, 0);
+    read_batches(cx, object.offsets(), cx.settings.chunk_bytes, |batch, bytes| {
+        builder.push(batch, bytes);
+        true
+    })?;
+    Ok(builder.finish(object.first_term).filter(|new| new.object == *object))
+}
+
+fn next_offsets(cx: &LogContext) -> Option<Range<Offset>> {
+    cx.pending().into_iter().next()
+}
+
+fn due_bytes(cx: &LogContext) -> u64 {
+    let divisor = if cx.is_short_of_disk { SHORT_OBJECT_DIVISOR } else { 1 };
+    cx.settings.object_bytes(cx.retention) / divisor
+}
+
+/// Gives `take` the record batches of `offsets`, clipped to those, until it returns false or one is
+/// missing.
+fn read_batches(
+    cx: &LogContext,
+    mut offsets: Range<Offset>,
+    page_bytes: usize,
+    mut take: impl FnMut(&RecordBatch, &[u8]) -> bool,
+) -> Result<()> {
+    while !offsets.is_empty() {
+        let from = offsets.start;
+        let fetched = cx.events.read(cx.log.stream, cx.log.partition, from, page_bytes)?;
+        for mut page in fetched.into_iter().flat_map(|it| it.record_batches) {
+            while let Some((batch, bytes)) = kore_records::take_batch(&mut page, offsets.clone()) {
+                if !take(&batch, &bytes) {
+                    return Ok(());
+                }
+                offsets.start = batch.end();
+            }
+        }
+        if offsets.start == from {
+            break;
+        }
+    }
+    Ok(())
+}

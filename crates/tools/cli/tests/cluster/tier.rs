@@ -1,0 +1,418 @@
+//! Old events move to an object store, and readers cannot tell.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use kafka_protocol::messages::delete_records_request::*;
+use kafka_protocol::messages::list_offsets_request::*;
+use kore_client::{Client, Fetch, Page, Record, Start};
+use kore_control::StreamChange;
+use kore_local::{Cluster, Options};
+use kore_model::{
+    Append, Batch, Compaction, Event, NotAttempted, Offset, Outcome, Retention, StreamPartition,
+    Timestamp,
+};
+use kore_s3::{S3Server, StoreCondition};
+use kore_wire::{TierStatus, pb};
+use tempfile::TempDir;
+
+use crate::backup;
+use crate::kafka::wire::{self, Wire, text};
+use crate::support::command::{command, finish};
+use crate::support::{Kore, STREAM, committed, soon, until};
+
+/// Node 0 leads it.
+const FIRST: StreamPartition = StreamPartition(0);
+const EVENT_BYTES: usize = 10_000;
+const EVENTS: u64 = 300;
+
+fn options(location: &str, s3: Option<&S3Server>) -> Options {
+    let flags = ["--log-size=1MiB", "--tier-after=1s", "--tier-object-size=256KiB"];
+    let flags = flags.map(String::from).into_iter().chain([format!("--tier={location}")]).collect();
+    Options {
+        flags,
+        env: s3.into_iter().flat_map(S3Server::variables).collect(),
+        ..Kore::options(3)
+    }
+}
+
+async fn start() -> (Kore, S3Server) {
+    let s3 = S3Server::start().unwrap();
+    (Kore::start_with(options(&s3.url("tier"), Some(&s3))).await, s3)
+}
+
+/// Producers' timestamps rise with the offset, except for that of offset 100.
+fn created(offset: u64) -> Timestamp {
+    Timestamp(if offset == 100 { 1205 } else { 1000 + offset })
+}
+
+async fn write(kore: &Kore, stream: &str, offsets: Range<u64>) {
+    for first in offsets.step_by(5) {
+        let events = (first..first + 5).map(|offset| Event {
+            created: Some(created(offset)),
+            ..kore.event_on(0, format!("{offset:010}").repeat(EVENT_BYTES / 10))
+        });
+        let batch = events.fold(Batch::new(), |batch, event| batch.append(stream, event));
+        committed(kore.client.commit_outcome(batch).await);
+    }
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut all: Vec<_> =
+        paths.flat_map(|it| if it.is_dir() { files(&it) } else { vec![it] }).collect();
+    all.sort();
+    all
+}
+
+fn objects(dir: &Path) -> Vec<PathBuf> {
+    files(dir)
+        .into_iter()
+        .filter(|path| !path.ends_with("marker") && !path.ends_with("in-use"))
+        .collect()
+}
+
+/// Until a restart, recent events are still in memory.
+async fn restart_all(kore: &mut Kore) {
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+}
+
+fn has_segments(cluster: &Cluster, node: usize) -> bool {
+    let files = files(&cluster.data_dir(node).join("events"));
+    files.iter().any(|path| path.extension().is_some_and(|kind| kind != "floor"))
+}
+
+/// The sum of the nodes' reports.
+async fn total(kore: &Kore, of: fn(&TierStatus) -> u64) -> u64 {
+    let statuses = kore.client.status().await.members.into_iter().filter_map(|it| it.status.ok());
+    statuses.filter_map(|status| status.tier).map(|tier| of(&tier)).sum()
+}
+
+async fn until_only_in_tier(kore: &Kore) {
+    until("every event is in the tier alone", async || {
+        let mut is_whole = true;
+        for node in 0..3 {
+            let page = direct(kore, node, Start::End).await;
+            is_whole &= page.is_some() && page.map(|it| it.end) == Some(kore.end(0).await);
+        }
+        is_whole
+            && total(kore, |it| it.objects).await > 0
+            && total(kore, |it| it.pending_bytes).await == 0
+            && (0..3).all(|node| !has_segments(&kore.nodes, node))
+    })
+    .await;
+}
+
+async fn status_says(kore: &Kore, phrase: &str) -> bool {
+    kore.client.status().await.health().problems.iter().any(|it| it.summary().contains(phrase))
+}
+
+async fn until_status_says(kore: &Kore, phrase: &str) {
+    until(phrase, async || status_says(kore, phrase).await).await;
+}
+
+/// A page from the node's own replica.
+async fn direct(kore: &Kore, node: usize, start: Start) -> Option<Page> {
+    let fetch = Fetch { direct: true, ..Fetch::new(STREAM, FIRST, start) };
+    let response = kore.plain(node).await.fetch(pb::FetchRequest::from(fetch)).await.unwrap();
+    Result::<Page, NotAttempted>::try_from(response.into_inner()).unwrap().ok()
+}
+
+async fn bytes_from(client: &Client, mut next: Offset, end: u64) -> Bytes {
+    let mut all = Vec::new();
+    while next.0 < end {
+        let page = client.fetch(Fetch::new(STREAM, FIRST, Start::Offset(next))).await.unwrap();
+        all.extend(page.batches);
+        next = page.next;
+    }
+    all.into()
+}
+
+async fn list_offset(wire: &mut Wire, timestamp: i64) -> i64 {
+    let partition = ListOffsetsPartition::default().with_timestamp(timestamp);
+    let topic =
+        ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(vec![partition]);
+    let response = wire.call(6, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
+    let answer = &response.topics[0].partitions[0];
+    wire::result(answer.error_code).map(|()| answer.offset).unwrap()
+}
+
+async fn first_kept(kore: &Kore) -> u64 {
+    kore.client.fetch(Fetch::new(STREAM, FIRST, Start::OLDEST)).await.unwrap().first.0
+}
+
+#[tokio::test]
+async fn events_go_to_the_store_once_and_every_reader_gets_the_same_from_there() {
+    let (mut kore, s3) = start().await;
+    s3.set_condition(StoreCondition::Hung);
+    write(&kore, STREAM, 0..EVENTS).await;
+    let (records, bytes) =
+        (kore.replay(0).await, bytes_from(&kore.client, Offset(0), EVENTS).await);
+    s3.set_condition(StoreCondition::Well);
+    until_only_in_tier(&kore).await;
+    until("the store has each event once", async || {
+        let sizes = objects(&s3.bucket_directory()).into_iter().flat_map(fs::metadata);
+        (bytes.len()..bytes.len() + EVENT_BYTES).contains(&sizes.map(|it| it.len() as usize).sum())
+    })
+    .await;
+
+    restart_all(&mut kore).await;
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    until_only_in_tier(&kore).await;
+    assert!(bytes_from(&kore.client, Offset(0), EVENTS).await == bytes);
+    assert!(total(&kore, |it| it.read_bytes).await > 0);
+    let tail = kore.stranger().await.tail(STREAM, Start::OLDEST).await.unwrap();
+    let tailed = tail.take(records.len()).map(|delivery| delivery.unwrap().record);
+    assert!(soon(tailed.collect::<Vec<_>>()).await == records);
+
+    write(&kore, STREAM, EVENTS..EVENTS + 5).await;
+    let records: Vec<Record> = kore.replay(0).await;
+    for record in records.iter().step_by(43) {
+        let first = records.iter().find(|it| it.time == record.time).unwrap();
+        let page = kore.client.fetch(Fetch::new(STREAM, FIRST, Start::Time(record.time))).await;
+        assert!(page.unwrap().records().next().unwrap().as_ref() == Ok(first));
+    }
+
+    let (mut wire, mut from_kafka) = (Wire::to(&kore, 0).await, Vec::new());
+    let mut next = 0;
+    while from_kafka.len() < bytes.len() {
+        let data = wire.fetch(&wire::fetch(&[(0, next)])).await.remove(0);
+        assert_eq!(data.log_start_offset, 0);
+        next = wire::records(&data).last().unwrap().offset + 1;
+        from_kafka.extend(data.records.unwrap());
+    }
+    assert!(from_kafka.starts_with(&bytes));
+    for (timestamp, offset) in
+        [(-2, 0), (1057, 57), (1150, 100), (1206, 206), (1302, 302), (9999, -1)]
+    {
+        assert_eq!(list_offset(&mut wire, timestamp).await, offset, "at {timestamp}");
+    }
+}
+
+#[tokio::test]
+async fn while_the_store_is_away_writes_go_on_until_the_disk_limit_and_nothing_is_lost() {
+    let s3 = S3Server::start().unwrap();
+    let mut options = options(&s3.url("tier"), Some(&s3));
+    options.flags.push("--disk-limit=40MiB".into());
+    let kore = Kore::start_with(options).await;
+    write(&kore, STREAM, 0..50).await;
+    until_only_in_tier(&kore).await;
+    s3.set_condition(StoreCondition::Away);
+    until_status_says(&kore, "has trouble with the tier").await;
+
+    let (hasty, mut end) = (kore.client.with_timeout(Duration::from_secs(20)), 50);
+    until("the disk limit refuses a write", async || {
+        let events = (0..10).map(|_| kore.event_on(0, "x".repeat(EVENT_BYTES)));
+        let batch = events.fold(Batch::new(), |batch, event| batch.append(STREAM, event));
+        let outcome = hasty.commit_outcome(batch).await;
+        end = kore.end(0).await.0;
+        matches!(outcome, Outcome::NotAttempted(NotAttempted::NearLimit { .. }))
+    })
+    .await;
+    assert!(end > 2000, "only {end} events fitted");
+    let recent = bytes_from(&kore.client, Offset(50), end).await;
+
+    s3.set_condition(StoreCondition::Well);
+    until_only_in_tier(&kore).await;
+    until("all is well", async || kore.client.status().await.health().problems.is_empty()).await;
+    assert!(bytes_from(&kore.client, Offset(50), end).await == recent);
+    write(&kore, STREAM, end..end + 5).await;
+    assert_eq!(kore.replay(0).await.len() as u64, end + 5);
+}
+
+#[tokio::test]
+async fn delete_records_retention_and_a_drop_each_delete_objects() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut kore = Kore::start_with(options(dir.path().to_str().unwrap(), None)).await;
+    kore.run(&format!("stream alter {STREAM} --retention forever")).text();
+    write(&kore, STREAM, 0..EVENTS).await;
+    until_only_in_tier(&kore).await;
+    let stored = || -> usize {
+        objects(dir.path()).into_iter().flat_map(fs::metadata).map(|it| it.len() as usize).sum()
+    };
+
+    let partition = DeleteRecordsPartition::default().with_offset(102);
+    let topic =
+        DeleteRecordsTopic::default().with_name(text(STREAM)).with_partitions(vec![partition]);
+    let request = DeleteRecordsRequest::default().with_timeout_ms(30_000).with_topics(vec![topic]);
+    let response = Wire::to(&kore, 0).await.call(2, &request).await;
+    assert_eq!(response.topics[0].partitions[0].low_watermark, 102);
+    until("those objects go", async || stored() < 235 * EVENT_BYTES).await;
+    until("it begins there", async || first_kept(&kore).await == 102).await;
+
+    let alter = async |retention| {
+        let change = StreamChange { retention: Some(retention), ..StreamChange::default() };
+        kore.client.alter_stream(STREAM, change).await
+    };
+    alter(Retention { bytes: Some(100 * EVENT_BYTES as u64), ..Retention::FOR_EVER })
+        .await
+        .unwrap();
+    until("more go", async || stored() < 135 * EVENT_BYTES).await;
+    assert!((160..=201).contains(&first_kept(&kore).await));
+    let compacted = Retention { compaction: Some(Compaction::default()), ..Retention::FOR_EVER };
+    assert!(alter(compacted).await.unwrap_err().to_string().contains("tiered history"));
+    kore.run(&format!("stream alter {STREAM} --retention 2s")).text();
+    until("all go", async || stored() == 0 && first_kept(&kore).await == EVENTS).await;
+
+    kore.client.create_stream("latest", None, compacted).await.unwrap();
+    let longest = Retention { age: Duration::from_millis(u64::MAX), ..Retention::FOR_EVER };
+    kore.client.create_stream("audit", None, longest).await.unwrap();
+    write(&kore, "latest", 0..50).await;
+    let shared = [1, 2].map(StreamPartition);
+    let event = |partition| Event::new("key", format!("{partition}").repeat(EVENT_BYTES));
+    let append = |it| Append { stream: "audit".into(), partition: Some(it), event: event(it) };
+    let batch = Batch { events: shared.map(append).into(), ..Batch::new() };
+    committed(kore.client.commit_outcome(batch).await);
+    until("it has objects", async || stored() > 2 * EVENT_BYTES).await;
+    assert!(stored() < 3 * EVENT_BYTES, "the compacted stream has none");
+    kore.client.drop_stream("latest").await.unwrap();
+    let is_only_there = async || {
+        total(&kore, |it| it.objects).await == 2 && (0..3).all(|it| !has_segments(&kore.nodes, it))
+    };
+    until("no disk has them", is_only_there).await;
+    restart_all(&mut kore).await;
+    for partition in shared {
+        let page = kore.client.fetch(Fetch::new("audit", partition, Start::OLDEST)).await.unwrap();
+        assert!(page.records().map(|it| it.unwrap().event).eq([event(partition)]));
+    }
+    kore.client.drop_stream("audit").await.unwrap();
+    until("they go with it", async || stored() == 0).await;
+}
+
+#[tokio::test]
+async fn retention_frees_every_disk_while_the_store_hangs() {
+    let (kore, s3) = start().await;
+    s3.set_condition(StoreCondition::Hung);
+    write(&kore, STREAM, 0..EVENTS).await;
+    // The tier takes a stream with the first retention, and not one with the second.
+    for (age, end) in [("2s", EVENTS), ("1s", 2 * EVENTS)] {
+        kore.run(&format!("stream alter {STREAM} --retention {age}")).text();
+        write(&kore, STREAM, EVENTS..end).await;
+        until("all go", async || {
+            first_kept(&kore).await == end && (0..3).all(|node| !has_segments(&kore.nodes, node))
+        })
+        .await;
+    }
+}
+
+/// Three nodes on a shared directory, each with a `--tier` of its own, and events that are only there.
+async fn start_with_history() -> (Kore, TempDir, Vec<Record>) {
+    let shared = tempfile::tempdir().unwrap();
+    let mut options = options(shared.path().to_str().unwrap(), None);
+    options.own_flags = vec![options.flags.split_off(1); 3];
+    let kore = Kore::start_with(options).await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let records = kore.replay(0).await;
+    until_only_in_tier(&kore).await;
+    (kore, shared, records)
+}
+
+#[tokio::test]
+async fn a_new_replica_that_cannot_see_the_objects_copies_their_events_from_its_peers() {
+    let ((mut kore, shared, records), other) =
+        (start_with_history().await, TempDir::new().unwrap());
+    let wrong = vec![format!("--tier={}", other.path().display())];
+    for (flags, problem) in
+        [(vec![], "started without --tier"), (wrong, "is not the cluster's store")]
+    {
+        kore.nodes.options_mut().own_flags[2] = flags;
+        kore.nodes.wipe(2).unwrap();
+        kore.nodes.restart(2).unwrap();
+        kore.settle().await;
+        until_status_says(&kore, problem).await;
+        until("it has every event", async || kore.replica(2, 0).await.missing_events == 0).await;
+        assert!(has_segments(&kore.nodes, 2));
+    }
+    assert_eq!(files(other.path()), [] as [PathBuf; 0]);
+
+    objects(shared.path()).iter().for_each(|path| fs::remove_file(path).unwrap());
+    restart_all(&mut kore).await;
+    assert!(kore.replay(0).await == records);
+}
+
+#[tokio::test]
+async fn a_damaged_or_lost_object_is_reported_and_never_served_and_stops_no_upload() {
+    let (mut kore, shared, records) = start_with_history().await;
+    let object = objects(shared.path()).remove(0);
+    let intact = fs::read(&object).unwrap();
+    fs::write(&object, [&intact[..5000], b"?", &intact[5001..]].concat()).unwrap();
+    restart_all(&mut kore).await;
+    for problem in ["does not match its checksum", "the store has lost"] {
+        until(problem, async || {
+            assert_eq!(direct(&kore, 0, Start::Offset(Offset(0))).await, None);
+            status_says(&kore, problem).await
+        })
+        .await;
+        _ = fs::remove_file(&object);
+    }
+    write(&kore, STREAM, EVENTS..EVENTS + 50).await;
+    until_only_in_tier(&kore).await;
+
+    fs::write(&object, intact).unwrap();
+    until("all is well", async || kore.client.status().await.health().problems.is_empty()).await;
+    assert!(kore.replay(0).await.starts_with(&records));
+}
+
+#[tokio::test]
+async fn nodes_start_and_take_writes_while_the_tiers_directory_is_missing() {
+    let (mut kore, shared, records) = start_with_history().await;
+    let elsewhere = TempDir::new().unwrap();
+    fs::rename(shared.path(), elsewhere.path().join("tier")).unwrap();
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    until_status_says(&kore, "is not the cluster's store").await;
+    write(&kore, STREAM, EVENTS..EVENTS + 50).await;
+    assert!(!status_says(&kore, "lacks old events").await && !shared.path().exists());
+
+    fs::rename(elsewhere.path().join("tier"), shared.path()).unwrap();
+    until_only_in_tier(&kore).await;
+    assert!(kore.replay(0).await.starts_with(&records));
+}
+
+#[tokio::test]
+async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objects_alone() {
+    let (kore, s3) = start().await;
+    let (url, backups) = (s3.url("tier"), tempfile::tempdir().unwrap());
+    let location = backups.path().to_str().unwrap();
+    write(&kore, STREAM, 0..EVENTS).await;
+    until_only_in_tier(&kore).await;
+    write(&kore, STREAM, EVENTS..EVENTS + 10).await;
+    let (end, taken) = (EVENTS + 10, kore.run(&format!("backup create {location} --json")).json());
+    until_only_in_tier(&kore).await;
+    let bytes = bytes_from(&kore.client, Offset(0), end).await;
+    let directory = |client: &Client| {
+        let (cluster, tier) = (client.map().cluster, client.map().tier.map(|it| it.to_string()));
+        s3.bucket_directory().join(format!("tier/{cluster}-{}", tier.unwrap_or_default()))
+    };
+    let originals = objects(&directory(&kore.client));
+
+    for has_tier in [false, true] {
+        let options = if has_tier { options(&url, Some(&s3)) } else { Kore::options(3) };
+        let mut cluster = Cluster::prepare(options).unwrap();
+        let mut line = backup::restore(location, backup::name(&taken), &cluster);
+        line += &if has_tier { format!(" --tier {url}") } else { String::new() };
+        finish(command(&line).envs(s3.variables())).text();
+        assert_eq!(has_segments(&cluster, 0), !has_tier);
+        backup::start(&mut cluster);
+        let client = backup::connect(&cluster).await;
+        assert!(bytes_from(&client, Offset(0), end).await == bytes);
+        assert_eq!(objects(&directory(&client)).is_empty(), !has_tier);
+        client.drop_stream(STREAM).await.unwrap();
+        until("its own objects go", async || objects(&directory(&client)).is_empty()).await;
+        if has_tier {
+            (0..3).for_each(|node| cluster.wipe(node).unwrap());
+            let again = command(&line).envs(s3.variables()).output().unwrap();
+            assert!(String::from_utf8_lossy(&again.stderr).contains("give another --label"));
+        }
+    }
+    assert_eq!(objects(&directory(&kore.client)), originals);
+    assert!(bytes_from(&kore.client, Offset(0), end).await == bytes);
+}
