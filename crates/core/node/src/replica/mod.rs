@@ -441,7 +441,7 @@ impl RaftGroup {
         let from = node_id(message.from);
         let floor = self.probation.as_ref().map(|probation| probation.floor);
         // A replica takes no part in the first stage of probation, or while its disk is hung.
-        if floor == Some(None) || cx.is_disk_hung() {
+        if floor == Some(None) || Self::is_stalled_for(message.msg_type, cx) {
             return;
         }
         if let MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse = message.msg_type

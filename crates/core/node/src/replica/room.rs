@@ -1,4 +1,5 @@
-//! What a follower takes at its disk or memory limit, and what its leader does for it.
+//! What a follower takes at its disk or memory limit, and what its leader does for it. A full disk
+//! counts as the limit, so that new data cannot use up the room that the log owns.
 //!
 //! Such a follower falls behind, so it never sees the deletes that would make room. Three things get
 //! it out again:
@@ -49,13 +50,20 @@ impl RaftGroup {
         commit > self.last_log_id().index()
     }
 
-    /// Whether the node is at its disk limit, and this replica may not pass it. It may if its leader
-    /// needs it, the group refuses new data, and the file system has room.
+    /// Whether the node is at its disk limit or on a full disk, and this replica may not go on. It may
+    /// if its leader needs it and the group refuses new data, unless both are the case.
     pub fn is_held_by_disk_limit(&self, cx: &Context) -> bool {
-        cx.state.limits.is_at_disk_limit
+        let limits = &cx.state.limits;
+        limits.lacks_disk()
             && !(self.is_needed
-                && !cx.state.limits.is_disk_full
+                && !(limits.is_disk_full && limits.is_at_disk_limit)
                 && cx.limiting_node(self.group).is_some())
+    }
+
+    /// Whether to ignore a message because our log is stalled. One that only waits for room still
+    /// answers heartbeats, which promise nothing, so that its leader can go on serving reads.
+    pub(super) fn is_stalled_for(kind: MessageType, cx: &Context) -> bool {
+        cx.is_disk_hung() && !(cx.state.limits.is_disk_full && kind == MessageType::MsgHeartbeat)
     }
 
     /// Has the partition's new data refused if our leader needs us at the disk limit, or on a full disk.
@@ -63,7 +71,7 @@ impl RaftGroup {
     /// third replica may be restoring, or be cut off from the leader alone. Call it every Raft tick.
     pub fn report_if_needed(&self, cx: &mut Context) {
         let is_led = self.leader().is_some() && !self.is_leader();
-        if (cx.state.limits.is_at_disk_limit || cx.state.limits.is_disk_full)
+        if cx.state.limits.lacks_disk()
             && self.is_needed
             && let Some(partition) = self.group.data_group().filter(|_| is_led)
         {
@@ -88,7 +96,7 @@ impl RaftGroup {
             self.is_held_by_disk_limit(cx)
                 || (self.has_refused_entries && self.memory_room(0, cx) == 0)
         };
-        if !cx.state.limits.is_at_disk_limit && cx.state.limits.memory.room(0) > 0 {
+        if !cx.state.limits.lacks_disk() && cx.state.limits.memory.room(0) > 0 {
             Room::BelowLimits
         } else if self.group.data_group().is_some() && is_held() {
             Room::Held

@@ -105,7 +105,7 @@ impl PartitionReplica {
 
     /// Frees what our leader has freed, as far as that needs no entry, if we are at the disk limit.
     pub fn receive_summary(&mut self, from: NodeId, summary: &StateSummary, cx: &mut Context) {
-        if !cx.state.limits.is_at_disk_limit || !self.raft.is_from_leader(from, summary) {
+        if !cx.state.limits.lacks_disk() || !self.raft.is_from_leader(from, summary) {
             return;
         }
         let partition = &self.applier.partition;

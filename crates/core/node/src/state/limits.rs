@@ -30,6 +30,11 @@ impl Limits {
         }
     }
 
+    /// Whether the node is at its disk limit, or its file system is full.
+    pub fn lacks_disk(&self) -> bool {
+        self.is_at_disk_limit || self.is_disk_full
+    }
+
     pub fn learn(&mut self, message: &LocalMessage) {
         match message {
             LocalMessage::NearLimit(node, pressure) if pressure.short_of.is_some() => {

@@ -37,7 +37,10 @@ pub struct Ballast {
 
 impl Ballast {
     pub fn open(dir: &Path) -> Self {
-        let path = dir.join(NAME);
+        Self::at(dir.join(NAME))
+    }
+
+    pub fn at(path: PathBuf) -> Self {
         // A copy of the directory may have made the file sparse.
         let bytes = path.metadata().map_or(0, |it| it.len().min(it.blocks() * 512));
         Self { path, bytes, lent: 0, excess_since: None }
@@ -76,7 +79,7 @@ impl Ballast {
     }
 
     /// A failure leaves the ballast as it was, and the node then only watches the free space.
-    fn resize(&mut self, bytes: u64) {
+    pub fn resize(&mut self, bytes: u64) {
         let mut options = OpenOptions::new();
         let Ok(file) = options.write(true).create(true).mode(0o600).open(&self.path) else {
             return;

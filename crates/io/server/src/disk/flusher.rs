@@ -6,7 +6,7 @@
 //!
 //! - A worker gets `Written` in the order of its writes. It gets it only after that flush and all
 //!   earlier ones are synced, and the flush record has its position.
-//! - On a full disk the flusher waits and retries. Any other failure stops the node.
+//! - On a full disk the flusher borrows from the log's reserve, and then waits. Any other failure stops the node.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -32,6 +32,7 @@ const SYNCERS: u64 = 4;
 /// Flushes overlap only if a sync takes this long. On a faster disk, passing a flush to a syncer
 /// costs more than the overlap gains.
 const SLOW_SYNC: Duration = Duration::from_millis(1);
+const LOAN_BYTES_MAX: u64 = 256 << 10;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 
 /// The flags that concern the flusher.
@@ -220,13 +221,19 @@ impl Device {
 
     /// Repeats `attempt` until the disk has room for it.
     fn retry_while_full<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> T {
+        // Other writers take whatever is lent beyond the need, so loans begin at one block.
+        let mut loan: u64 = 4096;
         loop {
             match attempt() {
                 Ok(done) => return done,
                 Err(Error::Full) => self.space.report(SpaceShortage::Log, true),
                 Err(error) => halt(error),
             }
-            sleep(PAUSE_WHEN_FULL);
+            if self.space.log_reserve.lend(loan) {
+                loan = LOAN_BYTES_MAX.min(2 * loan);
+            } else {
+                sleep(PAUSE_WHEN_FULL);
+            }
         }
     }
 }
@@ -236,6 +243,7 @@ mod tests {
     use kore_storage::{BadSector, MemoryDisk, WalConfig, WalReader};
 
     use super::*;
+    use crate::disk::log_reserve::LogReserve;
     use crate::peer::Peers;
     use crate::peer::tests::{node, take};
     use crate::shared::flush_record::tests::{memory_dir, open};
@@ -259,7 +267,8 @@ mod tests {
             let settings =
                 FlusherSettings { log_bytes, fsync_delay: Duration::ZERO, fsync_delay_file: None };
             let (node, record) = (peers.node.clone(), Arc::new(open(&memory_dir(), 1, 1).unwrap()));
-            let space = Arc::new(DiskSpace::new(node.clone()));
+            let reserve = LogReserve::open(memory_dir().path(), 0);
+            let space = Arc::new(DiskSpace::new(node.clone(), reserve.into()));
             Flusher::start(wal, Arc::clone(&queue), node, Some(record.clone()), space, settings)
                 .unwrap();
             Self { disk, reader, queue, peers, record, log_bytes }

@@ -62,7 +62,7 @@ pub fn maintain_wal(
     let (mut last_made, mut busy_until) = (None, Instant::now());
     loop {
         is_disk_full_or_halt(preallocator.trim(trim_points.lowest()));
-        let is_low = ledger.free_space().is_in_reserve();
+        let is_low = space.log_reserve.refill() || ledger.free_space().is_in_reserve();
         space.report(SpaceShortage::Reserve, is_low);
         let now = Instant::now();
         let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };

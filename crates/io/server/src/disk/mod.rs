@@ -6,6 +6,7 @@ pub mod checkpointer;
 pub mod flush_queue;
 pub mod flusher;
 pub mod gauges;
+mod log_reserve;
 pub mod maintenance;
 pub mod retention;
 pub mod rewrite_room;

@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use kore_model::RaftGroupId;
@@ -17,6 +18,7 @@ use kore_node::{RewriteRoom, WorkerId};
 use parking_lot::Mutex;
 
 use super::ballast::Ballast;
+use super::log_reserve::LogReserve;
 use super::maintenance::FreeSpace;
 
 /// Files are rewritten early once a draft of the largest partition would take the node past this
@@ -33,6 +35,7 @@ pub struct RewriteLedger {
     state: Mutex<LedgerState>,
     /// It is locked after `state`.
     ballast: Mutex<Ballast>,
+    pub log_reserve: Arc<LogReserve>,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +56,14 @@ pub struct RewriteAssessment {
 
 impl RewriteLedger {
     pub fn new(dir: PathBuf, log_bytes: u64) -> Self {
-        Self { ballast: Ballast::open(&dir).into(), dir, log_bytes, state: Mutex::default() }
+        let log_reserve = LogReserve::open(&dir, log_bytes).into();
+        Self {
+            ballast: Ballast::open(&dir).into(),
+            log_reserve,
+            dir,
+            log_bytes,
+            state: Mutex::default(),
+        }
     }
 
     /// The free space of the file system, as it would be without the ballast.
@@ -62,10 +72,11 @@ impl RewriteLedger {
         FreeSpace { bytes: free.bytes.saturating_add(ballast.bytes()), ..free }
     }
 
-    /// Measures the data directory, and leaves the ballast out.
+    /// Measures the data directory, and leaves out the ballast and the log's reserve.
     pub fn without_ballast(&self, measure: impl Fn() -> u64) -> u64 {
-        let before = self.ballast.lock().bytes();
-        measure().saturating_sub(before.max(self.ballast.lock().bytes()))
+        let owned = || self.ballast.lock().bytes() + self.log_reserve.bytes();
+        let before = owned();
+        measure().saturating_sub(before.max(owned()))
     }
 
     /// Frees room for a write of the partition's draft. Returns false if there is none for it.

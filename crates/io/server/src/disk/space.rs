@@ -10,6 +10,7 @@ use kore_node::Input;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
+use super::log_reserve::LogReserve;
 use crate::shared::node::Node;
 
 /// What has run out of disk space.
@@ -27,12 +28,13 @@ pub enum SpaceShortage {
 /// The shortages that hold now.
 pub struct DiskSpace {
     node: Arc<Node>,
+    pub log_reserve: Arc<LogReserve>,
     shortages: Mutex<BTreeSet<SpaceShortage>>,
 }
 
 impl DiskSpace {
-    pub fn new(node: Arc<Node>) -> Self {
-        Self { node, shortages: Mutex::default() }
+    pub fn new(node: Arc<Node>, log_reserve: Arc<LogReserve>) -> Self {
+        Self { node, log_reserve, shortages: Mutex::default() }
     }
 
     pub fn report(&self, shortage: SpaceShortage, holds: bool) {

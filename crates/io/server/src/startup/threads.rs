@@ -44,9 +44,9 @@ pub fn start(
 ) -> Result<usize, Error> {
     let node = &peers.node;
     let flush_queue = Arc::new(FlushQueue::default());
-    let space = Arc::new(DiskSpace::new(node.clone()));
     let trim_points = Arc::new(TrimPoints::new(workers.len()));
     let ledger = Arc::new(RewriteLedger::new(options.data_dir.clone(), options.log_bytes));
+    let space = Arc::new(DiskSpace::new(node.clone(), ledger.log_reserve.clone()));
     let checkpointer = Arc::new(Checkpointer::start(node, &space, &ledger)?);
     spawn_background("wal-prealloc", {
         let trim_points = trim_points.clone();

@@ -122,7 +122,7 @@ impl Cluster {
         }
         match self.flush(host) {
             Ok(()) => {
-                self.report_space(host, false);
+                self.report_space(host, self[host].is_in_reserve);
                 self.running(host).log.flushing = None;
                 self.begin_flush(host);
             }

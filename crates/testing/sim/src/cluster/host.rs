@@ -32,6 +32,8 @@ pub struct Host {
     pub sync_micros: Range<u64>,
     /// No flush finishes meanwhile.
     pub is_disk_hung: bool,
+    /// The disk counts as full, though the log still has room.
+    pub is_in_reserve: bool,
     pub disk: MemoryDisk,
     pub events_disk: MemoryDisk,
     pub(super) state: HostState,
@@ -87,6 +89,7 @@ impl Host {
             pauses: Pauses::default(),
             sync_micros: SYNC_MICROS,
             is_disk_hung: false,
+            is_in_reserve: false,
             disk: MemoryDisk::new(),
             events_disk: MemoryDisk::new(),
             state: HostState::Idle,

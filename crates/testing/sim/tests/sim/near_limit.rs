@@ -8,6 +8,8 @@ use kore_model::{
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
+use crate::order::{A_MOMENT, commit, replica, status, update};
+
 const PARTITIONS: u32 = 4;
 
 #[test]
@@ -37,10 +39,9 @@ fn only_a_plain_delete_stores_an_outcome() -> Judgement {
 
 /// One replica is down, and another restarts on a file system that has no byte left.
 #[test]
-#[should_panic(expected = "known issue 478")]
 fn a_replica_with_no_room_for_its_log_still_helps_to_serve_reads() {
     assert!(is_read_after_a_restart(false).unwrap());
-    assert!(is_read_after_a_restart(true).unwrap(), "known issue 478: the get waited");
+    assert!(is_read_after_a_restart(true).unwrap(), "the get waited");
 }
 
 fn is_read_after_a_restart(is_full: bool) -> Judgement<bool> {
@@ -54,6 +55,30 @@ fn is_read_after_a_restart(is_full: bool) -> Judgement<bool> {
     world.cluster[full].disk.set_full(is_full);
     world.run_for(Duration::from_secs(10))?;
     Ok(world.call(Request::Get(key()), CALL_TIMEOUT)? == Response::Row(None))
+}
+
+/// The partition goes on without it at first, and needs it later.
+#[test]
+fn a_follower_on_a_full_disk_logs_no_new_data_until_it_is_needed() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let (full, other) = (HostId(1), HostId(2));
+    commit(&mut world, "pending")?;
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster[full].is_in_reserve = true;
+    world.run_for(A_MOMENT)?;
+    let before = replica(&mut world, full).last_index;
+    commit(&mut world, "paid")?;
+    world.run_for(10 * A_MOMENT)?;
+    assert_eq!(replica(&mut world, full).last_index, before);
+
+    world.cluster.kill(other);
+    world.cluster.kill(HostId(0));
+    world.cluster.start(HostId(0));
+    world.run_for(10 * A_MOMENT)?;
+    assert_eq!(status(&mut world)?, "paid");
+    let response = world.call(update(&world, "shipped"), CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::NotAttempted(NotAttempted::NearLimit { .. })));
+    Ok(())
 }
 
 /// The IDs are on every partition, so some are away from the batch's home.

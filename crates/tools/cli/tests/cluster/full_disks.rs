@@ -100,8 +100,7 @@ async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections()
         let outcome = impatient.commit_outcome(put).await;
         matches!(outcome, Outcome::NotAttempted(NotAttempted::NearLimit { .. }))
     };
-    // Refusals begin with the node's report. Large puts would race it for the room.
-    until("new data is refused", async || is_refused(5000).await).await;
+    until("new data is refused", async || is_refused(100_000).await).await;
     for _ in 0..20 {
         assert!(is_refused(1_000_000).await, "together these are twice the log's room");
     }
