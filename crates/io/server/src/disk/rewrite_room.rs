@@ -89,7 +89,7 @@ impl RewriteLedger {
         let state = self.state.lock();
         let needed = state.largest_draft();
         state.reserved.is_empty()
-            && (1..=self.ballast.lock().bytes()).contains(&needed)
+            && (1..=self.ballast.lock().bytes()).contains(&state.largest_state())
             && file_bytes > needed + needed / 10
     }
 
@@ -134,8 +134,12 @@ impl RewriteLedger {
 }
 
 impl LedgerState {
+    fn largest_state(&self) -> u64 {
+        self.largest.values().copied().max().unwrap_or(0)
+    }
+
     fn largest_draft(&self) -> u64 {
-        draft_size(self.largest.values().copied().max().unwrap_or(0))
+        draft_size(self.largest_state())
     }
 
     fn reserve(
@@ -150,7 +154,8 @@ impl LedgerState {
         let written = |partition| drafts.get(partition).copied().unwrap_or(0);
         let to_write = self.reserved.iter().map(|(id, size)| size.saturating_sub(written(id)));
         let fits = if self.reserved.is_empty() {
-            needed <= free.bytes
+            // New data is refused long before this is close, so the draft needs no margin.
+            bytes <= free.bytes
         } else {
             needed + to_write.sum::<u64>() + free.reserve <= free.bytes
                 && needed + self.reserved.values().sum::<u64>() <= self.shared_bytes
@@ -167,7 +172,7 @@ impl LedgerState {
         // The log's entries are yet to be added to the files.
         let is_ample =
             free_beyond(free.reserve + log_bytes) && used + needed <= limit / 100 * SCARCE_PERCENT;
-        let room = match (free_beyond(0), is_ample) {
+        let room = match (free_beyond(0) || self.largest_state() <= free.bytes, is_ample) {
             (false, _) => RewriteRoom::Lacking,
             (true, false) => RewriteRoom::Scarce,
             (true, true) => RewriteRoom::Ample,
@@ -200,6 +205,14 @@ mod tests {
         assert!(reserve(0, 0, 100));
         assert!(!reserve(1, 0, 240));
         assert!(reserve(1, 90, 160));
+    }
+
+    /// The ballast follows the partition's size a moment late.
+    #[test]
+    fn a_lone_rewrite_needs_no_more_room_than_its_state() {
+        let mut state = LedgerState { largest: [(WorkerId(1), 320)].into(), ..Default::default() };
+        assert_eq!(state.assess(680, 1000, free(320), 100).room, RewriteRoom::Scarce);
+        assert!(state.reserve(RaftGroupId(0), 320, &DraftSizes::new(), free(320)));
     }
 
     #[test]
