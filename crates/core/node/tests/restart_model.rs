@@ -305,17 +305,15 @@ impl Group {
         if ours.disk.is_newcomer || ours.disk.is_old {
             return false;
         }
-        let peers =
-            heard & state.those(|it, peer| self.voters(state, peer.disk.log) & 1 << it != 0);
         if self.trusts_disks && !ours.disk.is_damaged {
-            return is_quorum(voters, peers | us);
+            return is_quorum(voters, heard | us);
         }
         // A stop record required the third node. An attestor had heard of nothing later.
         let attestors = state.those(|_, it| it.disk.log <= ours.disk.log);
         let is_complete = ours.is_complete
             || (ours.disk.has_stop_record && heard & 0b100 != 0)
             || (self.has(Flaw::RefusedPortIsProof) && heard & attestors != 0);
-        is_complete && is_quorum(voters, peers | us)
+        is_complete && is_quorum(voters, heard | us)
     }
 
     /// A handshake, in which a peer saves A's series and reports the one that it had. Returns false if that

@@ -21,16 +21,11 @@ impl RaftGroup {
         if probation.is_newcomer || cx.state.disk.is_old() {
             return false;
         }
-        let (responses, membership) =
-            (&probation.recovery.responses, self.newest_membership(probation));
-        if cx.state.map.trusts_disks && cx.state.config.disk == DiskState::Intact {
-            // As in plain Raft, a voter counts though it has yet to learn that it is one.
-            let whole = responses.iter().filter(|(_, it)| !it.incomplete).map(|(node, _)| *node);
-            return membership.has_quorum(&Vec::from_iter(whole.chain([cx.id()])));
-        }
-        let voters =
-            responses.iter().filter(|(node, it)| it.membership.has_voter(**node) && !it.incomplete);
-        let voters: Vec<_> = voters.map(|(node, _)| *node).chain([cx.id()]).collect();
-        cx.state.disk.evidence.complete.contains(&self.group) && membership.has_quorum(&voters)
+        let is_declared = cx.state.map.trusts_disks && cx.state.config.disk == DiskState::Intact;
+        // As in plain Raft, a voter counts though it has yet to learn that it is one.
+        let whole = probation.recovery.responses.iter().filter(|(_, it)| !it.incomplete);
+        let heard: Vec<_> = whole.map(|(node, _)| *node).chain([cx.id()]).collect();
+        (is_declared || cx.state.disk.evidence.complete.contains(&self.group))
+            && self.newest_membership(probation).has_quorum(&heard)
     }
 }

@@ -39,8 +39,7 @@ impl RaftGroup {
 
     /// The voters of our membership, and of every later one in our log.
     pub(super) fn logged_voters(&self) -> Box<[NodeId]> {
-        let log = self.raft.store();
-        let unapplied = (log.applied + 1..=log.last()).map(|index| log.in_memory(index));
+        let unapplied = self.raft.store().unapplied();
         let later = unapplied.filter(|entry| entry.is_membership).flat_map(|entry| {
             postcard::from_bytes::<Membership>(&entry.payload).expect("a leader wrote it").voters
         });

@@ -342,6 +342,32 @@ fn a_complete_disk_goes_on_with_a_peer_that_has_become_a_voter_since() -> Judgem
     b_goes_on_without_a(world)
 }
 
+/// The quorum of the new voters is A and D.
+#[test]
+fn a_complete_disk_goes_on_with_a_voter_that_has_yet_to_apply_its_promotion() -> Judgement {
+    let mut world = an_order_that_is_pending(Shape::plain(5, 1), 0)?;
+    let before = replica(&mut world, A).last_index;
+    start_move(&mut world, &[A, B, D])?;
+    world.expect("A promotes D", |world| replica(world, A).last_index.0 == before.0 + 2)?;
+    lag(&mut world, D);
+    world.expect("that commits", |world| !replica(world, A).recovery.incoming_voters.is_empty())?;
+    world.run_for(Duration::from_millis(20))?;
+    world.cluster.cut_power(B);
+    world.cluster.kill(A);
+    world.run_for(A_MOMENT)?;
+    lag_appends(&mut world, D);
+    boot(&mut world, A)?;
+    world.expect("A takes part", |world| !replica(world, A).on_probation)
+}
+
+/// The host answers the other replicas, and gets no entries.
+fn lag_appends(world: &mut World, host: HostId) {
+    world.cluster.network.intercept(move |packet| {
+        let is_append = format!("{:?}", packet.envelope).contains("Append");
+        if is_append && packet.to == node(host) { Delivery::Drop } else { Delivery::Pass }
+    });
+}
+
 fn b_goes_on_without_a(mut world: World) -> Judgement {
     world.cluster.cut_power(A);
     boot(&mut world, B)?;
