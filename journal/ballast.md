@@ -40,3 +40,15 @@ would lie unused. Such an append now gives way to a rewrite, if the file is a te
 - A node on a full 200 MiB volume was killed six times under overwrites, three of them in the middle of a draft. Each time it served within half a second of its start, with every acknowledged value.
 
 The tests are in `crates/tools/cli/tests/cluster/full_disks.rs` and `crates/io/server/src/disk/ballast.rs`.
+
+## The log's own reserve
+
+**A flush that finds the disk full borrows from a second file. A follower on a full disk takes entries only while its partition refuses new data, and it answers heartbeats even when its log is stalled.**
+That leaves of bug 478 only a restart after the reserve is spent, and the test has its puts of 100 kB again. It failed in 2 of 8 runs side by side before, and in none of 24 after. The three parts were not measured apart.
+
+- **The room of 9 MiB was not all usable.** A flush may run past the end of its segment, which takes new blocks although the next segment is ready. This was found by reading.
+- **Stopping a full follower was rejected above for a wrong reason.** It needs no more room to catch up than it would have spent, and meanwhile it keeps that room for votes.
+- **Answering heartbeats was not enough.** A node's own heartbeats wait for its disk. So the leader heard none, took itself for unreachable, and handed the lead to the node that could not save its term. An answer to a ping now counts.
+- **A vote needs a durable byte,** so a reserve can only put the end off. Heartbeats spend it at one sector each. Lending only for elections was not built, because a new leader also needs those heartbeats to learn the time.
+
+The test of the rewrite then failed in 3 of 13 runs. In the two that were examined, the ballast was a reading behind the partition: it held the state, but not the margin of a 32nd. A lone rewrite now needs no margin.

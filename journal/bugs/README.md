@@ -288,7 +288,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
 | [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Fixed by `one-rule-for-time`. |
 | [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None. | Open. |
-| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | None. | Open. |
+| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | It answers heartbeats, logs no new data, and borrows from a reserve. | Open after a restart with the reserve spent. |
 | [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Fixed. |
 | [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
 | [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | A bucket of their own. | Fixed. |

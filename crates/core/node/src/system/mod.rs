@@ -450,8 +450,8 @@ impl SystemWorker {
             PeerMessage::Tear(partition, tear) => self.control.record_tear(partition, tear, cx),
             PeerMessage::PressureReport(pressure) => self.pressure.hear(from, pressure, cx),
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
-            PeerMessage::Pong
-            | PeerMessage::Map(_)
+            PeerMessage::Pong => self.neighbours.note_pong(from, cx.now.instant),
+            PeerMessage::Map(_)
             | PeerMessage::RttProbe(_)
             | PeerMessage::Padding(_)
             | PeerMessage::Stamp(_)
@@ -497,6 +497,7 @@ impl SystemWorker {
             }
             self.release_log(cx);
             self.pressure.tick(cx);
+            self.neighbours.ping_if_unanswered(cx);
             let is_unreachable = self.neighbours.is_unreachable(cx.now.instant);
             if is_unreachable != cx.state.health.is_unreachable {
                 announce(LocalMessage::Unreachable(is_unreachable), cx);

@@ -61,7 +61,7 @@ pub(super) struct Neighbours {
 struct Peer {
     /// Its last heartbeat, and when that arrived.
     last: Option<(Instant, NodeHeartbeat)>,
-    /// When we sent the latest heartbeat that it has echoed.
+    /// When we sent the latest heartbeat that it has echoed, or got its latest answer to a ping.
     answered: Option<Instant>,
     /// Its clocks, and when we last read them.
     clocks: Option<(Instant, PeerClock)>,
@@ -119,9 +119,27 @@ impl Neighbours {
     /// holds if our port is blocked, or our own dials fail, though the shards' connections that the
     /// other side dialled still work.
     pub fn is_unreachable(&self, now: Instant) -> bool {
+        self.is_unanswered_for(STATUS_TIMEOUT, now)
+    }
+
+    /// Pings the neighbours before we take ourselves for unreachable. Call it every Raft tick.
+    pub fn ping_if_unanswered(&self, cx: &mut Context) {
+        if self.is_unanswered_for(STATUS_TIMEOUT / 2, cx.now.instant) {
+            self.placed.iter().for_each(|&node| cx.send(node, GroupId::Control, PeerMessage::Ping));
+        }
+    }
+
+    fn is_unanswered_for(&self, span: Duration, now: Instant) -> bool {
         let answered = self.placed.iter().filter_map(|node| self.peers.get(node)?.answered);
         let since = answered.max().max(self.placed_since);
-        !self.placed.is_empty() && since.is_some_and(|since| now - since > STATUS_TIMEOUT)
+        !self.placed.is_empty() && since.is_some_and(|since| now - since > span)
+    }
+
+    /// A peer whose disk is full sends no heartbeats, but its answer to a ping has passed both ways too.
+    pub fn note_pong(&mut self, from: NodeId, now: Instant) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.answered = Some(now);
+        }
     }
 
     /// Whether a peer that is past probation has a map no newer than this version.
