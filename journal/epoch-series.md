@@ -46,5 +46,5 @@ An original that starts after its clone has run starts once more, by itself. A r
 ## A replacement that never ran
 
 Seed 70000222 waited for another reason. A mistaken `replace` committed after the late volume had been mounted over the new member's directory. A third replica rebooted, and waited for a member that had never run.
-[Probation now passes over](../crates/core/node/src/replica/replacement.rs) a replacement whose promotion no other voter has logged. The wider rule, for any holder that is no voter, is unsafe:
+[Probation now passes over](../crates/core/node/src/replica/recovery/replacement.rs) a replacement whose promotion no other voter has logged. The wider rule, for any holder that is no voter, is unsafe:
 with three replicas, the asker and a voter that was retired later can have promoted it unseen.

@@ -28,7 +28,7 @@ These were weighed by argument, and only the last was built.
 2. **The fence.** The lost nodes are retired and marked as lost. Unlike other retired nodes, they cannot take
    their places back. A partition that had no other replica gets an empty one.
 3. **The partitions.** The survivor with the most up-to-date log appends the changes of membership that remove
-   the others, and commits its whole log (`node/src/replica/rebuild.rs`). They are the usual joint-consensus
+   the others, and commits its whole log (`node/src/replica/recovery/rebuild.rs`). They are the usual joint-consensus
    entries, so no other code knows about recovery.
 
 An order names the replica's term and the group's placement, and a replica that has a leader ignores it,
@@ -38,7 +38,7 @@ late or repeated order does nothing, and the command can be interrupted.
 ## Two damaged logs
 
 Replay stays a strict prefix, because a log with a hole cannot vote. But the flushes beyond the damage are read
-from the files that were set aside, and kept in memory as runs of entries (`replica/salvage.rs`). By Log Matching,
+from the files that were set aside, and kept in memory as runs of entries (`replica/recovery/salvage.rs`). By Log Matching,
 a run continues any log that has one of its entries. The survivor asks its peers and itself in turn, until nobody
 has more. So damage in different flushes loses nothing.
 

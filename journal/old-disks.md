@@ -21,7 +21,7 @@ operator, and in that case the two nodes left know hardly more than they do in t
    that missed the later run.
 4. **Option 2, or a witness.** Chosen.
 
-Hearing from everyone is `replica/probation.rs`; the witness is the attestor, since removed.
+Hearing from everyone is `replica/recovery/probation.rs`; the witness is the attestor, since removed.
 
 ## Wrong guesses, all caught on paper
 
@@ -92,7 +92,7 @@ Reading these rules again as an enemy would, we found four holes. None had shown
 
 - Reports had to hold together only if the *map* named five replicas, and not at all when a leader
   was believed. A control group on its way from five to three got one round. Now every round, in any
-  group, counts only runs that were known when it began (`replica/recovery_round.rs`).
+  group, counts only runs that were known when it began (`replica/recovery/recovery_round.rs`).
 - A replica whose disk was emptied was no longer waited for, and the reports from before that stood.
   A round now ends when those who are asked change (`reports_from_before_a_disk_was_emptied_set_no_floor`).
 - A voter that had just left could still stand, and win with a vote that the replica had forgotten

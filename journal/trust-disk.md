@@ -4,7 +4,7 @@
 the high bits of the term become the time in seconds, and the low bits random. From then on a leader sends
 its term history with each append, heartbeat and snapshot. That shows the *gaps* where its log passes
 from one epoch to the next. A follower whose last commit is not in that history discards its replica and
-catches up from nothing (`node/src/replica/divergence.rs`).
+catches up from nothing (`node/src/replica/recovery/divergence.rs`).
 
 ## The problem
 

@@ -23,6 +23,6 @@ reboot, on another machine, at another path or with a new `/dev/shm`.
 [bug 132](bug-132-original-after-its-clone.md). A full or missing `/dev/shm`, leftovers and other users' files were judged by
 reading, and cost only a wait.
 
-A second reading found that `would_know` and the required peers, in `replica/complete_disk.rs`, are left with no mutant. The stories that covered them switch the machine off, and
+A second reading found that `would_know` and the required peers, in `replica/recovery/complete_disk.rs`, are left with no mutant. The stories that covered them switch the machine off, and
 so no longer reach them. It also judged the five changed tests weaker, by exactly this fix's cost. `partial-return` now loses the flush records after its clean stops too,
 so that it still needs `trust-disk`.

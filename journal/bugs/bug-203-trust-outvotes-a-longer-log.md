@@ -7,7 +7,7 @@ the two elected each other, and the third discarded its copy.
 
 **Cause.** Trust ended probation whatever the responses had shown.
 
-**Fix.** As above, in `node/src/replica/trust.rs`. The floor falls again once that voter has been silent for two seconds, so a peer that dies
+**Fix.** As above, in `node/src/replica/recovery/trust.rs`. The floor falls again once that voter has been silent for two seconds, so a peer that dies
 strands nobody. A floor that trust sets or lowers begins an epoch, because a peer that is away may have more. A replica that is restoring, or whose disk
 is hung, says that it could not lead, and does not count.
 

@@ -8,7 +8,7 @@ the replica gives no vote to a shorter log.**
 **Cause.** The new replicas had taken over, but the map still showed the move. The trusted disks had forgotten that, and were a majority of
 the old voters. They began an epoch. The new replicas served until they heard of it, and then discarded their copies.
 
-**Fix.** As above, in `node/src/replica/later_voters.rs`. The new voters cannot take over until a majority of them has the change, so
+**Fix.** As above, in `node/src/replica/recovery/later_voters.rs`. The new voters cannot take over until a majority of them has the change, so
 one of those that respond knows of it, unless it has forgotten. A replica that is known to have lost data therefore does not count. The writes
 from before the command are now kept too. The simulator used to excuse the writes that were acknowledged while a trusted replica was
 still on probation, and no longer does.

@@ -1,4 +1,4 @@
-//! An abstract model of probation (`replica/probation.rs`), over as little of Raft as it needs.
+//! An abstract model of probation (`replica/recovery/probation.rs`), over as little of Raft as it needs.
 //!
 //! Each leader appends one entry, so a log is named by its last term. A message takes effect at any
 //! time while its sender's state lasts, or never. A replica may restart on its own disk, or on one

@@ -7,39 +7,28 @@
 //! - Leadership: `election`, `leader_transfer`, and `read_index` for linearizable reads.
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - A follower at its disk or memory limit: `room`.
-//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`,
-//!   `replacement`, `trust`, `later_voters` and `divergence`.
-//! - A majority that is gone for good: `rebuild` and `salvage`.
+//! - Disks that may have lost data, and a majority that is gone for good: `recovery`.
 //!
 //! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they
 //! are a [`Term`] or a [`LogIndex`].
 //!
 //! See `journal/consensus-library.md`.
 
-mod complete_disk;
-mod divergence;
 mod election;
 mod fast_path;
 mod followers;
-mod forgetful_leader;
 mod in_sync;
 mod invariants;
-mod later_voters;
 mod leader_transfer;
 mod log;
 mod pacing;
 mod persistence;
-mod probation;
 mod raft_internals;
 mod read_index;
-mod rebuild;
-mod recovery_round;
-mod replacement;
+mod recovery;
 mod room;
-mod salvage;
 mod snapshot;
 mod truncation;
-mod trust;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -47,7 +36,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{LogEnd, LogIndex, NodeId, Term};
-use kore_partition::EpochStart;
 use kore_partition::rare;
 use kore_time::Checkers;
 use raft::eraftpb::{self, EntryType, MessageType};
@@ -59,19 +47,18 @@ use self::in_sync::InSync;
 use self::leader_transfer::LeaderTransfer;
 pub(crate) use self::log::LogStorage;
 use self::pacing::LogSamples;
-use self::probation::Probation;
-use self::rebuild::Rebuild;
-pub(crate) use self::salvage::Salvage;
+use self::recovery::Recovery;
+pub(crate) use self::recovery::{AWAY_TICKS, Salvage};
+use self::room::GroupLimits;
 use self::snapshot::RestoringPeer;
-pub(crate) use self::trust::AWAY_TICKS;
 
 use self::persistence::PendingSync;
 use self::read_index::ReadIndexState;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::message::{Eligibility, Message, RaftMessage, Room, is_response};
-use crate::record::{EpochGap, LogEntry, LogId, Membership, TermHistory, epoch};
+use crate::message::{Eligibility, Message, RaftMessage, is_response};
+use crate::record::{LogEntry, LogId, Membership, TermHistory, epoch};
 use crate::wal::ChunkId;
 use crate::{Effect, LocalReplicaStatus, WalPosition};
 
@@ -79,15 +66,8 @@ use crate::{Effect, LocalReplicaStatus, WalPosition};
 pub(crate) struct RaftGroup {
     group: GroupId,
     raft: Raft<LogStorage>,
-    /// `None` once the replica has shown that its disk lost nothing that matters.
-    probation: Option<Probation>,
-    /// The group's count of moves when the system worker was last told that probation has ended.
-    reported_proven: Option<u32>,
-    /// The number of the group's last move that is known to be finished. See
-    /// [`Self::note_arrival`].
-    arrival: Option<u32>,
-    /// The end of our log when voters were last removed. We have sent them nothing later.
-    last_before_removal: LogId,
+    recovery: Recovery,
+    limits: GroupLimits,
     election: Election,
     leader_transfer: LeaderTransfer,
     read_index: ReadIndexState,
@@ -110,7 +90,6 @@ pub(crate) struct RaftGroup {
     /// Entries before this index may lie in a damaged part of the WAL.
     readable_from: u64,
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
-    peers_at_limit: BTreeMap<NodeId, Room>,
     /// The count of moves in each peer's last message. See [`Self::knows_of_move`].
     peer_moves: BTreeMap<NodeId, u32>,
     /// The last entry in the group's state. See [`Self::set_state_log_id`].
@@ -118,11 +97,6 @@ pub(crate) struct RaftGroup {
     /// The membership and the term history in the group's state. See [`Self::note_loaded_state`].
     state_membership: Option<Membership>,
     state_history: TermHistory,
-    epoch_starts: Vec<EpochStart>,
-    /// Set once our committed entries are found to differ from a leader's log.
-    diverged: Option<EpochGap>,
-    /// The term of the last leader that lacked an entry which we have committed in its epoch.
-    forgetful_leader: Option<u64>,
     /// See [`Self::apply_only_synced`].
     applies_only_synced: bool,
     /// The index that the group's checkpoint on this disk reaches.
@@ -131,21 +105,12 @@ pub(crate) struct RaftGroup {
     state_bytes: u64,
     /// See [`Self::is_log_uncounted`].
     is_log_uncounted: bool,
-    /// Whether our leader's last heartbeat said that it has no quorum without us.
-    is_needed: bool,
-    /// Whether we have had no memory for old entries since we last had any, or kept up.
-    has_refused_entries: bool,
     /// The WAL position before which we need nothing, apart from reads under way.
     needs_from: WalPosition,
     /// The applied index at the last tick. A follower that has matched it is up to date.
     applied_by_last_tick: u64,
     /// The leader and the term that we last reported in an [`Effect::Leader`].
     announced: (Option<NodeId>, Term),
-    /// See [`LogStorage::is_restored`]. This is as of the start.
-    is_restored: bool,
-    rebuild: Option<Rebuild>,
-    /// What lay beyond damage in the WAL. It is kept until probation ends.
-    salvage: Salvage,
 }
 
 /// What a group has ready to apply. The caller must apply it before it uses the group again.
@@ -178,7 +143,7 @@ impl RaftGroup {
         let placement = cx.state.map.placement(group).expect("the group is placed");
         let is_newcomer = log.end_replay() || (log.is_blank() && placement.moves > 0);
         log.membership.get_or_insert_with(|| Membership::of(&placement.founders));
-        let probation = Some(Probation::new(group, is_newcomer, &log, placement, cx));
+        let recovery = Recovery::new(group, is_newcomer, &log, placement, cx);
         let config = raft::Config {
             id: cx.id().0.into(),
             applied: log.applied,
@@ -197,12 +162,9 @@ impl RaftGroup {
         Self {
             group,
             highest_synced_index: log.last(),
-            is_restored: group != GroupId::Control && log.is_restored(),
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
-            probation,
-            last_before_removal: LogId::default(),
-            reported_proven: None,
-            arrival: None,
+            recovery,
+            limits: GroupLimits::default(),
             election: Election::default(),
             leader_transfer: LeaderTransfer::default(),
             read_index: ReadIndexState::default(),
@@ -216,25 +178,17 @@ impl RaftGroup {
             reading_for: BTreeMap::new(),
             readable_from: 0,
             restoring_peers: BTreeMap::new(),
-            peers_at_limit: BTreeMap::new(),
             peer_moves: BTreeMap::new(),
             state_log_id: LogId::default(),
             state_membership: None,
             state_history: TermHistory::default(),
-            epoch_starts: Vec::new(),
-            diverged: None,
-            forgetful_leader: None,
             applies_only_synced: false,
             checkpoint_index: checkpoint_index.0,
             state_bytes: 0,
             is_log_uncounted: false,
-            is_needed: false,
-            has_refused_entries: false,
             needs_from: WalPosition(0),
             applied_by_last_tick: 0,
             announced: (None, Term(0)),
-            rebuild: None,
-            salvage: Salvage::default(),
         }
     }
 
@@ -299,12 +253,12 @@ impl RaftGroup {
             Message::FastAppendAck(ack) => self.receive_fast_append_ack(from, ack, cx),
             Message::Raft(message) => {
                 self.note_eligibility(from, message.eligibility, cx);
-                self.note_room(from, message.room);
+                self.limits.note_room(from, message.room);
                 self.peer_moves.insert(from, message.moves);
                 let is_needed = message.is_needed;
                 let message = message.into_raft(from, cx.id());
                 if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.raft.term {
-                    self.is_needed = is_needed;
+                    self.limits.note_heartbeat(is_needed);
                 }
                 let last_in_message = message.index.saturating_add(message.entries.len() as u64);
                 if message.msg_type == MessageType::MsgAppend && last_in_message < message.commit {
@@ -413,7 +367,7 @@ impl RaftGroup {
             waiting_for: self.waiting_for(cx),
             restoring: self.is_restoring(),
             on_probation: !self.is_proven(),
-            lacks_memory: self.has_refused_entries && self.memory_room(0, cx) == 0,
+            lacks_memory: self.lacks_memory(cx),
             has_keys_in_doubt: false,
             refused_numbers: Vec::new(),
             serving: self.established_term().is_some(),
@@ -435,13 +389,8 @@ impl RaftGroup {
 
     /// Passes a peer's message to the library, unless one of Kore's own rules forbids it.
     fn step(&mut self, mut message: eraftpb::Message, cx: &Context) {
-        if self.is_rebuilding() {
-            return;
-        }
         let from = node_id(message.from);
-        let floor = self.probation.as_ref().map(|probation| probation.floor);
-        // A replica takes no part in the first stage of probation, or while its disk is hung.
-        if floor == Some(None) || Self::is_stalled_for(message.msg_type, cx) {
+        if !self.recovery.may_count() || Self::is_stalled_for(message.msg_type, cx) {
             return;
         }
         if let MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse = message.msg_type
@@ -471,7 +420,7 @@ impl RaftGroup {
             return;
         }
         match message.msg_type {
-            _ if is_vote_request && floor.flatten() > Some(log_id) => {
+            _ if is_vote_request && !self.recovery.may_vote_for(log_id) => {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
@@ -533,7 +482,7 @@ impl RaftGroup {
     /// Applies a committed change of membership.
     fn apply_membership(&mut self, membership: Membership) {
         if !self.membership().outgoing.is_empty() {
-            self.last_before_removal = self.last_log_id();
+            self.recovery.note_removal(self.last_log_id());
         }
         let change = self.membership().change_to(&membership);
         self.raft.apply_conf_change(&change).expect("each membership follows from the last");

@@ -105,9 +105,9 @@ impl RaftGroup {
     }
 
     /// Acknowledges a round, unless we are in a later term. A replica in the first stage of
-    /// [probation](super::probation) does not answer, because it may have forgotten a later term.
+    /// [probation](super::recovery) does not answer, because it may have forgotten a later term.
     pub fn answer_read_index(&self, leader: NodeId, request: ReadIndexId, cx: &mut Context) {
-        if self.knows_its_term() && self.term() <= request.term {
+        if self.recovery.knows_its_term() && self.term() <= request.term {
             let time = cx.state.clock.map(|clocks| clocks.for_leader(cx.now.instant));
             let log_age = (self.last_log_id(), self.checkers.log_age(cx.now.instant));
             self.send(leader, Message::ReadIndexAck(request, time, log_age), cx);
@@ -116,7 +116,7 @@ impl RaftGroup {
 
     /// Reports our term to a client that is confirming a get itself, under the same rule.
     pub fn report_term(&self, cx: &Context) -> Option<TermReport> {
-        if !self.knows_its_term() {
+        if !self.recovery.knows_its_term() {
             return None;
         }
         Some(TermReport::new(cx.id(), self.term(), self.membership().all_voters()))

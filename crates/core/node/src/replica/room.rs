@@ -8,6 +8,7 @@
 //! - Its leader tells it which events have been deleted, in a [`StateSummary`].
 //! - If the group has no quorum without it, it passes its limit, as far as the machine has room.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{EventLogId, LogIndex, NodeId, Offset};
@@ -29,6 +30,31 @@ const NEEDED_TTL: Duration = Duration::from_millis(500);
 const FEW_ENTRIES: u64 = 32;
 const FEW_ENTRIES_BYTES: usize = 8 << 10;
 
+/// How the replicas of one group stand with their nodes' limits.
+#[derive(Debug, Default)]
+pub(super) struct GroupLimits {
+    peers_at_limit: BTreeMap<NodeId, Room>,
+    /// Whether our leader's last heartbeat said that it has no quorum without us.
+    is_needed: bool,
+    /// Whether we have had no memory for old entries since we last had any, or kept up.
+    has_refused_entries: bool,
+}
+
+impl GroupLimits {
+    /// Records what came with a peer's message.
+    pub fn note_room(&mut self, peer: NodeId, room: Room) {
+        match room {
+            Room::BelowLimits => self.peers_at_limit.remove(&peer),
+            Room::PastLimit | Room::Held => self.peers_at_limit.insert(peer, room),
+        };
+    }
+
+    /// Records what came with our leader's heartbeat.
+    pub fn note_heartbeat(&mut self, is_needed: bool) {
+        self.is_needed = is_needed;
+    }
+}
+
 impl RaftGroup {
     /// Whether to take `bytes` of entries from a leader whose commit index is `commit`.
     ///
@@ -39,8 +65,9 @@ impl RaftGroup {
         let fits = has_kept_up || cx.state.limits.memory.may_spend(self.memory_room(0, cx));
         let lacks_little =
             commit.0 <= self.last_log_id().index + FEW_ENTRIES && bytes <= FEW_ENTRIES_BYTES;
-        self.has_refused_entries = !fits && (self.has_refused_entries || !lacks_little);
-        !self.has_refused_entries
+        self.limits.has_refused_entries =
+            !fits && (self.limits.has_refused_entries || !lacks_little);
+        !self.limits.has_refused_entries
             && (!self.is_held_by_disk_limit(cx)
                 || (has_kept_up && cx.limiting_node(self.group).is_some()))
     }
@@ -55,7 +82,7 @@ impl RaftGroup {
     pub fn is_held_by_disk_limit(&self, cx: &Context) -> bool {
         let limits = &cx.state.limits;
         limits.lacks_disk()
-            && !(self.is_needed
+            && !(self.limits.is_needed
                 && !(limits.is_disk_full && limits.is_at_disk_limit)
                 && cx.limiting_node(self.group).is_some())
     }
@@ -72,7 +99,7 @@ impl RaftGroup {
     pub fn report_if_needed(&self, cx: &mut Context) {
         let is_led = self.leader().is_some() && !self.is_leader();
         if cx.state.limits.lacks_disk()
-            && self.is_needed
+            && self.limits.is_needed
             && let Some(partition) = self.group.data_group().filter(|_| is_led)
         {
             let until = cx.now.instant + NEEDED_TTL;
@@ -87,15 +114,12 @@ impl RaftGroup {
 
     /// The same for any budget.
     pub fn room_in(&self, memory: &MemoryBudget, replaced: usize) -> usize {
-        memory.room(if self.is_needed { usize::MAX } else { replaced })
+        memory.room(if self.limits.is_needed { usize::MAX } else { replaced })
     }
 
     /// The control group is small, so its replica always catches up.
     pub(super) fn room(&self, cx: &Context) -> Room {
-        let is_held = || {
-            self.is_held_by_disk_limit(cx)
-                || (self.has_refused_entries && self.memory_room(0, cx) == 0)
-        };
+        let is_held = || self.is_held_by_disk_limit(cx) || self.lacks_memory(cx);
         if !cx.state.limits.lacks_disk() && cx.state.limits.memory.room(0) > 0 {
             Room::BelowLimits
         } else if self.group.data_group().is_some() && is_held() {
@@ -105,16 +129,13 @@ impl RaftGroup {
         }
     }
 
-    /// Records what came with a peer's message.
-    pub(super) fn note_room(&mut self, peer: NodeId, room: Room) {
-        match room {
-            Room::BelowLimits => self.peers_at_limit.remove(&peer),
-            Room::PastLimit | Room::Held => self.peers_at_limit.insert(peer, room),
-        };
+    /// Whether we have refused old entries, and still have no memory for them.
+    pub(super) fn lacks_memory(&self, cx: &Context) -> bool {
+        self.limits.has_refused_entries && self.memory_room(0, cx) == 0
     }
 
     pub(super) fn takes_no_old_entries(&self, follower: NodeId) -> bool {
-        self.peers_at_limit.get(&follower) == Some(&Room::Held)
+        self.limits.peers_at_limit.get(&follower) == Some(&Room::Held)
     }
 
     /// Whether the voters that are up, whole and below their limits are no quorum without this one.
@@ -124,7 +145,7 @@ impl RaftGroup {
                 || !(cx.is_down(node)
                     || self.in_sync.is_unanswered(node, cx.now.instant)
                     || self.restoring_peers.contains_key(&node)
-                    || self.peers_at_limit.contains_key(&node))
+                    || self.limits.peers_at_limit.contains_key(&node))
         };
         let membership = self.membership();
         [&membership.voters, &membership.outgoing].into_iter().any(|voters| {

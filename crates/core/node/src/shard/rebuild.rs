@@ -1,5 +1,5 @@
 //! A partition's part in a rebuild: it makes its state and its log fit together, and lists the
-//! batches that were under way. The rest is in `replica/rebuild.rs`.
+//! batches that were under way. The rest is in `replica/recovery/rebuild.rs`.
 
 use std::collections::BTreeSet;
 

@@ -7,7 +7,7 @@
 //!
 //! The proof holds only for the groups in which some process of the same [series](crate::Epochs) was
 //! past probation. It does not show that no later incarnation has run on another machine. That is for
-//! the peers to show: see `replica/complete_disk.rs`.
+//! the peers to show: see `replica/recovery/complete_disk.rs`.
 //!
 //! See `journal/flush-record.md`.
 

@@ -8,7 +8,7 @@
 use crate::record::WalMark;
 use crate::replica::AWAY_TICKS;
 
-/// The progress of `trust-disk`. What it does to a replica is in `replica/trust.rs`.
+/// The progress of `trust-disk`. What it does to a replica is in `replica/recovery/trust.rs`.
 #[derive(Debug, Default)]
 pub(super) struct TrustCommand {
     /// Raft ticks since the start. They do not count a time in which the process stood still.

@@ -10,8 +10,8 @@
 use kore_model::NodeId;
 
 use super::probation::Probation;
-use super::{AWAY_TICKS, Membership, RaftGroup};
 use crate::context::Context;
+use crate::replica::{AWAY_TICKS, Membership, RaftGroup};
 
 impl RaftGroup {
     /// Whether the responses show that `holder` has taken a voter's address, and never its vote.

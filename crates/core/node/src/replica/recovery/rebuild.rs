@@ -24,10 +24,10 @@ use kore_partition::rare;
 use raft::eraftpb::HardState;
 use tracing::warn;
 
-use super::{LogStorage, RaftGroup, Salvage, raft_internals};
 use crate::context::{Context, Interval};
 use crate::message::{Message, SalvageRequest, SalvageResponse};
 use crate::record::{LogEntry, LogId, Membership, SnapshotMeta, TruncationPoint, epoch};
+use crate::replica::{LogStorage, RaftGroup, Salvage, raft_internals};
 use crate::wal::WalRecord;
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(200);
@@ -49,11 +49,11 @@ impl Rebuild {
 
 impl RaftGroup {
     pub fn set_salvage(&mut self, salvage: Salvage) {
-        self.salvage = salvage;
+        self.recovery.salvage = salvage;
     }
 
     pub fn is_rebuilding(&self) -> bool {
-        self.rebuild.is_some()
+        self.recovery.rebuild.is_some()
     }
 
     /// Begins a rebuild, and returns whether it did. A group whose leader can commit needs none,
@@ -64,13 +64,13 @@ impl RaftGroup {
         if !is_current || is_led || self.has_diverged() {
             return false;
         }
-        if let Some(rebuild) = &mut self.rebuild {
+        if let Some(rebuild) = &mut self.recovery.rebuild {
             // The operator may have named another holder as lost.
             rebuild.order.lost = order.lost;
             return false;
         }
         self.begin_epoch(cx);
-        self.rebuild = Some(Rebuild::new(order));
+        self.recovery.rebuild = Some(Rebuild::new(order));
         true
     }
 
@@ -112,7 +112,8 @@ impl RaftGroup {
         log.hard_state = HardState { commit: 0, ..self.raft.hard_state() };
         let old = std::mem::replace(self, Self::new(self.group, log, self.checkpoint_index(), cx));
         (self.announced, self.state_log_id) = (old.announced, base);
-        (self.rebuild, self.salvage) = (old.rebuild.map(|it| Rebuild::new(it.order)), old.salvage);
+        (self.recovery.rebuild, self.recovery.salvage) =
+            (old.recovery.rebuild.map(|it| Rebuild::new(it.order)), old.recovery.salvage);
         cx.state.wal.append(self.group, &WalRecord::Discard);
         self.write_truncation_point(TruncationPoint { base, discards_suffix: true, meta }, cx);
     }
@@ -123,10 +124,10 @@ impl RaftGroup {
             return;
         }
         let request = self.salvage_request().expect("one is under way");
-        if self.extend_log(self.salvage.continuation(request.committed, request.last)) {
+        if self.extend_log(self.recovery.salvage.continuation(request.committed, request.last)) {
             return;
         }
-        let rebuild = self.rebuild.as_mut().expect("one is under way");
+        let rebuild = self.recovery.rebuild.as_mut().expect("one is under way");
         let mut peers = cx.peers(self.group);
         peers
             .retain(|peer| !rebuild.exhausted.contains(peer) && !rebuild.order.lost.contains(peer));
@@ -137,7 +138,7 @@ impl RaftGroup {
         }
     }
 
-    pub(super) fn answer_salvage_request(
+    pub(in crate::replica) fn answer_salvage_request(
         &mut self,
         from: NodeId,
         request: SalvageRequest,
@@ -151,21 +152,25 @@ impl RaftGroup {
         let is_better =
             ours > request.last || (ours == request.last && self.is_rebuilding() && cx.id() > from);
         let consents = !is_better && self.leader().is_none_or(|leader| leader == from);
-        self.rebuild.take_if(|_| consents);
-        let continuation = self.salvage.continuation(request.committed, request.last);
+        self.recovery.rebuild.take_if(|_| consents);
+        let continuation = self.recovery.salvage.continuation(request.committed, request.last);
         let response = SalvageResponse { request, consents, continuation };
         self.send(from, Message::SalvageResponse(response.into()), cx);
     }
 
-    pub(super) fn note_salvage_response(&mut self, from: NodeId, response: SalvageResponse) {
+    pub(in crate::replica) fn note_salvage_response(
+        &mut self,
+        from: NodeId,
+        response: SalvageResponse,
+    ) {
         if Some(response.request) != self.salvage_request() {
             return;
         }
         if !response.consents {
             rare!("a survivor gave its rebuild up for a better one");
-            self.rebuild = None;
+            self.recovery.rebuild = None;
         } else if !self.extend_log(response.continuation)
-            && let Some(rebuild) = &mut self.rebuild
+            && let Some(rebuild) = &mut self.recovery.rebuild
             && !rebuild.exhausted.contains(&from)
         {
             rebuild.exhausted.push(from);
@@ -182,7 +187,7 @@ impl RaftGroup {
     }
 
     /// What this replica could contribute to a rebuild, if its state is not behind its log.
-    pub(super) fn recovery_status(&self, cx: &Context) -> RecoveryStatus {
+    pub(in crate::replica) fn recovery_status(&self, cx: &Context) -> RecoveryStatus {
         let LogId { term, index } = self.last_log_id().max(self.state_log_id);
         let Membership { voters, outgoing, .. } = self.durable_membership();
         RecoveryStatus {
@@ -198,7 +203,7 @@ impl RaftGroup {
         let (index, term) = self.raft.raft_log.commit_info();
         Some(SalvageRequest {
             term: self.raft.term,
-            map_version: self.rebuild.as_ref()?.order.map_version,
+            map_version: self.recovery.rebuild.as_ref()?.order.map_version,
             committed: LogId { term, index },
             last: self.last_log_id(),
         })
@@ -213,7 +218,7 @@ impl RaftGroup {
         };
         let Some((base, entries)) = continuation.filter(is_gain) else { return false };
         rare!("a survivor took salvaged entries");
-        self.rebuild = self.rebuild.take().map(|it| Rebuild::new(it.order));
+        self.recovery.rebuild = self.recovery.rebuild.take().map(|it| Rebuild::new(it.order));
         raft_internals::append_as_follower(&mut self.raft, base, entries)
     }
 
@@ -241,7 +246,8 @@ impl RaftGroup {
         raft_internals::append_as_follower(&mut self.raft, last, entries);
         let end = self.last_log_id().index;
         raft_internals::commit_to(&mut self.raft, end);
-        (self.rebuild, self.probation, self.salvage) = (None, None, Salvage::default());
+        (self.recovery.rebuild, self.recovery.probation, self.recovery.salvage) =
+            (None, None, Salvage::default());
         self.election.campaign_if_preferred(term);
     }
 }

@@ -9,10 +9,10 @@
 //!
 //! See `journal/flush-record.md` and `journal/epoch-series.md`.
 
-use super::RaftGroup;
 use super::probation::Probation;
 use crate::DiskState;
 use crate::context::Context;
+use crate::replica::RaftGroup;
 
 impl RaftGroup {
     /// Whether the disk is complete, and enough peers have responded for us to go on without the

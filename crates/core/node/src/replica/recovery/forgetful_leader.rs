@@ -7,12 +7,12 @@
 
 use tracing::error;
 
-use super::RaftGroup;
 use crate::message::Message;
 use crate::record::{LogId, epoch};
+use crate::replica::RaftGroup;
 
 impl RaftGroup {
-    pub(super) fn check_leaders_memory(&mut self, message: &Message) {
+    pub(in crate::replica) fn check_leaders_memory(&mut self, message: &Message) {
         let (log, Message::Raft(message)) = (&self.raft.raft_log, message) else { return };
         let is_forgotten = |theirs: LogId| {
             // The term of an entry that has been trimmed reads as 0.
@@ -22,7 +22,7 @@ impl RaftGroup {
         if message.term >= self.raft.term
             && committed.any(is_forgotten)
             && epoch(message.term) == epoch(log.commit_info().1)
-            && self.forgetful_leader.replace(message.term).is_none()
+            && self.recovery.forgetful_leader.replace(message.term).is_none()
         {
             error!("the leader of {} lacks entries that this replica has committed", self.group);
         }
@@ -30,6 +30,6 @@ impl RaftGroup {
 
     /// Whether such a leader has been heard, and no operator has begun an epoch since.
     pub(super) fn has_forgetful_leader(&self) -> bool {
-        self.forgetful_leader.is_some_and(|term| epoch(term) == epoch(self.raft.term))
+        self.recovery.forgetful_leader.is_some_and(|term| epoch(term) == epoch(self.raft.term))
     }
 }

@@ -38,11 +38,11 @@ use kore_partition::rare;
 use raft::INVALID_ID;
 
 use super::recovery_round::RecoveryRound;
-use super::{LogStorage, RaftGroup, raft_internals};
 use crate::DiskState;
 use crate::context::{Context, Interval};
 use crate::message::{Message, RecoveryRequest, RecoveryResponse, RoundId};
 use crate::record::{LogId, Membership};
+use crate::replica::{LogStorage, RaftGroup, raft_internals};
 
 const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// How often the floor is measured again, because it may be an entry that never commits and is
@@ -113,13 +113,14 @@ impl Probation {
 impl RaftGroup {
     /// Whether the replica is past probation, and has not diverged or begun a rebuild since.
     pub fn is_proven(&self) -> bool {
-        self.probation.is_none() && !self.has_diverged() && !self.is_rebuilding()
+        self.recovery.may_lead()
     }
 
     /// The group and its count of moves, if the replica is proven and has yet to report that.
     pub fn take_proven(&mut self, cx: &Context) -> Option<(GroupId, u32)> {
         let moves = cx.state.map.placement(self.group)?.moves;
-        let is_news = self.is_proven() && self.reported_proven.replace(moves) != Some(moves);
+        let is_news =
+            self.is_proven() && self.recovery.reported_proven.replace(moves) != Some(moves);
         is_news.then_some((self.group, moves))
     }
 
@@ -127,23 +128,17 @@ impl RaftGroup {
     /// even if it never gets into the map, and the one node that knew it to be committed may have
     /// lost it.
     pub fn note_arrival(&mut self, moves: Option<u32>) {
-        self.arrival = self.arrival.max(moves);
-    }
-
-    /// Whether the replica is past the first stage, so that its term is at least any that it
-    /// forgot.
-    pub(super) fn knows_its_term(&self) -> bool {
-        self.probation.as_ref().is_none_or(|it| it.floor.is_some())
+        self.recovery.arrival = self.recovery.arrival.max(moves);
     }
 
     /// The nodes that must respond before this replica can take part.
-    pub(super) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
-        let Some(probation) = &self.probation else { return Vec::new() };
+    pub(in crate::replica) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
+        let Some(probation) = &self.recovery.probation else { return Vec::new() };
         if probation.floor.is_some() {
             // One of them may have the only log that reaches the floor.
             return if self.leader().is_none() { probation.silent.clone() } else { Vec::new() };
         }
-        let mut unanswered = peers_to_ask(self.group, self.arrival, cx);
+        let mut unanswered = peers_to_ask(self.group, self.recovery.arrival, cx);
         unanswered.retain(|node| !probation.recovery.responses.contains_key(node));
         let reasons = [
             if cx.state.disk.is_trusted {
@@ -162,18 +157,20 @@ impl RaftGroup {
 
     /// Whether no response that is still to come could end the first stage.
     pub(super) fn has_lost_majority(&self, cx: &Context) -> bool {
-        let waiting = self.probation.as_ref().filter(|it| it.floor.is_none());
+        let waiting = self.recovery.probation.as_ref().filter(|it| it.floor.is_none());
         waiting.is_some_and(|probation| {
             probation.recovery.unanswered().next().is_none()
                 && !self.majority_with_data_loss(probation, cx).is_empty()
         })
     }
 
-    pub(super) fn send_recovery_requests(&mut self, cx: &mut Context) {
+    pub(in crate::replica) fn send_recovery_requests(&mut self, cx: &mut Context) {
         let (now, last_log_id) = (cx.now.instant, self.last_log_id());
-        let unplaced = self.probation.as_ref().map(|it| self.unplaced_members(it, cx));
-        let Some((probation, unplaced)) = self.probation.as_mut().zip(unplaced) else { return };
-        probation.recovery.set_peers(peers_to_ask(self.group, self.arrival, cx));
+        let unplaced = self.recovery.probation.as_ref().map(|it| self.unplaced_members(it, cx));
+        let Some((probation, unplaced)) = self.recovery.probation.as_mut().zip(unplaced) else {
+            return;
+        };
+        probation.recovery.set_peers(peers_to_ask(self.group, self.recovery.arrival, cx));
         if probation.floor.is_some() && probation.round_interval.is_due(now, ROUND_PERIOD) {
             if std::mem::replace(&mut probation.has_measured_again, true) {
                 probation.silent = probation.recovery.unanswered().collect();
@@ -184,13 +181,15 @@ impl RaftGroup {
         let is_new = probation.requested.replace(round) != Some(round);
         if probation.request_interval.is_due(now, REQUEST_PERIOD) || is_new {
             let request = RecoveryRequest { round, last_log_id };
-            for peer in peers_to_ask(self.group, self.arrival, cx).into_iter().chain(unplaced) {
+            for peer in
+                peers_to_ask(self.group, self.recovery.arrival, cx).into_iter().chain(unplaced)
+            {
                 self.send(peer, Message::RecoveryRequest(request), cx);
             }
         }
     }
 
-    pub(super) fn answer_recovery_request(
+    pub(in crate::replica) fn answer_recovery_request(
         &mut self,
         from: NodeId,
         request: RecoveryRequest,
@@ -198,7 +197,7 @@ impl RaftGroup {
     ) {
         // We count as a stable leader only once there is an entry that the removed voters never
         // got.
-        if self.can_propose() && self.last_log_id() == self.last_before_removal {
+        if self.can_propose() && self.last_log_id() == self.recovery.last_before_removal {
             self.propose(Vec::new(), cx);
         }
         let shared =
@@ -209,7 +208,7 @@ impl RaftGroup {
             round: request.round,
             incarnation: cx.state.config.incarnation,
             term: self.raft.term,
-            knows_its_term: self.knows_its_term(),
+            knows_its_term: self.recovery.knows_its_term(),
             last_log_id: self.last_log_id(),
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
@@ -219,12 +218,12 @@ impl RaftGroup {
             membership: self.membership().clone().into(),
             logged_voters: self.logged_voters(),
             is_stable_leader: self.is_stable_leader_without(from),
-            arrival: self.arrival,
+            arrival: self.recovery.arrival,
         };
         self.send(from, Message::RecoveryResponse(self.if_starting_over(response, cx)), cx);
     }
 
-    pub(super) fn note_recovery_response(
+    pub(in crate::replica) fn note_recovery_response(
         &mut self,
         from: NodeId,
         response: RecoveryResponse,
@@ -234,7 +233,7 @@ impl RaftGroup {
         // A peer that has yet to hear of us would not pass our epoch on with its votes.
         let knows_us = !cx.state.config.may_have_original
             || response.holders.iter().any(|&(node, _)| node == cx.id());
-        if let Some(probation) = &mut self.probation
+        if let Some(probation) = &mut self.recovery.probation
             && response.map_version <= cx.state.map.version
             && cx.is_holder(from, self.group)
             && knows_us
@@ -245,18 +244,18 @@ impl RaftGroup {
         }
     }
 
-    pub(super) fn note_no_replica(&mut self, from: NodeId, map_version: u64) {
-        if let Some(probation) = &mut self.probation {
+    pub(in crate::replica) fn note_no_replica(&mut self, from: NodeId, map_version: u64) {
+        if let Some(probation) = &mut self.recovery.probation {
             probation.without_replica.insert(from, map_version);
         }
     }
 
     /// Moves through the stages of probation, as far as the responses and our trust in the disk
     /// allow.
-    pub(super) fn advance_probation(&mut self, cx: &Context) {
-        let Some(mut probation) = self.probation.take() else { return };
+    pub(in crate::replica) fn advance_probation(&mut self, cx: &Context) {
+        let Some(mut probation) = self.recovery.probation.take() else { return };
         let least_floor = self.raft.store().least_floor;
-        probation.recovery.set_peers(peers_to_ask(self.group, self.arrival, cx));
+        probation.recovery.set_peers(peers_to_ask(self.group, self.recovery.arrival, cx));
         if self.has_enough_responses(&probation, cx) {
             let responses = || probation.recovery.responses.values();
             let longest = self.longest_log(&probation);
@@ -287,9 +286,9 @@ impl RaftGroup {
         }
         if is_trusted || has_reached_floor {
             self.election.campaign_if_preferred(self.raft.term);
-            self.salvage = Default::default();
+            self.recovery.salvage = Default::default();
         } else {
-            self.probation = Some(probation);
+            self.recovery.probation = Some(probation);
         }
     }
 
@@ -389,7 +388,7 @@ impl RaftGroup {
         let is_past = |voter: &NodeId| {
             let index = raft.prs().get(voter.0.into()).map_or(0, |progress| progress.matched);
             raft.raft_log.match_term(index, term)
-                && LogId { term, index } > self.last_before_removal
+                && LogId { term, index } > self.recovery.last_before_removal
         };
         let others = membership.voters.iter().copied().filter(|&voter| voter != asker);
         !raft.has_pending_conf()
@@ -435,7 +434,7 @@ impl RaftGroup {
         let is_blank = self.last_log_id() == LogId::default() && !self.is_voter(cx);
         is_blank
             || (!self.is_proven() && (self.has_lost_data(cx) || self.is_blank_founder(cx)))
-            || self.probation.as_ref().is_some_and(|it| self.is_behind_learner(it, cx))
+            || self.recovery.probation.as_ref().is_some_and(|it| self.is_behind_learner(it, cx))
     }
 
     /// Whether we are the only voter, and lack what a peer has applied. No leader can bring it back.
@@ -464,7 +463,7 @@ impl RaftGroup {
         self.membership().has_voter(cx.id())
     }
 
-    pub(super) fn last_log_id(&self) -> LogId {
+    pub(in crate::replica) fn last_log_id(&self) -> LogId {
         let log = &self.raft.raft_log;
         LogId { term: log.last_term(), index: log.last_index() }
     }

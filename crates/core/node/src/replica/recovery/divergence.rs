@@ -27,10 +27,10 @@ use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use tracing::warn;
 
-use super::{LogStorage, RaftGroup};
 use crate::context::Context;
 use crate::message::{Message, RecoveryResponse};
 use crate::record::{EpochGap, LogId, SnapshotMeta, TermHistory, epoch};
+use crate::replica::{LogStorage, RaftGroup};
 use crate::wal::WalRecord;
 
 /// An epoch begins at a random term below this offset, which leaves half its terms for elections.
@@ -59,12 +59,12 @@ impl RaftGroup {
 
     /// Records where the state's latest epochs began, for [`Self::send_history`].
     pub fn set_epoch_starts(&mut self, starts: &[EpochStart]) {
-        self.epoch_starts = starts.into();
+        self.recovery.epoch_starts = starts.into();
     }
 
     /// Whether we are a voter, by our log and by any checkpoint that is ahead of it. Such a
     /// checkpoint cannot be installed if it has us removed, and we cannot lead without it.
-    pub(super) fn is_electable(&self, cx: &Context) -> bool {
+    pub(in crate::replica) fn is_electable(&self, cx: &Context) -> bool {
         let is_removed = self.state_membership.as_ref().is_some_and(|it| !it.has_voter(cx.id()));
         self.raft.promotable() && !(is_removed && self.is_state_ahead_of_log())
     }
@@ -72,12 +72,12 @@ impl RaftGroup {
     /// Whether we have committed an entry that the leader lacks. Such a replica takes no part in
     /// the group, and its owner must call [`Self::discard_diverged`].
     pub fn has_diverged(&self) -> bool {
-        self.diverged.is_some()
+        self.recovery.diverged.is_some()
     }
 
     /// The gap at which we have diverged.
     pub fn divergence(&self) -> Option<EpochGap> {
-        self.diverged
+        self.recovery.diverged
     }
 
     /// Looks for proof in a leader's message that we have diverged, and returns whether we have.
@@ -85,10 +85,10 @@ impl RaftGroup {
         if let Message::Raft(message) = message
             && !message.term_history.is_empty()
             && message.term >= self.raft.term
-            && self.knows_its_term()
+            && self.recovery.knows_its_term()
             && !self.has_diverged()
         {
-            self.diverged = self.find_divergence(&message.term_history, message.term);
+            self.recovery.diverged = self.find_divergence(&message.term_history, message.term);
             if self.has_diverged() {
                 self.raft.become_follower(message.term, INVALID_ID);
             }
@@ -154,7 +154,7 @@ impl RaftGroup {
 
     /// Tells the holders that have left the group which entries it has committed, if its log has a
     /// gap. They get no more entries, but may have the only copies of old events.
-    pub(super) fn send_history(&self, cx: &mut Context) {
+    pub(in crate::replica) fn send_history(&self, cx: &mut Context) {
         let (history, membership) = (&self.raft.store().term_history, self.membership());
         if self.group.data_group().is_none() || history.gaps().is_empty() {
             return;
@@ -164,7 +164,7 @@ impl RaftGroup {
         for node in cx.peers(self.group).into_iter().filter(|node| !is_member(node)) {
             self.send(
                 node,
-                Message::History((history.clone(), self.epoch_starts.clone()).into()),
+                Message::History((history.clone(), self.recovery.epoch_starts.clone()).into()),
                 cx,
             );
         }
@@ -174,7 +174,7 @@ impl RaftGroup {
     /// epoch, because we have acknowledged nothing to one.
     pub fn discard_diverged(&mut self, checkpoint_index: LogIndex, cx: &mut Context) {
         rare!("a replica that had diverged started over");
-        let gap = self.diverged.expect("only a replica that has diverged starts over");
+        let gap = self.recovery.diverged.expect("only a replica that has diverged starts over");
         warn!(
             "{} went on from a trusted disk after entry {}. This replica had committed other \
              entries, which are lost. It discards its copy, and fetches the new one",
@@ -184,10 +184,12 @@ impl RaftGroup {
         let mut log = LogStorage::after_divergence(gap);
         log.hard_state = HardState { commit: 0, ..self.raft.hard_state() };
         let old = std::mem::replace(self, Self::new(self.group, log, checkpoint_index, cx));
-        (self.arrival, self.announced) = (old.arrival, old.announced);
+        (self.recovery.arrival, self.announced) = (old.recovery.arrival, old.announced);
         // Keep a floor, or we could vote for a log as empty as ours and so lose every entry.
-        let floor = old.probation.and_then(|it| it.floor).unwrap_or_default().max(gap.after);
-        self.probation.as_mut().expect("a replica starts on probation").floor = Some(floor);
+        let floor =
+            old.recovery.probation.and_then(|it| it.floor).unwrap_or_default().max(gap.after);
+        self.recovery.probation.as_mut().expect("a replica starts on probation").floor =
+            Some(floor);
         self.write_hard_state(self.raft.hard_state(), cx);
     }
 
@@ -222,9 +224,9 @@ impl RaftGroup {
 
     /// Begins an epoch if the partition was restored from a backup, and has had no election since.
     /// The old cluster went on after the cut, and so may an earlier restore have.
-    pub(super) fn begin_epoch_if_restored(&mut self, cx: &Context) {
+    pub(in crate::replica) fn begin_epoch_if_restored(&mut self, cx: &Context) {
         let last = self.last_log_id();
-        if self.is_restored
+        if self.recovery.is_restored
             && last.index() == RESTORED_INDEX
             && epoch(self.raft.term) == epoch(last.term)
             && self.is_proven()
@@ -241,7 +243,7 @@ impl RaftGroup {
     }
 
     /// The term history of our whole log, committed or not. It is empty if the log has no gap.
-    pub(super) fn term_history(&self) -> TermHistory {
+    pub(in crate::replica) fn term_history(&self) -> TermHistory {
         if epoch(self.last_log_id().term) == 0 {
             return TermHistory::default();
         }
@@ -250,7 +252,7 @@ impl RaftGroup {
 
     /// Moves the log forward to our checkpoint, if that is ahead of it and from an earlier epoch.
     /// If we led from the shorter log, our new entries would be skipped as already applied.
-    pub(super) fn install_own_checkpoint(&mut self, cx: &Context) {
+    pub(in crate::replica) fn install_own_checkpoint(&mut self, cx: &Context) {
         let (state, log) = (self.state_log_id, &self.raft.raft_log);
         if state.index <= log.committed || log.match_term(state.index, state.term) {
             return;
@@ -281,7 +283,7 @@ impl RaftGroup {
     /// Whether a leader has `entry` at an index where we have committed an entry of an earlier
     /// term. The library would answer such an append by acknowledging our commit index, without
     /// comparing terms.
-    pub(super) fn contradicts_commit(&self, entry: LogId) -> bool {
+    pub(in crate::replica) fn contradicts_commit(&self, entry: LogId) -> bool {
         let (index, term) = self.raft.raft_log.commit_info();
         entry.index <= index && term < entry.term
     }

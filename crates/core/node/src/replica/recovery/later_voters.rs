@@ -10,10 +10,10 @@
 
 use kore_model::NodeId;
 
-use super::RaftGroup;
 use super::probation::Probation;
 use crate::context::Context;
 use crate::record::LogId;
+use crate::replica::RaftGroup;
 
 impl RaftGroup {
     /// The holders that have never responded, if they may have finished a move of which neither we nor

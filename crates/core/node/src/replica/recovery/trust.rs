@@ -7,11 +7,11 @@
 
 use kore_model::NodeId;
 
-use super::RaftGroup;
 use super::probation::Probation;
 use crate::DiskState;
 use crate::context::Context;
 use crate::record::LogId;
+use crate::replica::RaftGroup;
 
 /// A peer that has not responded for this many Raft ticks, which is two seconds, is taken to be away.
 pub(crate) const AWAY_TICKS: usize = 40;
@@ -43,7 +43,7 @@ impl RaftGroup {
 
     /// Whether trust waits for a running peer, which it does for two seconds at most.
     pub fn delays_trust(&self) -> bool {
-        self.probation.as_ref().is_some_and(|it| it.delays_trust) && !self.is_rebuilding()
+        self.recovery.probation.as_ref().is_some_and(|it| it.delays_trust) && !self.is_rebuilding()
     }
 
     /// Whether we could be elected, at least once our disk is trusted.
@@ -51,7 +51,7 @@ impl RaftGroup {
         self.is_electable(cx)
             && !self.is_restoring()
             && !cx.is_disk_hung()
-            && self.probation.as_ref().is_none_or(|it| !it.is_newcomer)
+            && self.recovery.probation.as_ref().is_none_or(|it| !it.is_newcomer)
     }
 
     /// Whether a peer has yet to respond although its node is running, and may still do so.
