@@ -1,7 +1,8 @@
-//! Any bytes, as the files that people write: a node's config, and a batch in JSON.
+//! Any bytes, as the files that people write: a node's config, a batch in JSON, and rows to import.
 
 use kore_cli::data::{JsonBytes, is_hazard};
 use kore_cli::document::JsonBatch;
+use kore_import::Columns;
 use kore_model::{Batch, limits};
 use kore_server::ServeArgs;
 
@@ -33,15 +34,26 @@ pub(crate) const BATCH: &str = r#"{"home": 1, "parts": [
   {"append": {"stream": "s", "key": "k", "value": null, "headers": [{"name": "h", "value": "v"}]}}
 ]}"#;
 
+const ROWS: [&str; 3] = [
+    "key;value;expires\r\na;\"b\"\"\n\";2030-01-31 10:00:00+00\r\n",
+    r#"{"key": {"base64": "AAE="}, "routing_key": "r", "value": {"a": [1.5, "\""]}}"#,
+    r#"[{"key": 1, "value": "v", "expires": null}, {"key": "k", "value": true}]"#,
+];
+
 pub fn run(bytes: &[u8]) {
     _ = toml::from_slice(bytes).map(ServeArgs::resolve);
     if let Ok(document) = serde_json::from_slice::<JsonBatch>(bytes) {
         _ = limits::check_batch(&Batch::from(document));
+    }
+    for key in [None, Some("key".into())] {
+        _ = kore_import::read(bytes, &"t".into(), &Columns { key, ..Columns::default() }, |_| {
+            Ok(())
+        });
     }
     let shown = JsonBytes(bytes.to_vec().into()).to_string();
     assert!(!shown.contains(is_hazard), "stored bytes cannot command a terminal");
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    CONFIG.lines().chain([CONFIG, BATCH]).map(Vec::from).collect()
+    CONFIG.lines().chain([CONFIG, BATCH]).chain(ROWS).map(Vec::from).collect()
 }

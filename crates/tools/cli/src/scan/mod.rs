@@ -3,7 +3,6 @@
 mod import;
 
 use std::fmt;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use kore_client::{Client, ScanCursor, TablePage, TableSize};
@@ -45,13 +44,12 @@ Examples:
     /// Print every row as a line of JSON, as of one instant
     #[command(after_help = "Example:\n  kore table export orders")]
     Export(Selection),
-    /// Put the rows of an export into a table, replacing any with the same keys
-    #[command(after_help = "Example:\n  kore table import orders-copy orders.jsonl")]
-    Import {
-        table: Name,
-        /// The export, or `-` for stdin
-        file: PathBuf,
-    },
+    /// Put the rows of an export, or of a JSON or CSV file, into a table, replacing any with the same keys
+    #[command(after_help = "\
+Examples:
+  kore table import orders-copy orders.jsonl
+  kore table import orders orders.csv.gz --key id --key-prefix order/ --if-absent")]
+    Import(import::Import),
 }
 
 #[derive(clap::Args)]
@@ -129,7 +127,7 @@ impl Verb {
             Self::Export(rows) => export(&client, &rows.into_scan())
                 .await
                 .map_err(|failure| failure.advise("The export is incomplete.").after_result()),
-            Self::Import { table, file } => import::run(&client, table, &file, output).await,
+            Self::Import(import) => import.run(&client, output).await,
         }
     }
 }

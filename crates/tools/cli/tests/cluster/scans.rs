@@ -124,6 +124,46 @@ async fn an_export_is_imported_with_its_bytes_routing_keys_and_expiries() {
     assert_eq!(kore.client.get(Key::new("copy", Bytes::from("k"))).await, Ok(None));
 }
 
+fn csv(rows: std::ops::Range<u32>, state: &str) -> String {
+    rows.map(|n| format!("{n};{state}\r\n")).fold("id;state\r\n".into(), |text, line| text + &line)
+}
+
+#[tokio::test]
+async fn an_import_stops_at_a_bad_line_with_exactly_the_rows_before_it() {
+    let kore = Kore::start(1).await;
+    let (file, rows) = (csv(0..5000, "paid") + "x;1;2\r\ny;paid\r\n", Scan::new(TABLE));
+    let import = "table import orders - --key id";
+    kore.feed(&format!("{import} --dry-run"), file.as_bytes())
+        .failed(1, &["line 5002", "checked 5000 rows"]);
+    assert_eq!(kore.client.count(&rows).await.unwrap().rows, 0);
+    kore.feed(import, file.as_bytes()).failed(1, &["line 5002", "imported 5000 rows"]);
+    assert_eq!(kore.client.count(&rows).await.unwrap().rows, 5000);
+    let row = kore.client.get(Key::new(TABLE, "7")).await.unwrap().unwrap();
+    assert_eq!(row.value, r#"{"id":"7","state":"paid"}"#);
+    kore.feed("table import absent - --key id --dry-run", b"").failed(4, &["absent"]);
+}
+
+#[tokio::test]
+async fn an_import_keeps_the_last_row_for_a_key_and_if_absent_the_first() {
+    let kore = Kore::start(1).await;
+    let import = "table import orders - --key id --value state --json";
+    let first = kore.feed(import, (csv(0..3000, "old") + "0;last\r\n").as_bytes()).json();
+    assert_eq!((&first["rows"], &first["skipped"]), (&json!(3001), &json!(0)));
+    let file = csv(0..6000, "new") + "5999;late\r\n";
+    let second = kore.feed(&format!("{import} --if-absent"), file.as_bytes()).json();
+    assert_eq!((&second["rows"], &second["skipped"]), (&json!(3000), &json!(3001)));
+    let rows = all(&kore, Scan::new(TABLE)).await;
+    assert_eq!(rows.len(), 6000);
+    for it in rows {
+        let expected = match str::from_utf8(&it.key).unwrap().parse().unwrap() {
+            0 => "last",
+            1..3000 => "old",
+            _ => "new",
+        };
+        assert_eq!(it.row.value, expected, "{:?}", it.key);
+    }
+}
+
 /// The export fills its pipe, so it cannot have ended before the kill.
 #[tokio::test]
 async fn an_export_is_complete_or_fails_if_nodes_die_in_the_middle() {

@@ -1,0 +1,129 @@
+//! Reads CSV with a header.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use csv::{ByteRecord, ReaderBuilder};
+use serde::Serializer;
+use serde::ser::SerializeMap;
+
+use crate::columns::{Record, position};
+use crate::text::Text;
+use crate::{BadLine, Cause, Columns, Sink};
+
+const DELIMITERS: [u8; 4] = *b"|\t;,";
+/// Follows the file. The parser lets the file's end close a quote, and that field then ends in this.
+const END: &[u8] = b"\n\xff\0";
+
+struct Line<'a> {
+    names: &'a [&'a str],
+    fields: &'a ByteRecord,
+}
+
+pub(crate) fn read(text: &mut Text, columns: &Columns, sink: Sink) -> Result<(), BadLine> {
+    let delimiter =
+        columns.delimiter.unwrap_or_else(|| delimiter_of(text.first_line(), columns.key_name()));
+    let place = text.place.clone();
+    let mut parser = parser(delimiter, text.chain(END));
+    let mut next = |fields: &mut ByteRecord| loop {
+        parser.read_byte_record(fields).map_err(|why| place.bad(why))?;
+        let all = fields.as_slice();
+        if let Some(open) = all.strip_suffix(END) {
+            let line = place.end_record(open.strip_suffix(b"\n").unwrap_or(open));
+            return Err(BadLine { line, cause: "it opens a quote that is never closed".into() });
+        }
+        let line = place.end_record(all);
+        if all == &END[1..] || fields.is_empty() {
+            return Ok(None);
+        } else if !all.trim_ascii().is_empty() {
+            return Ok(Some(line));
+        }
+    };
+    let (mut header, mut fields) = (ByteRecord::new(), ByteRecord::new());
+    let Some(line) = next(&mut header)? else { return Ok(()) };
+    let names = names_of(&header, columns).map_err(|why| {
+        let cause =
+            format!("{why}; a CSV must begin with its header, and --key must name a column of it");
+        BadLine { line, cause: cause.into() }
+    })?;
+    let is_padded = header.len() > 1 && header.iter().skip(1).all(|it| it.starts_with(b" "));
+    while let Some(line) = next(&mut fields)? {
+        let checked = check(&fields, &header);
+        if is_padded {
+            fields.trim();
+        }
+        checked
+            .and_then(|()| sink(&Line { names: &names, fields: &fields }))
+            .map_err(|cause| BadLine { line, cause })?;
+    }
+    Ok(())
+}
+
+fn parser<R: Read>(delimiter: u8, text: R) -> csv::Reader<R> {
+    ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text)
+}
+
+/// The one with which the header has the key's column, or else the most columns.
+fn delimiter_of(header: &[u8], key: &str) -> u8 {
+    let fit = |&delimiter: &u8| {
+        let names = parser(delimiter, header).into_byte_records().next()?.ok()?;
+        Some((
+            names.iter().any(|it| it.trim_ascii().eq_ignore_ascii_case(key.as_bytes())),
+            names.len(),
+        ))
+    };
+    DELIMITERS.into_iter().max_by_key(fit).expect("there are some")
+}
+
+fn names_of<'a>(header: &'a ByteRecord, columns: &Columns) -> Result<Vec<&'a str>, Cause> {
+    let names = header.iter().map(|it| utf8(it).map(str::trim)).collect::<Result<Vec<_>, _>>()?;
+    position(&names, columns.key_name())?;
+    let mut sorted = Vec::from_iter(names.iter().filter(|it| !it.is_empty()));
+    sorted.sort_unstable();
+    match sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(format!("it has two columns named `{}`", pair[0]).into()),
+        None => Ok(names),
+    }
+}
+
+fn check(fields: &ByteRecord, header: &ByteRecord) -> Result<(), Cause> {
+    if fields.len() != header.len() {
+        Err(format!("the header has {} fields, and it has {}", header.len(), fields.len()).into())
+    } else if fields == header {
+        Err("it repeats the header".into())
+    } else {
+        Ok(())
+    }
+}
+
+fn utf8(field: &[u8]) -> Result<&str, Cause> {
+    str::from_utf8(field).map_err(|_| "it is not UTF-8 text, so save the file as that".into())
+}
+
+impl Record for Line<'_> {
+    fn names(&self) -> Vec<&str> {
+        self.names.to_vec()
+    }
+
+    fn field(&self, index: usize) -> Result<Option<Bytes>, Cause> {
+        Ok(Some(utf8(&self.fields[index])?.to_owned().into()))
+    }
+
+    fn to_json(&self) -> Result<Vec<u8>, Cause> {
+        let mut json =
+            serde_json::Serializer::new(Vec::with_capacity(3 * self.fields.as_slice().len()));
+        let mut object = json.serialize_map(None)?;
+        for (number, (name, field)) in (1..).zip(self.names.iter().zip(self.fields)) {
+            match (*name, utf8(field)?) {
+                // Spreadsheets add empty columns.
+                ("", "") => {}
+                ("", _) => {
+                    return Err(format!("its column {number} has no name in the header").into());
+                }
+                (name, field) => object.serialize_entry(name, field)?,
+            }
+        }
+        object.end()?;
+        Ok(json.into_inner())
+    }
+}
