@@ -37,4 +37,5 @@ are marked too, so that at most one response for an ID is unmarked. There may be
 
 An add of 30 committed, its ID was forgotten, and `cancel` then said that nothing was written. The first fix changed only the words, and made the time an option. But programs read the kind of the outcome,
 and every library's table of errors tells them to follow an abort with a new batch. A filter of forgotten IDs on each partition was argued: at a payments network's rate it fills, and then gives the same answer.
-The rule is in the libraries, the command and HTTP. The protocol still says `cancelled`, so plain gRPC callers and older libraries must check the age themselves.
+The rule is in the libraries, the command and HTTP. At first the protocol still said `cancelled`, which misled plain gRPC callers and older libraries. Now the node
+says "too old" too, unless the call has `checks_id_age`. The check itself stays with the caller, because only it knows the age when the response arrives.
