@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
     Add, Batch, CopyDate, Event, EventOffset, Expect, Key, Name, Offset, Receipt, Request,
@@ -48,11 +49,11 @@ impl Client {
     }
 
     /// Reads one key. The read is linearizable.
-    pub async fn get(&self, key: Key) -> Result<Option<Row>, Error> {
-        match self.call(Request::Get(key), self.timeout).await {
+    pub fn get(&self, key: Key) -> impl Future<Output = Result<Option<Row>, Error>> {
+        self.call(Request::Get(key), self.timeout).map(|response| match response {
             Response::Row(row) => Ok(row),
             other => Err(Error::from_unexpected(other)),
-        }
+        })
     }
 
     /// Reads all the keys at one instant.
@@ -129,13 +130,14 @@ impl Client {
 
     /// Sends any request, with routing and retries. All the methods above use this. A replayed
     /// outcome is returned as [`Response::Final`].
-    pub async fn call(&self, request: Request, timeout: Duration) -> Response {
-        self.forward(request, timeout).await.ignoring_replay()
+    pub fn call(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> {
+        self.forward(request, timeout).map(Response::ignoring_replay)
     }
 
     /// Like [`Self::call`], but returns a replayed outcome as [`Response::Replayed`].
-    pub async fn forward(&self, request: Request, timeout: Duration) -> Response {
-        self.driver.run(request.into(), timeout).await
+    // Not an `async fn`, whose future would hold a copy of the request. It is just as lazy.
+    pub fn forward(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> {
+        self.driver.run(request.into(), timeout)
     }
 
     /// Ends the waiting requests for these groups as if their deadlines had come. A node does that to

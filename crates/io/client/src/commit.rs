@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use kore_model::{
     AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, Outcome, Receipt, Request,
     RequestId, UnknownOutcome,
@@ -77,8 +78,8 @@ impl Client {
     }
 
     /// Like [`Self::commit`], for a caller that records or counts all four outcomes alike.
-    pub async fn commit_outcome(&self, batch: Batch) -> Outcome {
-        outcome(self.call(Request::Batch(batch), self.timeout).await)
+    pub fn commit_outcome(&self, batch: Batch) -> impl Future<Output = Outcome> {
+        self.call(Request::Batch(batch), self.timeout).map(outcome)
     }
 }
 

@@ -4,7 +4,7 @@
 //! performs its effects, none of which blocks. See `journal/client-cost.md`.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -16,6 +16,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::ClientBuilder;
 use crate::policy::{ClientTask, Dispatcher, Effect, Input};
+use crate::small_map::SmallMap;
 use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkReport};
 
 /// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
@@ -47,7 +48,7 @@ pub struct Driver {
 #[derive(Debug)]
 struct State {
     dispatcher: Dispatcher<Waiter>,
-    links: BTreeMap<NodeId, OpenLink>,
+    links: SmallMap<NodeId, OpenLink>,
     last_link: LinkId,
     /// The nodes whose links have failed since any node last described the cluster.
     failed: BTreeSet<NodeId>,
@@ -74,7 +75,7 @@ impl Driver {
         let (timer, deadlines) = watch::channel(None);
         let state = State {
             dispatcher: Dispatcher::new(map, rand::random()),
-            links: BTreeMap::new(),
+            links: SmallMap::default(),
             last_link: LinkId(0),
             failed: BTreeSet::new(),
             seeds: None,
@@ -193,7 +194,7 @@ impl Driver {
 
     fn link<'a>(&self, state: &'a mut State, node: NodeId) -> &'a Link {
         let State { links, last_link, dispatcher, .. } = state;
-        let open = links.entry(node).or_insert_with(|| {
+        let open = links.get_or_insert_with(node, || {
             last_link.0 += 1;
             let (id, driver) = (*last_link, self.weak_self.clone());
             let report = move |report| {
@@ -304,8 +305,10 @@ impl State {
     /// No call waits on such a link, because an overdue call causes refreshes from its node.
     fn close_idle_links(&mut self) {
         if self.dispatcher.map().is_large() {
-            self.links.values_mut().for_each(|it| it.idle_intervals += 1);
-            self.links.retain(|_, it| it.idle_intervals <= IDLE_INTERVALS_MAX);
+            self.links.retain(|it| {
+                it.idle_intervals += 1;
+                it.idle_intervals <= IDLE_INTERVALS_MAX
+            });
         }
     }
 

@@ -35,6 +35,7 @@ mod outcomes;
 pub mod policy;
 mod recovery;
 mod scan;
+mod small_map;
 mod tail;
 mod transport;
 mod update;

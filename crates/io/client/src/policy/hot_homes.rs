@@ -2,12 +2,12 @@
 //! coordinator. A batch has the same outcome either way, so stale information costs only time. See
 //! `journal/hot-home.md`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Batch, Catalog, Instant, PartitionId};
 
 use super::router::Router;
+use crate::small_map::SmallMap;
 
 /// After this long, one batch goes directly to the home, whose response shows whether it is still
 /// hot.
@@ -19,9 +19,9 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The partitions that the client believes to be hot.
 #[derive(Debug, Default)]
-pub struct HotHomes(BTreeMap<PartitionId, Hint>);
+pub struct HotHomes(SmallMap<PartitionId, Hint>);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Hint {
     until: Instant,
     is_renewing: bool,
@@ -32,7 +32,7 @@ struct Hint {
 impl HotHomes {
     pub fn learn(&mut self, now: Instant, partitions: Vec<PartitionId>) {
         let hint = Hint { until: now + RENEW_AFTER, is_renewing: false, is_answered: false };
-        self.0.extend(partitions.into_iter().map(|partition| (partition, hint)));
+        partitions.into_iter().for_each(|partition| *self.0.get_or_default(partition) = hint);
     }
 
     /// Notes that a batch which was sent directly to its home has been decided.
@@ -63,7 +63,7 @@ impl HotHomes {
         let participants = batch.keys().map(|key| catalog.partition_of_row(key));
         let layout = catalog.layout();
         let participants = participants.filter(|&it| {
-            !self.0.contains_key(&it) && layout.group_of(it) != layout.group_of(home)
+            self.0.get(&it).is_none() && layout.group_of(it) != layout.group_of(home)
         });
         let coordinator = participants.max_by_key(|&partition| {
             let leader = router.leader(router.map().group_of(partition));
@@ -75,7 +75,8 @@ impl HotHomes {
         if hint.is_answered {
             self.0.remove(&home);
         } else {
-            self.0.insert(home, Hint { until: now + RENEWAL_TIMEOUT, is_renewing: true, ..hint });
+            *self.0.get_mut(&home)? =
+                Hint { until: now + RENEWAL_TIMEOUT, is_renewing: true, ..hint };
         }
         None
     }

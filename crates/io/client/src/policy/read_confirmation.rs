@@ -3,10 +3,11 @@
 //! This module decides when to try that, which followers to ask, and when to give up and let the
 //! leader confirm. These choices affect only speed. See `journal/one-round-trip-reads.md`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Response, Row, TermReport, UnconfirmedRead};
+
+use crate::small_map::SmallMap;
 
 /// After the leader responds, the followers get twice as long as it took, within these bounds. That
 /// is what asking the leader again would cost.
@@ -19,7 +20,7 @@ const DOUBLINGS_MAX: u32 = 8;
 
 /// What the client knows about each node's ability to confirm gets.
 #[derive(Debug, Default)]
-pub struct Confirmers(BTreeMap<NodeId, Confirmer>);
+pub struct Confirmers(SmallMap<NodeId, Confirmer>);
 
 #[derive(Debug, Default)]
 struct Confirmer {
@@ -51,7 +52,7 @@ pub enum ReadProgress {
 
 impl Confirmers {
     pub fn note_capacity(&mut self, node: NodeId, has_spare: bool) {
-        self.0.entry(node).or_default().has_spare_capacity = Some(has_spare);
+        self.0.get_or_default(node).has_spare_capacity = Some(has_spare);
     }
 
     pub fn is_offered_by(&self, leader: NodeId) -> bool {
@@ -82,7 +83,7 @@ impl Confirmers {
 
     pub fn note_success(&mut self, confirmation: &Confirmation) {
         for node in &confirmation.asked {
-            self.0.entry(*node).or_default().failures = 0;
+            self.0.get_or_default(*node).failures = 0;
         }
     }
 
@@ -91,7 +92,7 @@ impl Confirmers {
     pub fn note_failure(&mut self, now: Instant, confirmation: &Confirmation) {
         let Confirmation { asked, unanswered, .. } = confirmation;
         for &node in if unanswered.is_empty() { asked } else { unanswered } {
-            let confirmer = self.0.entry(node).or_default();
+            let confirmer = self.0.get_or_default(node);
             // One stall fails many gets, and must count only once.
             if now >= confirmer.excluded_until {
                 confirmer.excluded_until =

@@ -3,12 +3,13 @@
 //! Any of it may be stale. A wrong entry costs a refusal or a wait, but never a wrong result.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, RaftGroupId, Term};
 use kore_wire::{ClusterDescription, Leadership};
+
+use crate::small_map::SmallMap;
 
 /// How many nodes of a large cluster a client chooses from, when any node could answer.
 const CONTACTS_MAX: usize = 8;
@@ -20,7 +21,7 @@ pub struct Router {
     control: Route,
     /// Indexed by group. Empty until the partitions have been placed.
     groups: Vec<Route>,
-    health: BTreeMap<NodeId, NodeHealth>,
+    health: SmallMap<NodeId, NodeHealth>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +52,7 @@ impl Router {
         let groups = (0..map.placements.len() as u32)
             .map(|it| Route::guess(RaftGroupId(it), &map))
             .collect();
-        Self { map, control, groups, health: BTreeMap::new() }
+        Self { map, control, groups, health: SmallMap::default() }
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -112,13 +113,13 @@ impl Router {
     }
 
     pub fn suspect(&mut self, node: NodeId) {
-        let health = self.health.entry(node).or_default();
+        let health = self.health.get_or_default(node);
         (health.suspect, health.awaiting_response_since) = (true, None);
     }
 
     /// Records that a call is sent to the node. Returns since when a response from it has been due.
     pub fn expect_response(&mut self, now: Instant, node: NodeId) -> Instant {
-        *self.health.entry(node).or_default().awaiting_response_since.get_or_insert(now)
+        *self.health.get_or_default(node).awaiting_response_since.get_or_insert(now)
     }
 
     pub fn awaiting_response_since(&self, node: NodeId) -> Option<Instant> {
@@ -127,9 +128,8 @@ impl Router {
 
     /// Records a response from the node. Returns whether the node had been suspected.
     pub fn note_response(&mut self, now: Instant, node: NodeId) -> bool {
-        let before =
-            self.health.insert(node, NodeHealth { last_heard: now, ..NodeHealth::default() });
-        before.is_some_and(|health| health.suspect)
+        let heard = NodeHealth { last_heard: now, ..NodeHealth::default() };
+        std::mem::replace(self.health.get_or_default(node), heard).suspect
     }
 
     /// Handles `node`'s response that it does not lead the group. Returns whether it was the cached

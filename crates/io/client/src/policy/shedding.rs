@@ -44,6 +44,10 @@ impl LoadShedder {
     /// Whether any call might be shed. Nearly always, none is.
     pub fn is_active(&mut self, now: Instant) -> bool {
         self.0.retain(|_, overload| now - overload.at < RESET_AFTER);
+        if self.0.is_empty() {
+            // This frees the map's last node, which every call would otherwise read.
+            self.0.clear();
+        }
         !self.0.is_empty()
     }
 
