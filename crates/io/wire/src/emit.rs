@@ -9,7 +9,7 @@ use kore_model::{
     RequestId, Response, Row, Write, WriteResult,
 };
 use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+use prost::encoding::{WireType, encode_varint, encoded_len_varint};
 
 use crate::field::millis;
 use crate::{CallOptions, CallResponse, pb};
@@ -175,10 +175,25 @@ impl FieldWriter<'_> {
 
 /// Protobuf's wire types.
 impl FieldWriter<'_> {
-    fn varint(&mut self, number: u32, value: impl Into<u64>) -> &mut Self {
-        encode_key(number, WireType::Varint, self.0);
-        encode_varint(value.into(), self.0);
+    /// The generated code's way to do this is several times as slow, because it goes through `BufMut`.
+    #[inline]
+    fn raw_varint(&mut self, mut value: u64) -> &mut Self {
+        while value >= 0x80 {
+            self.0.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.0.push(value as u8);
         self
+    }
+
+    #[inline]
+    fn tag(&mut self, number: u32, kind: WireType) -> &mut Self {
+        self.raw_varint(u64::from(number) << 3 | kind as u64)
+    }
+
+    #[inline]
+    fn varint(&mut self, number: u32, value: impl Into<u64>) -> &mut Self {
+        self.tag(number, WireType::Varint).raw_varint(value.into())
     }
 
     fn signed(&mut self, number: u32, value: i64) -> &mut Self {
@@ -192,14 +207,13 @@ impl FieldWriter<'_> {
     }
 
     fn bytes(&mut self, number: u32, bytes: &[u8]) -> &mut Self {
-        encode_key(number, WireType::LengthDelimited, self.0);
-        encode_varint(bytes.len() as u64, self.0);
+        self.tag(number, WireType::LengthDelimited).raw_varint(bytes.len() as u64);
         self.0.extend_from_slice(bytes);
         self
     }
 
     fn unit(&mut self, number: u32) -> &mut Self {
-        self.bytes(number, &[])
+        self.tag(number, WireType::LengthDelimited).raw_varint(0)
     }
 
     /// Appends a nested message. Its length comes first but is known last, so one byte is reserved
@@ -208,12 +222,14 @@ impl FieldWriter<'_> {
         let start = self.unit(number).0.len();
         let end = fill(self).0.len();
         let length = (end - start) as u64;
-        let shift = encoded_len_varint(length) - 1;
-        if shift > 0 {
+        if length < 0x80 {
+            self.0[start - 1] = length as u8;
+        } else {
+            let shift = encoded_len_varint(length) - 1;
             self.0.resize(end + shift, 0);
             self.0.copy_within(start..end, start + shift);
+            encode_varint(length, &mut &mut self.0[start - 1..]);
         }
-        encode_varint(length, &mut &mut self.0[start - 1..]);
         self
     }
 
