@@ -266,7 +266,7 @@ impl Load {
     pub fn take(&self, which: fn(&mut Tally) -> &mut Latencies) -> Latencies {
         let mut recent = Latencies::default();
         for tally in self.tallies() {
-            let taken = std::mem::take(which(&mut tally.lock()));
+            let taken = tally.lock().take(which);
             recent.absorb(&taken);
         }
         recent

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kore_client::Client;
 use kore_model::{
     AbortReason, Batch, Expect, FinalOutcome, Instant, NotAttempted, Outcome, RequestId,
@@ -35,14 +36,14 @@ pub struct UpdateTask {
 }
 
 /// A batch that was sent, in a form from which it can be made again.
-struct Sent {
-    update: Update,
+struct Sent<'a> {
+    update: &'a Update,
     expect: Expect,
     id: RequestId,
     at: Instant,
 }
 
-impl Sent {
+impl Sent<'_> {
     fn batch(&self) -> Batch {
         self.update.batch(self.expect.clone()).with_id(self.id.clone())
     }
@@ -66,7 +67,7 @@ impl UpdateTask {
         let partitions = update.label.partitions;
         shared.pauses.iter().for_each(|pauses| pauses.began(partitions, intended));
 
-        let answer = read_and_commit(shared, &clients[client], &order, update).await;
+        let answer = read_and_commit(shared, &clients[client], &order, &update).await;
 
         let (committed, now) =
             (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
@@ -80,7 +81,7 @@ impl UpdateTask {
     }
 
     /// The rarer steps are boxed, to keep every update's future small.
-    async fn follow_up(&mut self, order: Order, sent: &Sent, outcome: Outcome) {
+    async fn follow_up(&mut self, order: Order, sent: &Sent<'_>, outcome: Outcome) {
         let receipt = match outcome {
             Outcome::Committed(receipt) => receipt,
             Outcome::NotAttempted(refusal) if refusal.is_retryable() => {
@@ -93,11 +94,11 @@ impl UpdateTask {
                 Some(Err(abort_reason)) => {
                     return self.wrong("committed", Outcome::Aborted(abort_reason));
                 }
-                None => return self.shared().verifier.unsettled(&sent.update),
+                None => return self.shared().verifier.unsettled(sent.update),
             },
         };
         let (Shared { verifier, clock, .. }, mut moved) = (self.shared(), order);
-        let claim = verifier.committed(&mut moved, &sent.update, &receipt, sent.at, clock.now());
+        let claim = verifier.committed(&mut moved, sent.update, &receipt, sent.at, clock.now());
         if claim.is_none() {
             return;
         }
@@ -112,7 +113,7 @@ impl UpdateTask {
     }
 
     /// Sends the same batch from any client, until its outcome is final.
-    async fn settle(&mut self, sent: &Sent, mut outcome: Outcome) -> Option<FinalOutcome> {
+    async fn settle(&mut self, sent: &Sent<'_>, mut outcome: Outcome) -> Option<FinalOutcome> {
         loop {
             match outcome {
                 Outcome::Committed(receipt) => return Some(Ok(receipt)),
@@ -129,7 +130,7 @@ impl UpdateTask {
         }
     }
 
-    async fn resend(&mut self, sent: &Sent, first: FinalOutcome) {
+    async fn resend(&mut self, sent: &Sent<'_>, first: FinalOutcome) {
         let outcome = self.send(sent).await;
         match self.settle(sent, outcome).await {
             Some(second) if second == first => {}
@@ -140,10 +141,10 @@ impl UpdateTask {
 
     /// The order's next read shows that the loser set no status, and the matcher that it published
     /// no event.
-    async fn lose_race(&mut self, order: Order, winner: &Sent) {
+    async fn lose_race(&mut self, order: Order, winner: &Sent<'_>) {
         let Gateway { shared, clients, .. } = &*self.gateway;
         let at = shared.clock.now();
-        let update = shared.payloads.update(&order, at, &mut self.rng);
+        let update = &shared.payloads.update(&order, at, &mut self.rng);
         let expect = winner.expect.clone();
         let id = clients[0].generate_id(&update.batch(expect.clone()));
         let loser = Sent { update, expect, id, at };
@@ -157,19 +158,19 @@ impl UpdateTask {
         self.check_claim(&loser, None).await;
     }
 
-    async fn check_claim_sometimes(&mut self, sent: &Sent, claim: Option<Stored>) {
+    async fn check_claim_sometimes(&mut self, sent: &Sent<'_>, claim: Option<Stored>) {
         if self.rng.random_bool(CLAIMS_CHECKED) {
             Box::pin(self.check_claim(sent, claim)).await;
         }
     }
 
-    async fn check_claim(&mut self, sent: &Sent, claim: Option<Stored>) {
+    async fn check_claim(&mut self, sent: &Sent<'_>, claim: Option<Stored>) {
         let client = self.any_client();
         let Gateway { shared, clients, .. } = &*self.gateway;
         audit::key(shared, &clients[client], &sent.update.claim_key(), claim).await;
     }
 
-    async fn send(&mut self, sent: &Sent) -> Outcome {
+    async fn send(&mut self, sent: &Sent<'_>) -> Outcome {
         let client = self.any_client();
         commit(self.shared(), &self.gateway.clients[client], sent.batch()).await
     }
@@ -207,31 +208,36 @@ enum Unread {
     WrongAnswer,
 }
 
-/// The part that is timed.
-async fn read_and_commit(
+/// The part that is timed. Its blocks end what they hold, which would otherwise stay in the future.
+async fn read_and_commit<'a>(
     shared: &Shared,
     client: &Client,
     order: &Order,
-    update: Update,
-) -> Result<(Sent, Outcome), Unread> {
-    let key = update.status_key();
-    let found = client.get(key.clone()).await.map_err(|_| Unread::NoAnswer)?;
-    let at = shared.clock.now();
-    if !shared.verifier.read(&key.bytes, order.status, found.as_ref(), at) {
-        return Err(Unread::WrongAnswer);
-    }
-    let expect = found.map_or(Expect::Absent, |row| Expect::Version(row.version));
-    let mut batch = update.batch(expect.clone());
-    shared.saboteur.spoil(&mut batch, at);
-    let id = client.generate_id(&batch);
-    let outcome = commit(shared, client, batch.with_id(id.clone())).await;
+    update: &'a Update,
+) -> Result<(Sent<'a>, Outcome), Unread> {
+    let (expect, at) = {
+        let found = client.get(update.status_key()).await.map_err(|_| Unread::NoAnswer)?;
+        let at = shared.clock.now();
+        if !shared.verifier.read(update.status_key_bytes(), order.status, found.as_ref(), at) {
+            return Err(Unread::WrongAnswer);
+        }
+        (found.map_or(Expect::Absent, |row| Expect::Version(row.version)), at)
+    };
+    let id;
+    let outcome = {
+        let mut batch = update.batch(expect.clone());
+        shared.saboteur.spoil(&mut batch, at);
+        id = client.generate_id(&batch);
+        commit(shared, client, batch.with_id(id.clone()))
+    };
+    let outcome = outcome.await;
     Ok((Sent { update, expect, id, at }, outcome))
 }
 
-async fn commit(shared: &Shared, client: &Client, batch: Batch) -> Outcome {
-    let outcome = client.commit_outcome(batch).await;
-    if matches!(outcome, Outcome::NotAttempted(_) | Outcome::Unknown(_)) {
-        shared.undecided.fetch_add(1, Ordering::Relaxed);
-    }
-    outcome
+fn commit(shared: &Shared, client: &Client, batch: Batch) -> impl Future<Output = Outcome> {
+    client.commit_outcome(batch).inspect(|outcome| {
+        if matches!(outcome, Outcome::NotAttempted(_) | Outcome::Unknown(_)) {
+            shared.undecided.fetch_add(1, Ordering::Relaxed);
+        }
+    })
 }

@@ -34,6 +34,8 @@ pub struct Tally {
     /// Likewise, by the sampler and by a fault.
     pub since_sample: Latencies,
     pub since_fault: Latencies,
+    /// What [`Self::take`] has yet to add to those three.
+    untaken: Latencies,
 }
 
 impl Tally {
@@ -58,9 +60,16 @@ impl Tally {
             }
         }
         self.timeline.record(intended, latency);
+        self.untaken.record(latency);
+    }
+
+    /// Empties one of the three latencies that have a reader of their own.
+    pub fn take(&mut self, which: fn(&mut Self) -> &mut Latencies) -> Latencies {
+        let untaken = std::mem::take(&mut self.untaken);
         for latencies in [&mut self.recent, &mut self.since_sample, &mut self.since_fault] {
-            latencies.record(latency);
+            latencies.absorb(&untaken);
         }
+        std::mem::take(which(self))
     }
 
     pub fn delivered(&mut self, intended: Instant, is_bystander: bool, now: Instant) {
