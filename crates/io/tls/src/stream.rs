@@ -39,7 +39,7 @@ pub struct MaybeTlsStream<S = TcpStream> {
 /// Linux holds an acknowledgement for 40 ms, so that a reply can carry it (delayed ACK). But once
 /// one has had to go alone, it sends each at once until it again sees a quick reply. Whoever writes
 /// after a pause this long should therefore call [`delay_acks`].
-pub const ACK_PAUSE: Duration = Duration::from_millis(25);
+pub const ACK_PAUSE: Duration = Duration::from_millis(40);
 
 /// Has the kernel hold acknowledgements again. It saves packets, and nothing depends on it.
 pub fn delay_acks(socket: impl AsFd) {
