@@ -12,7 +12,7 @@ use prost::Message;
 use prost::encoding::{WireType, encode_varint, encoded_len_varint};
 
 use crate::field::millis;
-use crate::{CallOptions, CallResponse, pb};
+use crate::{CallOptions, CallResponse, Page, pb};
 
 /// Appends the fields of one message to a buffer.
 struct FieldWriter<'a>(&'a mut Vec<u8>);
@@ -54,6 +54,20 @@ pub fn response(response: CallResponse, out: &mut Vec<u8>) {
         }
         _ => pb::CallResponse::from(response).encode_raw(out),
     }
+}
+
+/// Appends one of a [`pb::Push`]'s pages, all but the bytes of its record batches, which must follow.
+pub fn page_head(page: &Page, out: &mut Vec<u8>) {
+    let numbers = [page.partition.0.into(), page.first.0, page.next.0, page.end.0];
+    let batch_bytes = page.batches.len() as u64;
+    let field_bytes = |&value: &u64| 1 + encoded_len_varint(value) as u64;
+    let head_bytes: u64 = numbers.iter().chain([&batch_bytes]).map(field_bytes).sum();
+    FieldWriter(out)
+        .tag(1, WireType::LengthDelimited)
+        .raw_varint(head_bytes + batch_bytes)
+        .each((1..).zip(numbers), |it, (field, value)| it.varint(field, value))
+        .tag(5, WireType::LengthDelimited)
+        .raw_varint(batch_bytes);
 }
 
 /// The messages inside a response.
@@ -175,7 +189,6 @@ impl FieldWriter<'_> {
 
 /// Protobuf's wire types.
 impl FieldWriter<'_> {
-    /// The generated code's way to do this is several times as slow, because it goes through `BufMut`.
     #[inline]
     fn raw_varint(&mut self, mut value: u64) -> &mut Self {
         while value >= 0x80 {

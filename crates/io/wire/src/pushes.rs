@@ -8,17 +8,13 @@ use std::io::IoSlice;
 
 use bytes::Bytes;
 use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
 
-use crate::{Page, Push, TailRequest, framed, pb};
+use crate::{Page, Push, TailRequest, emit, framed, pb};
 
 /// Its first byte distinguishes it from a pipeline's.
 pub const MAGIC: [u8; 6] = *b"\x01tail1";
 /// Copying this many bytes costs no more than giving the kernel another slice to gather.
 const COPIED_BYTES_MAX: usize = 1 << 10;
-/// The field numbers of `Push.pages` and `Page.batches`.
-const PAGES: u32 = 1;
-const BATCHES: u32 = 5;
 
 /// One encoded push, kept in pieces for a vectored write.
 #[derive(Debug)]
@@ -67,25 +63,13 @@ impl PushFrame {
         slices
     }
 
-    fn add(&mut self, mut page: Page) {
-        let batches = std::mem::take(&mut page.batches);
-        let (head, len) = (pb::Page::from(page), batches.len());
-        self.put_field_header(
-            PAGES,
-            head.encoded_len() + key_len(BATCHES) + encoded_len_varint(len as u64) + len,
-        );
-        head.encode_raw(&mut self.copied_bytes);
-        self.put_field_header(BATCHES, len);
-        if len <= COPIED_BYTES_MAX {
-            self.copied_bytes.extend_from_slice(&batches);
+    fn add(&mut self, page: Page) {
+        emit::page_head(&page, &mut self.copied_bytes);
+        if page.batches.len() <= COPIED_BYTES_MAX {
+            self.copied_bytes.extend_from_slice(&page.batches);
         } else {
-            self.shared.push((self.copied_bytes.len(), batches));
+            self.shared.push((self.copied_bytes.len(), page.batches));
         }
-    }
-
-    fn put_field_header(&mut self, field: u32, len: usize) {
-        encode_key(field, WireType::LengthDelimited, &mut self.copied_bytes);
-        encode_varint(len as u64, &mut self.copied_bytes);
     }
 }
 
