@@ -20,7 +20,12 @@ use crate::core_allocation::keep_to;
 use crate::plan::cores;
 
 thread_local! {
-    static POLL_BEGAN: Cell<Instant> = Cell::new(Instant::now());
+    static NEXT_POLL: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// How long this thread will sleep before it polls again, if it runs out of work now.
+pub fn until_next_poll() -> Duration {
+    NEXT_POLL.get() - Instant::now()
 }
 
 /// Executors that share one kind of work.
@@ -65,10 +70,8 @@ impl Executor {
     pub fn open(name: &str, period: Duration, cores: &[usize]) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(move || {
-                thread::sleep(period.saturating_sub(POLL_BEGAN.get().elapsed()))
-            })
-            .on_thread_unpark(|| POLL_BEGAN.set(Instant::now()))
+            .on_thread_park(|| thread::sleep(until_next_poll()))
+            .on_thread_unpark(move || NEXT_POLL.set(Instant::now() + period))
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let cores = cores.to_vec();
