@@ -24,10 +24,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::cache::PartCache;
 use crate::{Chunk, ChunkIndex, Damaged, ObjectName, TierLog};
 
-const CHUNKS_AHEAD: usize = 16;
+/// Enough for one reader to get 300 MB a second from a store that takes 100 ms for each chunk.
+const CHUNKS_AHEAD: usize = 32;
 /// A smaller read is a probe, or has many partitions to share a response with.
 const READ_AHEAD_FROM_BYTES: usize = 64 << 10;
-const REQUESTS_MAX: usize = 48;
+const REQUESTS_MAX: usize = 64;
 /// It includes the wait for one of those, so it also bounds how many wait.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 

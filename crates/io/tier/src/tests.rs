@@ -294,3 +294,20 @@ async fn a_reader_finds_every_offset_and_time_and_refuses_any_flipped_bit() {
         assert!(failures > 0, "a flip at byte {at} went unnoticed");
     }
 }
+
+#[tokio::test]
+async fn a_large_read_fetches_the_next_chunks_before_they_are_asked_for() {
+    let (mut replica, store) = (Replica::with(0..10, 4000), Arc::new(InMemory::new()));
+    replica.work(LATER);
+    let (name, NewObject { contents, .. }) = replica.store.pop_first().unwrap();
+    for (max_bytes, is_read_ahead) in [(1, false), (1 << 20, true)] {
+        store.put(&LOG.path(name), contents.clone().into()).await.unwrap();
+        let reader = TierReader::new(store.clone(), tokio::runtime::Handle::current(), 1 << 20);
+        reader.read(&replica.events, &LOG, Offset(0), max_bytes).await.unwrap();
+        // The runtime has one thread, and this store answers at once.
+        tokio::task::yield_now().await;
+        store.delete(&LOG.path(name)).await.unwrap();
+        let last = reader.read(&replica.events, &LOG, Offset(9), 1).await;
+        assert_eq!(last.is_ok(), is_read_ahead);
+    }
+}
