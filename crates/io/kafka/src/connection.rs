@@ -166,6 +166,9 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::ListTransactions(it) => {
                 EncodedResponse::new(head, &Box::pin(broker.list_transactions(it)).await)
             }
+            RequestBody::DescribeProducers(it) => {
+                EncodedResponse::new(head, &Box::pin(broker.describe_producers(it)).await)
+            }
             RequestBody::DescribeTransactions(it) => {
                 EncodedResponse::new(head, &Box::pin(broker.describe_transactions(it)).await)
             }

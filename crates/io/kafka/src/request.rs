@@ -78,6 +78,7 @@ served! {
     TxnOffsetCommit(TxnOffsetCommitRequest) 0..=5,
     EndTxn(EndTxnRequest) 0..=5,
     ListTransactions(ListTransactionsRequest) 0..=1,
+    DescribeProducers(DescribeProducersRequest) 0..=0,
     DescribeTransactions(DescribeTransactionsRequest) 0..=0,
     Fetch(FetchRequest) 4..=13,
     ListOffsets(ListOffsetsRequest) 1..=7,

@@ -10,6 +10,7 @@
 //! - A transaction's record batch is only staged, and is not pipelined.
 
 mod compression;
+mod describe;
 mod placement;
 mod produced_batch;
 mod producer_id;

@@ -270,6 +270,12 @@ impl ProducerState {
         bytes.into()
     }
 
+    /// The epoch and the last sequence number in a producer's row.
+    pub fn last_appended(row: Bytes) -> Option<(i16, i32)> {
+        let NextSequence { epoch, next } = Self::decode(row)?.next_sequence;
+        Some((epoch, (next.wrapping_sub(1) % SEQUENCE_MODULUS) as i32))
+    }
+
     fn decode(mut bytes: Bytes) -> Option<Self> {
         let (epoch, next) = (bytes.try_get_i16().ok()?, bytes.try_get_u32().ok()?);
         let digest = bytes.try_get_u64().ok()?;

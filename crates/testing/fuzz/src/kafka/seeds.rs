@@ -108,6 +108,10 @@ fn transactions(age: usize) -> Vec<u8> {
             new!(TxnOffsetCommitRequest, transactional_id: id(), group_id: group(), topics: vec![offsets]),
         ),
         frame([0, 5][age], new!(EndTxnRequest, transactional_id: id(), committed: true)),
+        frame(
+            0,
+            new!(DescribeProducersRequest, topics: vec![new!(describe_producers_request::TopicRequest, name: topic(), partition_indexes: vec![0])]),
+        ),
         frame([0, 1][age], ListTransactionsRequest::default()),
         frame(0, new!(DescribeTransactionsRequest, transactional_ids: vec![id()])),
     ];

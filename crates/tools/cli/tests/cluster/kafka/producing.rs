@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest, ProduceRequest};
+use kafka_protocol::messages::{
+    ApiVersionsRequest, DescribeProducersRequest, InitProducerIdRequest, ProduceRequest,
+    describe_producers_request,
+};
 use kore_local::Options;
 use kore_model::{
     Batch, Event, Header, Key, Offset, PRODUCER_ROW_HEAD_BYTES, PRODUCERS, Retention,
@@ -431,4 +434,23 @@ async fn a_backlog_of_records_with_headers_and_a_record_with_hundreds_are_stored
     assert_eq!(insist(&mut wire, stamped(PRODUCER, 0, 0, &vec![with(13); 10_000])).await, Ok(0));
     assert_eq!(insist(&mut wire, stamped(PRODUCER, 0, 10_000, &[with(600)])).await, Ok(10_000));
     assert_eq!(kore.replay(0).await[10_000].event.headers, with(600).headers);
+}
+
+pub fn describe_producers() -> DescribeProducersRequest {
+    let topic = describe_producers_request::TopicRequest::default().with_name(text(STREAM));
+    DescribeProducersRequest::default().with_topics(vec![topic.with_partition_indexes(vec![0, 1])])
+}
+
+#[tokio::test]
+async fn a_partition_describes_its_own_producers() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    insist(&mut wire, ten(0)).await.unwrap();
+    let partitions = wire.call(0, &describe_producers()).await.topics.remove(0).partitions;
+    let [it] = &partitions[0].active_producers[..] else { panic!("{partitions:?}") };
+    assert_eq!(
+        (it.producer_id.0, it.last_sequence, it.current_txn_start_offset),
+        (PRODUCER, 9, -1)
+    );
+    assert_eq!((partitions[1].error_code, partitions[1].active_producers.len()), (0, 0));
 }

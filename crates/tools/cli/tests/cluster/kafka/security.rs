@@ -413,6 +413,8 @@ async fn a_transaction_needs_rights_on_its_id_its_topics_and_its_groups() {
         assert_eq!(wire.call(5, &offsets("own")).await.topics[0].partitions[0].error_code, topic);
         assert_eq!(wire.call(4, &add_group).await.error_code, group);
     }
+    let producers = owner.call(0, &super::producing::describe_producers()).await;
+    assert_eq!(producers.topics[0].partitions[0].error_code, TOPIC);
     let mut reader = log_in("reader", "write:transaction:tx read:stream:* read:group:*").await;
     assert_eq!(reader.call(5, &offsets("own")).await.topics[0].partitions[0].error_code, GROUP);
 
