@@ -35,7 +35,7 @@ impl Speed {
 
 /// A full backup to a directory and one to S3, an incremental one, and the planted bad cut.
 pub fn briefly(sh: &Shell) -> Result<()> {
-    let flags = ["--backups=3", "--seed=1", "--partitions=8", "--rate=100"];
+    let flags = ["--backups=3", "--seed=1", "--partitions=20", "--raft-groups=8", "--rate=100"];
     run(sh, "dev", "backups", &flags.map(String::from))
 }
 

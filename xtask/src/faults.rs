@@ -24,7 +24,7 @@ impl Args {
 /// the tests made. Runs that go side by side need a `name` each.
 pub fn briefly(sh: &Shell, name: &str, flags: &[&str]) -> Result<()> {
     let out = format!("--out=target/faults/{name}");
-    let usual = ["--once", "--seed=1", "--partitions=6", "--rate=100", &out];
+    let usual = ["--once", "--seed=1", "--raft-groups=6", "--rate=100", &out];
     run(sh, "dev", &Vec::from_iter(usual.iter().chain(flags).map(|it| it.to_string())))
 }
 

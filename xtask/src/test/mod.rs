@@ -42,13 +42,17 @@ const STAGES: &[Stage] = &[
     Stage::new("cluster", 10, &["build"], rust::cluster_tests),
     Stage::new("sdk", 6, &["build", "libraries"], sdk::test),
     Stage::new("faults-1", 2, &["build", "drivers"], |sh| {
-        faults::briefly(sh, "part-1", &["--part=1/3"])
+        faults::briefly(sh, "part-1", &["--part=1/3", "--partitions=15"])
     }),
     Stage::new("faults-2", 2, &["build", "drivers"], |sh| {
-        faults::briefly(sh, "part-2", &["--part=2/3"])
+        faults::briefly(sh, "part-2", &["--part=2/3", "--partitions=15"])
     }),
     Stage::new("faults-3", 2, &["build", "drivers"], |sh| {
-        faults::briefly(sh, "part-3", &["--part=3/3"])
+        faults::briefly(sh, "part-3", &["--part=3/3", "--partitions=15"])
+    }),
+    // An upgraded cluster has one partition to a Raft group.
+    Stage::new("faults-upgraded", 2, &["build", "drivers"], |sh| {
+        faults::briefly(sh, "upgraded", &["--part=2/4", "--partitions=6"])
     }),
     Stage::new("simulator", 10, &["build"], rust::simulator_tests),
     Stage::new("tests", 8, &["build"], rust::other_tests),
@@ -57,7 +61,7 @@ const STAGES: &[Stage] = &[
     Stage::new("monitoring", 4, &["build", "monitors"], monitoring::briefly),
     // The other runs have three nodes, of which none can be drained.
     Stage::new("drain", 2, &["build", "drivers"], |sh| {
-        faults::briefly(sh, "drain", &["--nodes=5", "--only=drain"])
+        faults::briefly(sh, "drain", &["--nodes=5", "--only=drain", "--partitions=15"])
     }),
     Stage::new("tier", 2, &["build", "drivers"], |sh| {
         faults::briefly(

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    CopyDate, Instant, NodeId, NotAttempted, RaftGroupId, Response, Term, Timestamp, UnknownOutcome,
+    CopyDate, Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
+    UnknownOutcome,
 };
 use kore_partition::{
     Attempt, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
@@ -50,6 +51,8 @@ pub(crate) struct Coordinator<C> {
     /// The sequence numbers of the batches that are backing off after a conflict, oldest first.
     backing_off: BTreeMap<Priority, u64>,
     bytes: usize,
+    /// What the batches of each of our own partitions count for. Their reads are left out.
+    shares: BTreeMap<PartitionId, PartitionShare>,
     /// The partitions whose votes have lately been overdue, and when that was last so.
     overdue_partitions: BTreeMap<RaftGroupId, Instant>,
     /// The sessions with hot homes. They last for the whole term, because home relies on their
@@ -57,6 +60,12 @@ pub(crate) struct Coordinator<C> {
     sessions: BTreeMap<RaftGroupId, Session<C>>,
     /// The number of batches that wait or run in those sessions. `bytes` includes them.
     remote: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct PartitionShare {
+    batches: usize,
+    bytes: usize,
 }
 
 /// A batch whose first attempt has not begun.
@@ -86,6 +95,7 @@ impl<C> Coordinator<C> {
             sequences: Unordered::default(),
             backing_off: BTreeMap::new(),
             bytes: 0,
+            shares: BTreeMap::new(),
             overdue_partitions: BTreeMap::new(),
             sessions: BTreeMap::new(),
             remote: 0,
@@ -94,6 +104,20 @@ impl<C> Coordinator<C> {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The part of [`Self::bytes`] that has this partition as its home.
+    pub fn bytes_of(&self, partition: PartitionId) -> usize {
+        self.shares.get(&partition).map_or(0, |share| share.bytes)
+    }
+
+    /// Whether the partition has three times as much of the capacity as is free. It then gets no more, so
+    /// that there is always room for the other partitions of its group.
+    fn is_crowding(&self, partition: PartitionId) -> bool {
+        self.shares.get(&partition).is_some_and(|share| {
+            share.batches > 3 * INFLIGHT_MAX.saturating_sub(self.batches.len())
+                || share.bytes > 3 * BYTES_MAX.saturating_sub(self.bytes)
+        })
     }
 
     /// Batches for hot homes are left out, or a slow home would hold up this partition's own.
@@ -126,7 +150,11 @@ impl<C> Coordinator<C> {
         }
         let Some(submission) = self.join_inflight_copy(submission, cx) else { return };
         let plan = &submission.plan;
-        if self.batches.len() >= INFLIGHT_MAX || self.bytes + plan.bytes > BYTES_MAX {
+        let is_shared = cx.partition.layout().partitions_per_group() > 1;
+        if self.batches.len() >= INFLIGHT_MAX
+            || self.bytes + plan.bytes > BYTES_MAX
+            || is_shared && self.is_crowding(plan.home_partition)
+        {
             return cx.reply(submission.caller, BUSY);
         }
         // Rule 12: half the capacity is reserved for batches that can finish. Otherwise another
@@ -137,6 +165,8 @@ impl<C> Coordinator<C> {
             return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
         }
         self.bytes += plan.bytes;
+        let share = self.shares.entry(plan.home_partition).or_default();
+        (share.batches, share.bytes) = (share.batches + 1, share.bytes + plan.bytes);
         self.start(submission, cx);
     }
 
@@ -498,6 +528,10 @@ impl<C> Coordinator<C> {
             NextStep::Answer(response) => {
                 let batch = self.take(sequence);
                 self.bytes -= batch.plan.bytes + batch.read_bytes;
+                if let Some(share) = self.shares.get_mut(&batch.plan.home_partition) {
+                    (share.batches, share.bytes) =
+                        (share.batches - 1, share.bytes - batch.plan.bytes);
+                }
                 if let Some(id) = &batch.plan.id {
                     self.sequences.remove(&identity(id));
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, RaftGroupId, Term, Timestamp};
+use kore_model::{Instant, NodeId, PartitionId, RaftGroupId, Term, Timestamp};
 use kore_partition::{
     ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Partition, Vote, rare,
 };
@@ -62,6 +62,11 @@ impl<C> TxnLeader<C> {
     /// The size of the batches that it is coordinating.
     pub fn bytes_in_flight(&self) -> usize {
         self.coordinator.bytes()
+    }
+
+    /// The size of those whose home is this partition of its own group.
+    pub fn bytes_in_flight_for(&self, partition: PartitionId) -> usize {
+        self.coordinator.bytes_of(partition)
     }
 
     /// What it has read as a participant, or is about to.

@@ -122,8 +122,10 @@ impl BatchPlan {
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let id_at = id_at.map(|partition| layout.group_of(partition));
         let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
-        let id =
-            batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches).dated(date));
+        let id = batch
+            .id
+            .as_ref()
+            .map(|id| request_id_part(catalog, id, batch, &mut sub_batches).dated(date));
         let keeps_reads = id.is_some() && !batch.reads.is_empty();
         let read_limit = limits::READ_BYTES.min(size + limits::STORED_OUTCOME_BYTES) as u32;
         let header = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };
@@ -185,7 +187,7 @@ impl BatchPlan {
     pub fn cancel(catalog: &Catalog, id: &RequestId) -> Result<Self, Invalid> {
         limits::check_id(id)?;
         let (home_partition, id) =
-            (catalog.partition_of_id(id)?, Some(RequestIdPart::cancellation(id)));
+            (catalog.partition_of_id(id)?, Some(RequestIdPart::cancellation(catalog, id)));
         let home = catalog.layout().group_of(home_partition);
         let (header, mut sub_batches) = (SubBatchHeader { id, read_limit: None }, Vec::new());
         // The ID may be kept for years, so it is refused when memory is short, as a row is.
@@ -254,7 +256,7 @@ impl BatchPlan {
     ) -> Result<Self, Invalid> {
         let (layout, home) = (catalog.layout(), catalog.home(batch).unwrap_or(sent_to));
         let id_at = layout.group_of(catalog.partition_of_id(id)?);
-        let id = request_id_part(id, batch, &mut Vec::new());
+        let id = request_id_part(catalog, id, batch, &mut Vec::new());
         Ok(Self::outcome_or(refusal, id, id_at, layout.group_of(home), home))
     }
 
@@ -547,7 +549,12 @@ pub(crate) fn writable_stream<'a>(
 }
 
 /// Computes the request ID's digest and the batch's fingerprint. Leaves `scratch` empty.
-fn request_id_part(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPart {
+fn request_id_part(
+    catalog: &Catalog,
+    id: &RequestId,
+    batch: &Batch,
+    scratch: &mut Vec<u8>,
+) -> RequestIdPart {
     // The fingerprint leaves out the ID and the home, which do not change what the batch does.
     let body =
         (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.offset_commits);
@@ -567,5 +574,5 @@ fn request_id_part(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> Requ
     // The highest fingerprint is that of a cancellation.
     let fingerprint = xxh3_64(body).min(u64::MAX - 1).to_le_bytes();
     body.clear();
-    RequestIdPart::new(id, fingerprint)
+    RequestIdPart::new(catalog, id, fingerprint)
 }

@@ -38,7 +38,7 @@ impl BatchPlan {
         // Publishing may take several commands, and only the last of them may apply the other parts.
         parts.sort_by_key(|(_, (_, part))| !part.is_event());
         // A node generates each ID for one batch, so no fingerprint is needed to notice a reuse.
-        let id = Some(RequestIdPart::new(&RequestId::Generated(id), [0; _]));
+        let id = Some(RequestIdPart::new(catalog, &RequestId::Generated(id), [0; _]));
         let home_partition = catalog.partition_of_key(&first.routing_key);
         let home = catalog.layout().group_of(home_partition);
         let split = Split {

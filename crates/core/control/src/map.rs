@@ -64,6 +64,9 @@ pub struct ClusterSettings {
     pub id_window: Duration,
     /// How long a node may be silent before its replicas are rebuilt on other nodes.
     pub replace_after: Duration,
+    /// How many Raft groups hold the partitions. With `None`, each partition is one.
+    #[serde(default)]
+    pub raft_groups: Option<u32>,
 }
 
 /// All of a cluster's metadata, at one version.
@@ -137,6 +140,7 @@ impl Default for ClusterSettings {
     fn default() -> Self {
         Self {
             partitions: 512,
+            raft_groups: None,
             replicas: 3,
             nodes: 1,
             id_window: Duration::from_secs(60),
@@ -146,12 +150,20 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
+    /// How many Raft groups a new cluster gets, unless its operator chooses. Fewer make each batch
+    /// cheaper, and more let the cluster grow further. See `journal/raft-groups.md`.
+    pub fn usual_raft_groups(partitions: u32, nodes: u32) -> u32 {
+        nodes.saturating_mul(3).max(48).min(partitions)
+    }
+
     pub fn layout(&self) -> Layout {
-        Layout::new(self.partitions, None)
+        Layout::new(self.partitions, self.raft_groups)
     }
     pub fn check(&self) -> Result<(), Invalid> {
         let problem = if !(1..=limits::PARTITIONS).contains(&self.partitions) {
             "a cluster has 1 to 65,536 partitions"
+        } else if !(1..=self.partitions).contains(&self.layout().group_count()) {
+            "a cluster has at least one Raft group, and no more than it has partitions"
         } else if ![1, 3, 5].contains(&self.replicas) {
             "a partition has 1, 3 or 5 replicas"
         } else if !(Duration::from_secs(1)..=limits::LIFETIME).contains(&self.id_window) {
@@ -186,7 +198,10 @@ impl ClusterMap {
             last_founder: NodeId(members.len() as u32),
             members,
             placements: Vec::new(),
-            catalog: Catalog::new(settings.partitions),
+            catalog: Catalog {
+                raft_groups: settings.raft_groups,
+                ..Catalog::new(settings.partitions)
+            },
             dropping: BTreeMap::new(),
             reservations: Reservations::default(),
             last_name_id: 0,

@@ -2,7 +2,7 @@
 //!
 //! The nodes are arranged in a ring, and each starts one copyset: itself and the next few nodes in
 //! other racks. There are only as many copysets as nodes, so two failures seldom hit the same
-//! partition. A node keeps its position on the ring for life, so a join or a failure changes only
+//! group. A node keeps its position on the ring for life, so a join or a failure changes only
 //! the copysets around it.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use kore_model::NodeId;
 use crate::{ClusterMap, NodeState, Placement};
 
 impl ClusterMap {
-    /// Places all partitions, the first time that enough nodes are active.
+    /// Places all groups, the first time that enough nodes are active.
     pub(crate) fn place_when_ready(&mut self) {
         let needed = self.settings.nodes.max(1) as usize;
         if self.is_formed() || self.ring.len() < needed {
@@ -25,16 +25,16 @@ impl ClusterMap {
         }
         (self.ring, nodes) = (self.interleave(&self.ring), self.interleave(&nodes));
         let copysets = self.copysets(&nodes, nodes.len().min(self.settings.replicas as usize));
-        let (partitions, sets) = (self.settings.partitions as usize, copysets.len());
-        // The last lap of the ring is not a whole one. Where nodes have few partitions, it must be
+        let (groups, sets) = (self.layout().group_count() as usize, copysets.len());
+        // The last lap of the ring is not a whole one. Where nodes have few groups, it must be
         // spread out, or the planner would begin by moving them.
-        let (last_lap, is_large) = (partitions % sets, self.is_large());
-        let set_of = |partition: usize| match partition.checked_sub(partitions - last_lap) {
+        let (last_lap, is_large) = (groups % sets, self.is_large());
+        let set_of = |group: usize| match group.checked_sub(groups - last_lap) {
             Some(nth) if is_large => nth * sets / last_lap,
-            _ => partition % sets,
+            _ => group % sets,
         };
-        let place = |partition| Placement::new(copysets[set_of(partition)].clone());
-        self.placements = (0..partitions).map(place).collect();
+        let place = |group| Placement::new(copysets[set_of(group)].clone());
+        self.placements = (0..groups).map(place).collect();
     }
 
     /// The copyset that each of `nodes` starts. They must be in the ring's order, and number at

@@ -22,9 +22,10 @@ const MEMBER_BYTES: usize = 64;
 const SESSION_MIN: Duration = Duration::from_millis(500);
 const SESSION_MAX: Duration = Duration::from_secs(1800);
 
-/// How many groups one partition has room for.
-pub fn groups_per_partition(partitions: u32) -> u32 {
-    (16_384 / partitions).max(64)
+/// How many consumer groups one Raft group has room for. Its partitions pool their shares.
+pub fn slots_per_raft_group(layout: kore_model::Layout) -> u32 {
+    let each = (16_384 / layout.partition_count()).max(64);
+    (each * layout.partitions_per_group() as u32).min(16_384)
 }
 
 /// Checks that a user may have one more group on a partition. It must leave room for others.

@@ -77,7 +77,7 @@ fn epoch_key() -> Key {
 
 /// The numbers of a partition's group rows. Rows cannot be scanned, so a load reads every slot.
 fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
-    0..limits::groups_per_partition(map.catalog.partitions)
+    0..limits::slots_per_raft_group(map.layout())
 }
 
 impl PartitionCoordinator {

@@ -29,6 +29,9 @@ pub struct Catalog {
     pub streams: BTreeMap<Name, StreamInfo>,
     /// Only the streams that have any.
     pub topic_configs: BTreeMap<StreamId, TopicConfigs>,
+    /// How many Raft groups hold the partitions. A cluster from before they could share one has `None`.
+    #[serde(default)]
+    pub raft_groups: Option<u32>,
 }
 
 /// The settings that Kafka's clients have given a stream, as they wrote them. They are kept so that
@@ -103,11 +106,11 @@ impl Catalog {
 
     pub fn new(partitions: u32) -> Self {
         let (tables, streams, topic_configs) = Default::default();
-        Self { partitions, tables, streams, topic_configs }
+        Self { partitions, tables, streams, topic_configs, raft_groups: None }
     }
 
     pub fn layout(&self) -> Layout {
-        Layout::new(self.partitions, None)
+        Layout::new(self.partitions, self.raft_groups)
     }
 
     pub fn table(&self, name: &Name) -> Result<TableId, Invalid> {

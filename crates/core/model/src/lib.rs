@@ -56,7 +56,7 @@ pub use outcome::{
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use recovery::{NO_EPOCH, RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
 pub use request::{Request, Response};
-pub use request_id::{GeneratedId, RequestId};
+pub use request_id::{GeneratedId, RequestId, place_digest};
 pub use reservations::Reservations;
 pub use routing::unqualify;
 pub use scan::{Scan, ScanDetail, ScanPage, ScanView, ScannedRow};

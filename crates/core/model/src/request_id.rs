@@ -37,6 +37,15 @@ pub struct GeneratedId(pub u128);
 /// This bit is set in the digest of every chosen ID, so that none can equal a generated ID.
 const CHOSEN_BIT: u128 = 1 << 127;
 
+/// Where a generated ID has its partition, and so does a [placed](place_digest) digest.
+const PARTITION_BITS: u128 = 0xffff << 64;
+
+/// Writes a request ID's partition into its digest, so that a restore can move the ID to another Raft
+/// group. A generated ID's digest stays as it is.
+pub fn place_digest(digest: u128, partition: PartitionId) -> u128 {
+    digest & !PARTITION_BITS | u128::from(partition.0) << 64 & PARTITION_BITS
+}
+
 impl GeneratedId {
     pub fn new(created: Timestamp, partition: PartitionId, random: u64) -> Self {
         let partition = u128::from(partition.0 & 0xffff);

@@ -88,6 +88,15 @@ impl Catalog {
         }
     }
 
+    /// Returns the digest under which the cluster remembers the request ID. A cluster with no number of
+    /// Raft groups has digests that do not say their partition.
+    pub fn digest_of(&self, id: &RequestId) -> u128 {
+        match self.raft_groups.and_then(|_| self.partition_of_id(id).ok()) {
+            Some(partition) => crate::place_digest(id.digest(), partition),
+            None => id.digest(),
+        }
+    }
+
     /// Returns the batch's home, which is the partition that decides it. That is the one that the
     /// batch names, or else that of its first event, write, read, offset commit or condition. The
     /// home holds no locks across a round trip, so it is the best place for a hot key.

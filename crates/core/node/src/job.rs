@@ -140,7 +140,7 @@ impl Job {
             }
             Request::Inspect(id) => {
                 limits::check_id_name(id)?;
-                let query = ReadQuery::Outcome(RequestIdPart::cancellation(id));
+                let query = ReadQuery::Outcome(RequestIdPart::cancellation(catalog, id));
                 (catalog.route(request)?, JobBody::Read(query))
             }
             Request::Cancel(id) => {

@@ -20,6 +20,22 @@ use crate::{
 };
 
 impl Partition {
+    /// The partition that brought the batch to this group as its home: that of the first event, or else of
+    /// the first write. It is a guess if the batch named its home.
+    pub fn home_of(&self, sub_batch: &crate::SubBatch) -> kore_model::PartitionId {
+        let mut written = None;
+        for (_, part) in sub_batch.open().parts() {
+            match part {
+                crate::BatchPart::Write(key, _) => _ = written.get_or_insert(key),
+                _ if part.is_event() => {
+                    return part.event_log(self.id).expect("it is an event").partition;
+                }
+                _ => {}
+            }
+        }
+        written
+            .map_or(self.id.first_partition(), |key| self.layout.partition_of_stored_key(key.bytes))
+    }
     pub(crate) fn decide(
         &mut self,
         decide: Decide<&[u8]>,

@@ -121,6 +121,7 @@ impl<'a> BatchPart<'a> {
                 Some(EventLogId { stream, partition: group.first_partition() })
             }
             Self::NextOffsetIn(log, _) | Self::EventIn(log, ..) => Some(log),
+            Self::Publish(rows) => Some(rows.log),
             _ => None,
         }
     }

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CopyDate, RequestId, Timestamp, limits};
+use kore_model::{Catalog, CopyDate, RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::BatchPart;
@@ -85,12 +85,12 @@ impl RequestIdPart {
     /// cancellation gets any batch's stored outcome, and any batch gets a stored cancellation.
     pub(crate) const CANCELLATION: [u8; 8] = [0xff; 8];
 
-    pub fn new(id: &RequestId, fingerprint: [u8; 8]) -> Self {
+    pub fn new(catalog: &Catalog, id: &RequestId, fingerprint: [u8; 8]) -> Self {
         let lifetime = match *id {
             RequestId::Generated(id) => IdLifetime::Generated { created: id.created() },
             RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
         };
-        Self { digest: id.digest().to_be_bytes(), fingerprint, lifetime }
+        Self { digest: catalog.digest_of(id).to_be_bytes(), fingerprint, lifetime }
     }
 
     /// Gives a chosen ID the date of its copy. A generated ID has a date of its own.
@@ -104,8 +104,8 @@ impl RequestIdPart {
     }
 
     /// The ID as a cancellation has it. An inspection uses it too, to match any batch.
-    pub fn cancellation(id: &RequestId) -> Self {
-        Self::new(id, Self::CANCELLATION)
+    pub fn cancellation(catalog: &Catalog, id: &RequestId) -> Self {
+        Self::new(catalog, id, Self::CANCELLATION)
     }
 
     /// Whether the sub-batch only aborts this ID, unless it has an outcome already.

@@ -64,6 +64,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     let index = StatusIndex::new(map, statuses);
     findings.add(index.broken_links());
     findings.add(small_racks(map));
+    findings.add(too_few_raft_groups(map));
     for group in index.waiting_for_room(now) {
         findings.add_for(map, group, [ProblemCause::NoRoomToMove]);
     }
@@ -141,6 +142,14 @@ fn node_causes(map: &ClusterMap, status: &NodeStatus) -> impl Iterator<Item = Pr
         tier_trouble(map, status).map(|why| ProblemCause::Tier { node, why }),
     ];
     causes.into_iter().flatten()
+}
+
+/// It is reported only if a restore could give the cluster more groups.
+fn too_few_raft_groups(map: &ClusterMap) -> Option<ProblemCause> {
+    let nodes = map.nodes().filter(|(_, it)| it.state == NodeState::Active).count() as u32;
+    let raft_groups = map.layout().group_count();
+    (raft_groups < nodes.min(map.settings.partitions))
+        .then_some(ProblemCause::TooFewRaftGroups { raft_groups, nodes })
 }
 
 /// The racks whose nodes hold over a quarter more replicas than those of the largest rack.

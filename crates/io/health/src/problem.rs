@@ -143,6 +143,11 @@ pub enum ProblemCause {
     Moving,
     /// The cluster is set up with too few replicas to survive the loss of a node.
     NoRedundancy,
+    /// The cluster has more nodes than Raft groups, so some nodes lead none.
+    TooFewRaftGroups {
+        raft_groups: u32,
+        nodes: u32,
+    },
     /// A rack has so few nodes that each holds many more replicas than those of other racks.
     SmallRack {
         rack: String,
@@ -175,6 +180,7 @@ impl Problem {
                 | NoRedundancy
                 | NoRoomToMove
                 | SmallRack { .. }
+                | ProblemCause::TooFewRaftGroups { .. }
                 | WrongClock { .. }
                 | Slow { .. }
                 | Unreachable { fate: ReplacementStatus::Replaced, .. }
@@ -272,6 +278,11 @@ impl Display for Problem {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;
                 write!(f, "They are unavailable while a node that holds them is stopped.")
             }
+            ProblemCause::TooFewRaftGroups { raft_groups, nodes } => write!(
+                f,
+                "The cluster has outgrown its Raft groups: {nodes} nodes share {raft_groups}, so some lead none.\n  \
+                 To use them all, restore a backup with more --raft-groups."
+            ),
             ProblemCause::SmallRack { rack, replicas_each, others_each } => {
                 write!(f, "Rack {rack} is small: its nodes hold {replicas_each} replicas each, ")?;
                 write!(f, "and others {others_each}.\n  They will fill up first. Add nodes to it.")

@@ -86,7 +86,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             voters_are_chosen: map.voters_are_chosen,
             control: required(map.control, "the control group's placement")?.try_into()?,
             placements: try_each(map.partitions)?,
-            catalog: catalog(settings.partitions, map.tables, map.streams)?,
+            catalog: catalog(settings, map.tables, map.streams)?,
             dropping: try_each(map.dropping)?.into_iter().collect(),
             reservations: Default::default(),
             last_name_id: map.last_name_id,
@@ -107,11 +107,11 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
 }
 
 fn catalog(
-    all: u32,
+    ClusterSettings { partitions: all, raft_groups, .. }: ClusterSettings,
     tables: Vec<pb::TableInfo>,
     streams: Vec<pb::StreamInfo>,
 ) -> Result<Catalog, Invalid> {
-    let mut catalog = Catalog::new(all);
+    let mut catalog = Catalog { raft_groups, ..Catalog::new(all) };
     catalog.tables.extend(tables.into_iter().map(|table| (table.name.into(), TableId(table.id))));
     for pb::StreamInfo { name, id, first, partitions, retention, revision, configs } in streams {
         if first >= all || !(1..=all).contains(&partitions) {
@@ -199,10 +199,11 @@ impl TryFrom<pb::PendingDrop> for (Collection, Name) {
 
 impl From<ClusterSettings> for pb::ClusterSettings {
     fn from(
-        ClusterSettings { partitions, replicas, nodes, id_window, replace_after }: ClusterSettings,
+        ClusterSettings { partitions, raft_groups, replicas, nodes, id_window, replace_after }: ClusterSettings,
     ) -> Self {
         Self {
             partitions,
+            raft_groups,
             replicas,
             nodes,
             id_window_ms: millis(id_window),
@@ -215,11 +216,17 @@ impl TryFrom<pb::ClusterSettings> for ClusterSettings {
     type Error = Invalid;
 
     fn try_from(settings: pb::ClusterSettings) -> Result<Self, Invalid> {
-        let pb::ClusterSettings { partitions, replicas, nodes, id_window_ms, replace_after_ms } =
-            settings;
+        let pb::ClusterSettings {
+            partitions,
+            raft_groups,
+            replicas,
+            nodes,
+            id_window_ms,
+            replace_after_ms,
+        } = settings;
         let id_window = Duration::from_millis(id_window_ms);
         let replace_after = Duration::from_millis(replace_after_ms);
-        let settings = Self { partitions, replicas, nodes, id_window, replace_after };
+        let settings = Self { partitions, raft_groups, replicas, nodes, id_window, replace_after };
         settings.check().map(|()| settings)
     }
 }

@@ -214,7 +214,8 @@ fn is_join(proposal: &MetadataProposal) -> bool {
 }
 
 fn description() -> ClusterDescription {
-    let settings = ClusterSettings { partitions: 4, ..ClusterSettings::default() };
+    let settings =
+        ClusterSettings { partitions: 10, raft_groups: Some(4), ..ClusterSettings::default() };
     let members = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
     let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members.collect());
     proposals().for_each(|proposal| map.apply(proposal).unwrap());

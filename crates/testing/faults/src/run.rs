@@ -49,6 +49,9 @@ pub struct Args {
     nodes: Option<u8>,
     #[arg(long, default_value_t = 24)]
     partitions: u32,
+    /// [default: by the seed, one for each partition or for every two]
+    #[arg(long)]
+    raft_groups: Option<u32>,
     /// Workloads started each second. Each makes two or three calls
     #[arg(long, default_value_t = 800)]
     rate: u32,
@@ -129,6 +132,9 @@ impl Args {
         let options = Options {
             nodes: self.nodes.map_or([5, 3][seed as usize % 2], usize::from),
             partitions: self.partitions,
+            raft_groups: self
+                .raft_groups
+                .or(Some(self.partitions.div_ceil([2, 1][seed as usize / 2 % 2]))),
             // A sync that takes time is a wider mark for a kill.
             fsync_delay: Some(Duration::from_millis(seed % 3)),
             id_window: Some(ID_WINDOW),

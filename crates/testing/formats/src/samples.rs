@@ -50,6 +50,7 @@ pub fn files() -> kore_storage::Result<Vec<String>> {
         replicas: 1,
         nodes: 1,
         id_window: second,
+        raft_groups: Some(1),
         replace_after: second,
     };
     let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);

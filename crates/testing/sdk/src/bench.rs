@@ -42,6 +42,9 @@ pub struct Args {
     groups: usize,
     #[arg(long, default_value_t = 512)]
     partitions: u32,
+    /// [default: as `kore serve` chooses]
+    #[arg(long)]
+    raft_groups: Option<u32>,
     /// Confine the drivers to these cores, written as for `taskset -c`
     #[arg(long)]
     client_cores: Option<String>,
@@ -70,7 +73,13 @@ struct Testbed {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let (partitions, secure) = (self.partitions, self.secure);
-        let options = Options { partitions, secure, has_kafka: false, ..Options::new(&self.kore) };
+        let options = Options {
+            partitions,
+            raft_groups: self.raft_groups,
+            secure,
+            has_kafka: false,
+            ..Options::new(&self.kore)
+        };
         let cluster = Cluster::start(options)?;
         let files = secure.then(|| (cluster.ca_file(), cluster.root_token_file()));
         let (ca, token) = files.clone().unzip();

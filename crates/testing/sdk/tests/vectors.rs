@@ -129,6 +129,7 @@ fn map() -> pb::ClusterMap {
         replicas: 3,
         nodes: 3,
         id_window_ms: 60_000,
+        raft_groups: None,
         replace_after_ms: 300_000,
     };
     pb::ClusterMap {

@@ -191,7 +191,7 @@ fn run_traced(
 
 fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
-    let mut shape = Shape::draw(&mut rng);
+    let mut shape = Shape::draw(&mut rng).with_layout(&mut SimRng::new(seed.rotate_left(8) ^ 43));
     let mut churn = SimRng::new(!seed);
     if churn.percent(CHURN_PERCENT) {
         shape = shape.with_churn(&mut churn);

@@ -157,6 +157,22 @@ impl Shape {
         Self { backlog_bytes: 1000 + shape.log_cache_bytes, ..shape }
     }
 
+    /// The same Raft groups, with this many partitions between them.
+    pub fn with_partitions(self, partitions: u32) -> Self {
+        let raft_groups = Some(self.settings.layout().group_count());
+        Self { settings: ClusterSettings { partitions, raft_groups, ..self.settings }, ..self }
+    }
+
+    /// Most clusters get several partitions to a group. The rest are as earlier releases founded them.
+    pub(crate) fn with_layout(self, rng: &mut SimRng) -> Self {
+        let groups = self.settings.partitions;
+        if rng.percent(65) {
+            self.with_partitions(rng.within(groups + 1..=3 * groups))
+        } else {
+            self
+        }
+    }
+
     pub(crate) fn with_churn(self, rng: &mut SimRng) -> Self {
         let replace_after = rng.millis(1000..4000);
         Self {

@@ -14,6 +14,9 @@ pub struct NodeFlags {
     /// How many partitions it has
     #[arg(long, default_value_t = 512)]
     partitions: u32,
+    /// How many Raft groups hold them [default: as `kore serve` chooses]
+    #[arg(long)]
+    raft_groups: Option<u32>,
     /// Add this to every sync of the write-ahead log
     #[arg(long, value_parser = humantime::parse_duration)]
     fsync_delay: Option<Duration>,
@@ -44,6 +47,7 @@ impl NodeFlags {
     pub fn local(self, nodes: usize) -> Local {
         let usual = Local::new(nodes, self.partitions);
         Local {
+            raft_groups: self.raft_groups,
             fsync_delay: self.fsync_delay,
             network_delay: self.network_delay,
             shards: self.shards,

@@ -67,6 +67,7 @@ pub enum Place {
 pub struct Local {
     pub nodes: usize,
     pub partitions: u32,
+    pub raft_groups: Option<u32>,
     pub fsync_delay: Option<Duration>,
     pub network_delay: Option<Duration>,
     pub shards: Option<usize>,
@@ -95,6 +96,7 @@ impl Local {
         Self {
             nodes,
             partitions,
+            raft_groups: None,
             fsync_delay: None,
             network_delay: None,
             shards: None,

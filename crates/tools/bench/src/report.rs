@@ -78,6 +78,7 @@ pub struct Setting {
     pub duration_s: f64,
     pub nodes: usize,
     pub partitions: u32,
+    pub raft_groups: u32,
     pub generators: usize,
     pub clients: usize,
     pub groups: usize,
@@ -198,7 +199,9 @@ impl Report {
 
 impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Setting { rate, nodes, partitions, clients, cores, seed, fsync_ms, .. } = self.setting;
+        let Setting {
+            rate, nodes, partitions, raft_groups, clients, cores, seed, fsync_ms, ..
+        } = self.setting;
         let (commits, attempts) = (or_dash(self.updates_per_s), or_dash(self.attempts_per_commit));
         writeln!(f, "updates     {commits}/s of {rate} offered; {} failed", self.failed)?;
         writeln!(f, "attempts    {attempts} per commit; {} elections", or_dash(self.elections))?;
@@ -238,7 +241,8 @@ impl Display for Report {
         self.faults.iter().try_for_each(|fault| fault.fmt(f))?;
         writeln!(
             f,
-            "setting     {nodes} node(s), {partitions} partitions, {clients} clients, seed {seed}"
+            "setting     {nodes} node(s), {partitions} partitions in {raft_groups} Raft groups, \
+             {clients} clients, seed {seed}"
         )?;
         writeln!(f, "machine     {cores} cores, fsync {}", or_dash(fsync_ms))?;
         self.write_verdict(f)

@@ -42,6 +42,9 @@ pub struct Args {
     #[arg(long, value_name = "P", default_value = "16")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::PARTITIONS)))]
     partitions: u32,
+    /// How many Raft groups hold the partitions [default: as `kore serve` chooses]
+    #[arg(long, value_name = "G")]
+    raft_groups: Option<u32>,
     /// Keep the data here. A cluster found here is resumed, with the nodes and partitions that it
     /// had [default: a temporary directory, deleted at the end]
     #[arg(long, value_name = "D")]
@@ -54,6 +57,10 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, output: Output) -> Result<(), Failure> {
+        let (partitions, raft_groups) = (self.partitions, self.raft_groups);
+        let settings =
+            kore_control::ClusterSettings { partitions, raft_groups, ..Default::default() };
+        settings.check().map_err(Failure::usage)?;
         let usual_port = kore_local::reserve_port(KAFKA_PORT);
         let usual_http_port = kore_local::reserve_port(HTTP_PORT);
         let options = Options {
@@ -62,7 +69,8 @@ impl Args {
             first_port: Some(self.port),
             reserves_http: true,
             nodes: self.nodes.get(),
-            partitions: self.partitions,
+            partitions,
+            raft_groups,
             dir: self.dir,
             flags: vec!["--trust-clock".into()],
             ..Options::new(std::env::current_exe()?)

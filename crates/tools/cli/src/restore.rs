@@ -45,6 +45,9 @@ pub struct Args {
     /// How many copies of each partition to keep: 1, 3 or 5 [default: as in the backup]
     #[arg(long)]
     replicas: Option<u32>,
+    /// How many Raft groups hold the partitions [default: as in the backup]
+    #[arg(long, value_name = "N")]
+    raft_groups: Option<u32>,
     /// Any text. Give a new one each time that you restore the same backup to the same addresses, so
     /// that a directory from one restore cannot join the cluster of another
     #[arg(long, value_name = "TEXT", default_value = "")]
@@ -157,6 +160,12 @@ impl Args {
                 return Err(Failure::usage(why));
             }
             nodes.push((address.into(), rack.into()));
+        }
+        let groups = manifest.settings.layout().group_count();
+        if self.raft_groups.is_some_and(|it| it != groups) {
+            let why =
+                format!("the backup has {groups} Raft groups, and a restore cannot change that");
+            return Err(Failure::usage(why));
         }
         let replicas = self.replicas.unwrap_or(manifest.settings.replicas);
         kore_control::ClusterSettings { replicas, ..manifest.settings }

@@ -12,6 +12,8 @@ pub struct Options {
     /// A directory that has a cluster already keeps its own nodes and partitions.
     pub nodes: usize,
     pub partitions: u32,
+    /// By default the nodes choose.
+    pub raft_groups: Option<u32>,
     /// By default a temporary one, deleted with the cluster.
     pub dir: Option<PathBuf>,
     /// Added to every sync of the write-ahead log.
@@ -71,6 +73,7 @@ impl Options {
             binary: binary.into(),
             nodes: 3,
             partitions: 512,
+            raft_groups: None,
             dir: None,
             fsync_delay: None,
             network_delay: None,
@@ -94,6 +97,9 @@ impl Options {
     pub(crate) fn common_flags(&self, is_founded: bool) -> Vec<String> {
         let partitions = (!is_founded).then(|| format!("--partitions={}", self.partitions));
         let mut flags = Vec::from_iter(partitions);
+        flags.extend(
+            self.raft_groups.filter(|_| !is_founded).map(|it| format!("--raft-groups={it}")),
+        );
         flags.extend(self.shards.map(|shards| format!("--shards={shards}")));
         for (name, span) in [
             ("fsync-delay", self.fsync_delay),

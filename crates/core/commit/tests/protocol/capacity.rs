@@ -222,3 +222,27 @@ fn values_that_grow_before_a_prepare_is_applied_are_not_kept_and_the_batch_tries
     assert_eq!(votes, [false, true]);
     assert!(matches!(answer, Some(Response::Final(Ok(_)))));
 }
+
+/// Nothing is ever committed, so every batch stays in flight.
+#[test]
+fn a_flooded_partition_leaves_room_for_the_others_of_its_raft_group() {
+    use kore_commit::{TxnAction, TxnContext, TxnLeader};
+    use kore_model::{Catalog, Instant, PartitionId, Term, Timestamp};
+
+    let catalog = Catalog { raft_groups: Some(1), ..CATALOG.clone() };
+    let partition =
+        &kore_partition::Partition::new(HOME, catalog.layout(), Duration::from_secs(60));
+    let (now, actions) = (Instant::default(), &mut Vec::new());
+    let cx = &mut TxnContext { now, partition, actions };
+    let mut leader = TxnLeader::new(Term(0), cx);
+    let mut is_admitted = |home, number| {
+        let id = RequestId::Generated(GeneratedId::new(Timestamp(0), home, number));
+        let table = catalog.tables.keys().next().unwrap().clone();
+        let batch = Batch { home: Some(home), ..Batch::new() }.put(Key::new(table, "k"), "v");
+        let plan = BatchPlan::new(&catalog, &batch.with_id(id)).unwrap();
+        leader.submit(number, plan, Timestamp(0), now + Duration::from_secs(5), cx);
+        !cx.actions.drain(..).any(|it| matches!(it, TxnAction::Reply { .. }))
+    };
+    assert!((0..10_000).filter(|&it| is_admitted(PartitionId(0), it)).count() < 10_000);
+    assert!((0..100).all(|it| is_admitted(PartitionId(1), it)));
+}

@@ -1,40 +1,64 @@
 //! Detects that a partition is home to so many batches that other leaders should coordinate them.
 //! See `journal/hot-home.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::Instant;
+use kore_model::{Instant, PartitionId};
 
 /// The period over which batches are counted. It is short because clients send every batch here
 /// until they are told that the partition is hot.
 const WINDOW: Duration = Duration::from_millis(100);
 const ANNOUNCE_PERIOD: Duration = Duration::from_secs(1);
 
-/// Measures the rate at which a leader decides batches that involve other partitions.
+/// Measures the rate at which a leader decides each partition's batches that involve other Raft groups.
+/// A group with many partitions may be busy though none of them is hot, and then needs no help.
 #[derive(Debug, Default)]
 pub(super) struct HotPartitionDetector {
-    batches: u32,
+    partitions: BTreeMap<PartitionId, Heat>,
     window_began: Instant,
+}
+
+#[derive(Debug, Default)]
+struct Heat {
+    batches: u32,
     next_announcement: Instant,
 }
 
 impl HotPartitionDetector {
-    pub fn count(&mut self) {
-        self.batches += 1;
+    pub fn count(&mut self, home: PartitionId) {
+        self.partitions.entry(home).or_default().batches += 1;
     }
 
-    /// Whether to tell clients now that the partition is hot.
-    pub fn is_due(&mut self, now: Instant, hot_per_second: u32) -> bool {
-        let span = now - self.window_began;
+    /// The partitions of which to tell clients now that they are hot.
+    pub fn take_due(&mut self, now: Instant, hot_per_second: u32) -> Vec<PartitionId> {
+        let (span, mut due) = (now - self.window_began, Vec::new());
         if span < WINDOW {
-            return false;
+            return due;
         }
-        let is_hot = f64::from(self.batches) >= f64::from(hot_per_second) * span.as_secs_f64();
-        (self.batches, self.window_began) = (0, now);
-        let is_due = is_hot && now >= self.next_announcement;
-        if is_due {
-            self.next_announcement = now + ANNOUNCE_PERIOD;
+        self.window_began = now;
+        for (&partition, heat) in &mut self.partitions {
+            let batches = f64::from(std::mem::take(&mut heat.batches));
+            if batches >= f64::from(hot_per_second) * span.as_secs_f64()
+                && now >= heat.next_announcement
+            {
+                heat.next_announcement = now + ANNOUNCE_PERIOD;
+                due.push(partition);
+            }
         }
-        is_due
+        due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_group_announces_only_its_hot_partitions() {
+        let mut detector = HotPartitionDetector::default();
+        (0..900).for_each(|it| detector.count(PartitionId(it % 10)));
+        (0..20).for_each(|_| detector.count(PartitionId(7)));
+        assert_eq!(detector.take_due(Instant::default() + WINDOW, 1000), [PartitionId(7)]);
     }
 }

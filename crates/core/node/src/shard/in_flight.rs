@@ -1,8 +1,9 @@
 //! Bounds the bytes of the batches that all of a shard's leaders are coordinating.
 //!
-//! Each partition has a bound of its own, but a node may lead hundreds. Once the shard's budget is
-//! used up, each partition is limited to an equal share of it. So a partition whose batches are
-//! stuck cannot block the others, and the total stays within twice the budget.
+//! Each Raft group has a bound of its own, but a node may lead hundreds. Once the shard's budget is
+//! used up, each group is limited to an equal share of it, and each partition is still sure of its part
+//! of that share. So a partition whose batches are stuck cannot block the others, and the total stays
+//! within twice the budget, or three times if partitions share groups.
 //!
 //! Stuck batches must not block their own home's other batches either (rule 12). One that needs an
 //! overdue partition is admitted only to the first half of the budget, and once the budget is used
@@ -36,7 +37,15 @@ impl InFlightBudget {
         let has_room = if replica.would_be_stuck(plan) {
             self.is_below(budget / 2, replicas)
         } else {
-            self.is_below(budget, replicas) || held + bytes <= budget / self.leaders.max(1)
+            self.is_below(budget, replicas) || {
+                let (share, state) = (budget / self.leaders.max(1), &replica.applier.partition);
+                let partitions = state.layout().partitions_per_group();
+                let own = replica.bytes_in_flight_for(plan.home_partition());
+                held + bytes <= share
+                    || partitions > 1
+                        && plan.home() == state.id()
+                        && own + bytes <= share / partitions
+            }
         };
         if has_room {
             self.estimate += bytes;

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, Invalid, NodeId, NotAttempted, RaftGroupId, Response, Term};
+use kore_model::{
+    Instant, Invalid, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
+};
 use kore_partition::{
     ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
 };
@@ -156,6 +158,10 @@ impl LeaderState {
         self.txn_leader.bytes_in_flight()
     }
 
+    pub fn bytes_in_flight_for(&self, partition: PartitionId) -> usize {
+        self.txn_leader.bytes_in_flight_for(partition)
+    }
+
     pub fn has_keys_in_doubt(&self, partition: &Partition, cx: &Context) -> bool {
         self.time.now(cx).is_some_and(|now| partition.has_late_rows_due(now.earliest))
     }
@@ -255,9 +261,8 @@ impl LeaderState {
             self.reads.refuse_doubtful(partition, self.time.read_time(partition, cx), cx);
         }
         self.reads.refuse(now, &NotAttempted::unavailable(partition.id()), cx);
-        if self.hot_detector.is_due(now, cx.state.config.hot_batches_per_second) {
-            cx.effects.push(Effect::Hot(partition.id().first_partition()));
-        }
+        let hot = self.hot_detector.take_due(now, cx.state.config.hot_batches_per_second);
+        cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
             let is_due = self.time.now(cx).is_some_and(|now| partition.has_expired(now.earliest));
             let expire = is_due.then_some(PartitionCommand::Sweep);
@@ -341,7 +346,7 @@ impl LeaderState {
             if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action
                 && !decide.participants.is_empty()
             {
-                self.hot_detector.count();
+                self.hot_detector.count(partition.home_of(&decide.sub_batch));
             }
             match action {
                 TxnAction::Propose(command) => {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads};
 use kore_model::{
-    EventsChange, Instant, LogIndex, NodeId, NotAttempted, RaftGroupId, Term, TierCommand,
+    EventsChange, Instant, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Term,
+    TierCommand,
 };
 use kore_partition::{ApplyOutput, Partition, PartitionCommand, TimeBounds};
 
@@ -160,6 +161,11 @@ impl PartitionReplica {
     /// The bytes of the batches that this replica coordinates, or `None` unless it leads.
     pub fn bytes_in_flight(&self) -> Option<usize> {
         self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
+    }
+
+    /// The bytes of those whose home is this partition of our group.
+    pub fn bytes_in_flight_for(&self, partition: PartitionId) -> usize {
+        self.leader_state.as_ref().map_or(0, |it| it.bytes_in_flight_for(partition))
     }
 
     /// What this replica has read as a participant, if it leads.

@@ -133,7 +133,10 @@ impl ReadQueue {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             for read in reads {
                 match read.query {
-                    ReadQuery::Scan(..) if self.scans.len() == SCANS_MAX => {
+                    ReadQuery::Scan(..)
+                        if self.scans.len()
+                            >= SCANS_MAX * partition.layout().partitions_per_group() =>
+                    {
                         cx.refuse(read.caller, BUSY)
                     }
                     ReadQuery::Scan(..) => self.scans.push(PendingScan::new(read, partition, time)),

@@ -30,7 +30,7 @@ use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 const PAGE_STEPS: usize = 16;
 /// A table's ordered index is freed once it has not been scanned for this long.
 const INDEX_LIFETIME: Duration = Duration::from_secs(10);
-/// The most scans that may wait. Each costs far more than a get, even while it waits.
+/// The most scans that may wait, for each partition. Each costs far more than a get, even while it waits.
 pub(super) const SCANS_MAX: usize = 32;
 /// A page that has met an expired row is read again after a quarter of its wait so far, or after this.
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);

@@ -185,6 +185,10 @@ pub struct ServeArgs {
     /// How many partitions the cluster has, for ever [default: 512]
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub partitions: Option<u32>,
+    /// How many Raft groups hold them. Fewer are faster, but the cluster needs one for each node that
+    /// is to lead [default: 48, or 3 for each node if that is more, and at most one for each partition]
+    #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
+    pub raft_groups: Option<u32>,
     /// Copies of each partition: 1, 3 or 5 [default: 3]
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub replicas: Option<u32>,
@@ -269,14 +273,20 @@ impl ServeArgs {
         let defaults = ClusterSettings::default();
         let given = GivenSettings {
             partitions: self.partitions.or(file.partitions),
+            raft_groups: self.raft_groups.or(file.raft_groups),
             replicas: self.replicas.or(file.replicas),
             id_window: self.id_window.or(file.id_window),
             replace_after: self.replace_after.or(file.replace_after),
         };
+        let partitions = given.partitions.unwrap_or(defaults.partitions);
+        let nodes = self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1);
         let settings = ClusterSettings {
-            partitions: given.partitions.unwrap_or(defaults.partitions),
+            partitions,
+            raft_groups: given
+                .raft_groups
+                .or(Some(ClusterSettings::usual_raft_groups(partitions, nodes))),
             replicas: given.replicas.unwrap_or(defaults.replicas),
-            nodes: self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1),
+            nodes,
             id_window: given.id_window.unwrap_or(defaults.id_window),
             replace_after: given.replace_after.unwrap_or(defaults.replace_after),
         };
@@ -452,8 +462,13 @@ mod tests {
         let flags = ServeArgs { partitions: Some(8), ..ServeArgs::default() };
         let file = "partitions = 64\nid-window = '2m'\nseeds = ['a:1', 'b:1']";
         let id_window = Duration::from_secs(120);
-        let expected =
-            ClusterSettings { partitions: 8, nodes: 2, id_window, ..ClusterSettings::default() };
+        let expected = ClusterSettings {
+            partitions: 8,
+            raft_groups: Some(8),
+            nodes: 2,
+            id_window,
+            ..ClusterSettings::default()
+        };
         assert_eq!(resolve(flags, file).unwrap().settings, expected);
     }
 

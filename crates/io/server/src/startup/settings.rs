@@ -12,6 +12,7 @@ use crate::Error;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct GivenSettings {
     pub partitions: Option<u32>,
+    pub raft_groups: Option<u32>,
     pub replicas: Option<u32>,
     pub id_window: Option<Duration>,
     pub replace_after: Option<Duration>,
@@ -21,6 +22,7 @@ impl GivenSettings {
     /// Fails if any differs from the cluster's.
     pub fn check(self, cluster: ClusterSettings) -> Result<(), Error> {
         same("partitions", self.partitions, cluster.partitions, |it| it.to_string())?;
+        same("raft-groups", self.raft_groups, cluster.layout().group_count(), |it| it.to_string())?;
         same("replicas", self.replicas, cluster.replicas, |it| it.to_string())?;
         let time = |it| format_duration(it).to_string();
         same("id-window", self.id_window, cluster.id_window, time)?;

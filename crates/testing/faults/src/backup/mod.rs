@@ -38,6 +38,9 @@ pub struct Args {
     nodes: usize,
     #[arg(long, default_value_t = 64)]
     partitions: u32,
+    /// [default: as `kore serve` chooses]
+    #[arg(long)]
+    raft_groups: Option<u32>,
     /// Updates a second of the main job
     #[arg(long, default_value_t = 5000)]
     rate: u32,
@@ -140,7 +143,14 @@ impl Args {
 
     fn options(&self, kore: &Kore, dir: &str, nodes: usize) -> Options {
         let (partitions, dir) = (self.partitions, Some(self.out.join(dir)));
-        Options { nodes, partitions, dir, shards: Some(2), ..Options::new(&kore.program) }
+        Options {
+            nodes,
+            partitions,
+            raft_groups: self.raft_groups,
+            dir,
+            shards: Some(2),
+            ..Options::new(&kore.program)
+        }
     }
 
     /// Runs `kore bench orders` again and again until it is over. Returns the number of updates.

@@ -187,9 +187,8 @@ impl Lab {
 /// The nodes that hold each partition.
 pub fn placement(map: &ClusterMap, cluster: &Cluster) -> Vec<Vec<usize>> {
     let node_of = |member| cluster.node_at(&map.members[member].address);
-    map.placements
-        .iter()
-        .map(|placed| placed.replicas.iter().filter_map(node_of).collect())
+    map.partitions()
+        .map(|(_, placed)| placed.replicas.iter().filter_map(node_of).collect())
         .collect()
 }
 

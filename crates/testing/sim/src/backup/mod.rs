@@ -45,7 +45,9 @@ struct Backups {
 
 pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
-    let mut shape = Shape::draw(&mut rng).with_clocks(&mut SimRng::new(!seed));
+    let mut shape = Shape::draw(&mut rng)
+        .with_layout(&mut SimRng::new(seed.rotate_left(8) ^ 43))
+        .with_clocks(&mut SimRng::new(!seed));
     if rng.percent(25) {
         shape = shape.with_churn(&mut rng);
     }

@@ -123,7 +123,10 @@ impl History {
         Self {
             operations: Vec::new(),
             stream_partitions: BTreeMap::new(),
-            catalog: Catalog::new(shape.settings.partitions),
+            catalog: Catalog {
+                raft_groups: shape.settings.raft_groups,
+                ..Catalog::new(shape.settings.partitions)
+            },
             dropped_at: BTreeMap::new(),
             shape: *shape,
             groups: GroupHistory::default(),

@@ -104,6 +104,7 @@ impl Run<'_> {
             duration_s: plan.duration.as_secs_f64(),
             nodes: map.nodes().count(),
             partitions: map.catalog.partitions,
+            raft_groups: map.layout().group_count(),
             generators: team.share.of,
             clients: plan.clients,
             groups: plan.groups,

@@ -85,6 +85,7 @@ impl Testbed {
             own_flags,
             nodes,
             partitions,
+            raft_groups: local.raft_groups,
             fsync_delay,
             network_delay,
             shards,

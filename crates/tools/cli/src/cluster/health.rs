@@ -76,6 +76,7 @@ pub struct Health {
     /// The same as `healthy`, unless the cluster is set up with fewer than three replicas.
     can_stop_any_node: bool,
     partitions: u32,
+    raft_groups: u32,
     control_leader: Option<NodeId>,
     nodes: Vec<Node>,
     problems: Vec<Problem>,
@@ -143,6 +144,7 @@ impl Health {
             healthy: health.is_healthy(),
             can_stop_any_node: health.can_stop_any_node(),
             partitions: status.map.settings.partitions,
+            raft_groups: status.map.layout().group_count(),
             control_leader: leaders.get(&GroupId::Control).copied(),
             nodes: status.members.iter().map(node).collect(),
             problems: health.problems,
@@ -278,6 +280,9 @@ impl fmt::Display for Health {
         let nodes = count(self.nodes.len(), "node");
         let partitions = count(self.partitions as usize, "partition");
         write!(f, "Cluster {} is {verdict}: {nodes}, {partitions}", self.cluster)?;
+        if self.raft_groups < self.partitions {
+            write!(f, " in {}", count(self.raft_groups as usize, "Raft group"))?;
+        }
         if let Some(node) = self.control_leader {
             write!(f, ", control group led by node {node}")?;
         }

@@ -47,6 +47,7 @@ mod membership;
 mod memory;
 mod outages;
 mod outcomes;
+mod raft_groups;
 mod random;
 mod reboots;
 mod recovery;

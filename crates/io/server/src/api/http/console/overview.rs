@@ -62,6 +62,8 @@ struct NodeRow {
 
 #[derive(Clone, Serialize)]
 struct PartitionTile {
+    /// All the partitions of the Raft group that the tile shows.
+    partitions: Vec<kore_model::PartitionId>,
     state: &'static str,
     leader: Option<NodeId>,
     replicas: Vec<NodeId>,
@@ -256,6 +258,7 @@ impl<'a> SampleIndex<'a> {
                     Some(_) => "good",
                 },
                 leader: leader.copied(),
+                partitions: self.map.partitions_of(id.into()).collect(),
                 replicas: placement.replicas.to_vec(),
                 requests: self.rates.requests.get(&id).copied().unwrap_or(0.0) as f32,
                 keys: self.freshest.get(&id).map_or(0, |replica| replica.keys),

@@ -19,10 +19,12 @@ export function render(overview) {
 }
 
 function health({ cluster, served_by, healthy, problems, nodes, partitions }) {
-  const down = partitions.filter((it) => it.state === 'down').length;
+  const total = (tiles) => tiles.reduce((sum, it) => sum + it.partitions.length, 0);
+  const all = total(partitions);
+  const down = total(partitions.filter((it) => it.state === 'down'));
   const state = healthy ? 'good' : down > 0 ? 'down' : 'degraded';
   const label = { good: 'Healthy', degraded: 'Degraded', down: 'Unavailable' }[state];
-  const partly = down > 0 && down < partitions.length ? ` in ${count(down, 'partition')}` : '';
+  const partly = down > 0 && down < all ? ` in ${count(down, 'partition')}` : '';
   const answering = nodes.filter((node) => node.state !== 'unreachable').length;
   byId('health').className = `card wide ${state}`;
   document.title = healthy ? 'Kore' : `${label} · Kore`;
@@ -31,7 +33,7 @@ function health({ cluster, served_by, healthy, problems, nodes, partitions }) {
   show(
     'summary',
     `${whole(answering)} of ${count(nodes.length, 'node')} answering · `,
-    `${whole(partitions.length - down)} of ${count(partitions.length, 'partition')} with a leader · `,
+    `${whole(all - down)} of ${count(all, 'partition')} with a leader · `,
     count(partitions.reduce((sum, it) => sum + it.keys, 0), 'key'),
   );
   const line = ({ text, is_fault }) => {
@@ -118,9 +120,11 @@ function heatMap({ partitions }) {
   const nth = pointedPartition ?? partitions.findIndex((it) => it[field] === top);
   if (!partitions[nth]) return show('heat-detail');
   const { leader, replicas, requests, keys, bytes: size, state } = partitions[nth];
+  const held = partitions[nth].partitions;
+  const name = held.length > 1 ? `s ${held.slice(0, 3).join(', ')}${held.length > 3 ? ', …' : ''} (Raft group ${nth})` : ` ${nth}`;
   show(
     'heat-detail',
-    `${pointedPartition === null ? 'Highest: partition' : 'Partition'} ${nth}, on node${replicas.length > 1 ? 's' : ''} ${replicas.join(', ')}, `,
+    `${pointedPartition === null ? 'Highest: partition' : 'Partition'}${name}, on node${replicas.length > 1 ? 's' : ''} ${replicas.join(', ')}, `,
     leader === null ? 'has no leader. ' : `is led by node ${leader}. `,
     `${rate(requests)} requests/s, ${count(keys, 'key')}, ${bytes(size)}.${PARTITION_STATES[state]}`,
   );
