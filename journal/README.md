@@ -35,6 +35,7 @@ Read these five first:
 
 | entry | question | decision | status |
 |---|---|---|---|
+| [raft-groups](raft-groups.md) | How do 512 partitions stop costing 512 logs? | They share 48 Raft groups, each with one state machine. | Stands. |
 | [consensus-library](consensus-library.md) | Which Raft library? | TiKV's `raft` 0.7, because it does no IO and a group costs little. | Stands. |
 | [usual-journey](usual-journey.md) | How can an entry cost less than it does in the library? | An append of the next entry, and its acknowledgement, take a compact fast path. All else goes through the library. | Stands. |
 | [failover](failover.md) | How can a failover pause writes for only a moment? | A failure detector for each node triggers elections at once, and nodes tell clients of new leaders unasked. | Stands. The detector's timeout is now 200 ms. |
