@@ -30,6 +30,7 @@ pub fn rust(sh: &Shell) -> Result<()> {
 pub fn other_languages(sh: &Shell) -> Result<()> {
     go(sh)?;
     sdk::python::lint(sh, &tracked(sh, &["*.py"])?)?;
+    sdk::typescript::lint(sh)?;
     javascript(sh)?;
     shell(sh)?;
     let c = tracked(sh, &["*.c"])?;

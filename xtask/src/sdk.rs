@@ -9,6 +9,7 @@ use xshell::{Shell, cmd};
 use crate::tools;
 
 pub mod python;
+pub mod typescript;
 
 /// Builds a library and installs what it needs. Returns the command that starts its driver.
 type Build = fn(&Shell) -> Result<Vec<String>>;
@@ -22,6 +23,7 @@ const LIBRARIES: &[(&str, Build, Test)] = &[
     ("python", python::build, python::test),
     ("python-sync", python::build_blocking, |_| Ok(())),
     ("java", build_java, test_java),
+    ("typescript", typescript::build, typescript::test),
 ];
 
 /// Test the client libraries, and run the conformance suite on all of them at once

@@ -1,0 +1,28 @@
+# The TypeScript client
+
+**The library speaks the framed transport itself, and follows the asyncio client module for module. Every 64-bit number
+is a `bigint`. Its messages are generated by each build, with ts-proto.**
+
+## The problem
+
+A Node service had only HTTP, which has no groups or offset commits, and so no exactly-once consumer.
+
+## Choices
+
+- **A port, and no binding to the Rust client.** A native addon needs a build for each platform, and Kore publishes none.
+  The asyncio client already has the shape of one event loop. No binding was built or timed.
+- **Generated messages are not stored.** Go's and Python's can go stale. The compiler comes from npm, so a build needs
+  nothing more.
+- **Nothing is rounded or coerced.** A `number` past 2⁵³, a fraction, or half of a surrogate pair throws where it is
+  passed. A batch copies its bytes, because Node programs reuse buffers.
+- **A promise cannot be cancelled,** so polls and commits take an `AbortSignal`. A commit that is aborted after it was sent is
+  an unknown outcome with its ID. A consumer refuses a call that overlaps another, which catches a forgotten `await`.
+- **A handler must return a batch.** Python takes `None` for no effects. In JavaScript, an arrow function with braces and
+  no `return` is a common slip, and it would commit offsets without their effects. It stops the processor instead.
+- **A crash is an uncaught exception.** The library watches `uncaughtExceptionMonitor`, so that an event is not blamed
+  while an error reporter keeps a dying process alive.
+
+## What failed
+
+The first run of the conformance suite found a pause of 6,037 ms, in the client with one call at a time. Sending a call did not wake
+the monitor, which alone times calls out. Every unit test had passed, and so had the busy client, whose monitor never sleeps.

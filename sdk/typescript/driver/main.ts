@@ -1,0 +1,130 @@
+/** The conformance suite's driver. */
+
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Batch, Client, type Consumer, type Handler, Key, type Tail, TemporaryFailure } from "kore-client";
+import { stringify } from "lossless-json";
+import {
+  batchFrom,
+  errorJson,
+  idFrom,
+  type Json,
+  keyFrom,
+  parseJson,
+  receiptJson,
+  recordJson,
+  rowJson,
+} from "./contract.js";
+import { Job } from "./orders.js";
+
+const readers = new Map<string, Tail | Consumer>();
+
+async function handle(client: Client, it: Json): Promise<Json> {
+  const reader = readers.get(it.reader) as Tail | Consumer;
+  const consumer = reader as Consumer;
+  switch (it.op) {
+    case "get":
+      return { row: rowJson(await client.get(keyFrom(it.key))) };
+    case "end_offset":
+      return { offset: await client.endOffset(it.stream, it.partition) };
+    case "generate_id":
+      return { id: client.generateId(batchFrom(it.batch)).toString() };
+    case "commit":
+      return receiptJson(
+        await (consumer ?? client).commit(batchFrom(it.batch), { id: it.batch.id && idFrom(it.batch.id) }),
+      );
+    case "tail":
+      readers.set(it.reader, await client.tail(it.stream));
+      return;
+    case "join":
+      readers.set(it.reader, await client.join({ ...memberFrom(it), start: it.from_end ? "end" : "oldest" }));
+      return;
+    case "poll":
+      return { records: (await reader.poll({ timeoutMs: it.wait_ms })).map(recordJson) };
+    case "abandon_commit":
+      return consumer.commit(batchFrom(it.batch), { signal: AbortSignal.abort() }).catch(() => {});
+    case "process":
+      return runProcessor(client, it);
+    case "commit_offsets":
+      return consumer.commitOffsets();
+    case "close":
+      readers.delete(it.reader);
+      return "leave" in reader ? reader.leave() : reader.close();
+    case "inspect":
+      return receiptJson(await client.inspect(idFrom(it.id)));
+    case "cancel":
+      return receiptJson(
+        await client.cancel(idFrom(it.id), {
+          firstSent: it.first_sent_ms === undefined ? undefined : new Date(it.first_sent_ms),
+        }),
+      );
+    case "scan": {
+      const rows = [];
+      for await (const { key, row } of client.scan(it.table, { prefix: it.prefix }))
+        rows.push({ key: key.name.toString(), value: row.value.toString() });
+      return { rows };
+    }
+    case "orders":
+      return new Job(client, it).run();
+    default:
+      throw new Error(`no op ${it.op}`);
+  }
+}
+
+function memberFrom({ group, stream, session_timeout_ms: sessionTimeoutMs }: Json) {
+  return { group, stream, sessionTimeoutMs };
+}
+
+function runProcessor(client: Client, it: Json): Promise<void> {
+  const stop = new AbortController();
+  const count = (name: string) => client.commit(new Batch().add(new Key(it.table, name), 1));
+  const handler: Handler = async (records, signal) => {
+    if (it.stops) stop.abort();
+    signal.throwIfAborted();
+    if (it.has_outage) {
+      await count("outage");
+      throw new TemporaryFailure();
+    }
+    const batch = new Batch();
+    for (const value of records.map((record) => String(record.value))) {
+      // What ends a Node program is an exception in a callback, where no promise can catch it.
+      if (value === "crash")
+        await new Promise(() =>
+          setImmediate(() => {
+            throw new Error("a crash");
+          }),
+        );
+      if (value === "slow" || value === "hang") {
+        await count("calls").catch(() => {});
+        await sleep(value === "hang" ? 3_600_000 : 2000);
+      }
+      batch.add(new Key(it.table, value), 1);
+    }
+    return batch;
+  };
+  const options = { ...memberFrom(it), instance: "only", deadLetters: it.dead_letters, attempts: it.attempts };
+  return new Promise((resolve, reject) => {
+    if (it.survives) process.once("uncaughtException", () => resolve());
+    client.process({ ...options, signal: stop.signal }, handler).then(resolve, reject);
+  });
+}
+
+async function respond(tag: number, result: Promise<Json>): Promise<void> {
+  const response = await result.then(
+    (ok = {}) => ({ tag, ok }),
+    (error) => ({ tag, error: errorJson(error) }),
+  );
+  process.stdout.write(`${stringify(response)}\n`);
+}
+
+const connecting = Client.connect({ onWarning: (message, cause) => console.warn(`${message}: ${cause}`) });
+await respond(
+  0,
+  connecting.then(() => {}),
+);
+const client = await connecting.catch(() => process.exit());
+for await (const line of createInterface(process.stdin)) {
+  const request = parseJson(line);
+  void respond(request.tag, handle(client, request));
+}
+process.exit();

@@ -1,0 +1,303 @@
+/**
+ * Runs a request across all its copies.
+ *
+ * - A call has one copy in flight, and every copy has the same bytes but for its options.
+ * - Once any copy may have run, only a final response settles it. Any other ending is unknown.
+ */
+
+import { randomBytes } from "node:crypto";
+import { type ClusterMap, CONTROL } from "./cluster-map.js";
+import { caseOf, encodeCall, FRAME_BYTES_MAX, refusalOf, unknownReason } from "./codec.js";
+import {
+  expected,
+  hasReason,
+  isOutage,
+  type KoreError,
+  NotAttemptedError,
+  UnknownOutcomeError,
+  type UnknownReason,
+  unavailable,
+} from "./errors.js";
+import * as pb from "./messages.js";
+import type { Pipeline } from "./pipeline.js";
+import type { Router } from "./router.js";
+import { ChosenId, type RequestId } from "./values.js";
+import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
+
+/** How many retries after a leader change have no backoff. A batch can meet its home's and another partition's. */
+const IMMEDIATE_RETRIES = 2;
+/** How late a copy may arrive. It is TCP's maximum segment lifetime. */
+const COPY_DELAY = 120_000;
+const DATE_REFUSED = "the copy's date was refused";
+
+type Route = (map: ClusterMap) => number;
+/** Why a copy's outcome is unknown, or why it was not attempted. */
+type Failure = UnknownReason | NotAttemptedError;
+
+export interface CallOptions {
+  id?: RequestId;
+  /** How long the node may delay the response on purpose. */
+  holdMs?: number;
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+/**
+ * The date for a later copy of a call, whose first copy that may have run had the date `first`.
+ *
+ * It trails `now`, so that the copy is not too old. But it stops where the copy could outlive the ID. It is odd if it
+ * has moved on from `first`, and even otherwise.
+ */
+export function laterDateMs(first: number, now: number, keepMs: number): number {
+  const even = first - (first % 2);
+  const date = Math.min(now - COPY_DELAY / 2, even + Math.max(Math.floor(keepMs) - COPY_DELAY, 0));
+  return date > even ? date - 1 + (date % 2) : even;
+}
+
+export class Caller {
+  readonly budget = new RetryBudget();
+  #random = Buffer.alloc(0);
+
+  constructor(readonly router: Router) {}
+
+  random64(): bigint {
+    this.#random = this.#random.length > 8 ? this.#random.subarray(8) : randomBytes(4096);
+    return this.#random.readBigUInt64BE();
+  }
+
+  /** Returns a response that is neither `not_attempted` nor `unknown`. */
+  call(request: Partial<pb.Call>, route: Route, options: CallOptions = {}): Promise<pb.CallResponse> {
+    this.budget.earn();
+    return new Call(this, request, route, options).run();
+  }
+
+  /** Returns the version of the map that has the change. */
+  async alterCluster(change: pb.DeepPartial<pb.AlterClusterRequest>, timeoutMs?: number): Promise<bigint> {
+    const alterCluster = pb.AlterClusterRequest.create({ ...change, changeId: this.random64() | 1n });
+    return expected((await this.call({ alterCluster }, () => CONTROL, { timeoutMs })).mapVersion);
+  }
+
+  /** Returns a map that has every change that was made before the call. */
+  async latestMap(timeoutMs = this.router.config.timeoutMs): Promise<ClusterMap> {
+    const deadline = monotonic() + timeoutMs;
+    const version = await this.alterCluster({ barrier: {} }, timeoutMs);
+    await this.router.refreshUntil(() => this.router.map.version >= version, deadline);
+    return this.router.map;
+  }
+}
+
+class Call {
+  readonly #router: Router;
+  readonly #began = monotonic();
+  /** A later retry would probably be cut short, and turn "not attempted" into "unknown". */
+  readonly #retryCutoff: number;
+  #deadline: number;
+  #body: Uint8Array;
+  /** The date of the first copy that may have run, or else of the last. */
+  #dateMs = 0;
+  #copies = 0;
+  /** This exempts the call from the retry budget, because such a backlog is finite. */
+  #hasLostLeader = false;
+  /** Set once any copy may have run. */
+  #unknown: UnknownReason | undefined;
+  #lastRefusal: NotAttemptedError | undefined;
+
+  constructor(
+    private readonly caller: Caller,
+    private readonly request: Partial<pb.Call>,
+    private readonly route: Route,
+    private readonly options: CallOptions,
+  ) {
+    const limit = (options.timeoutMs ?? caller.router.config.timeoutMs) + (options.holdMs ?? 0);
+    this.#router = caller.router;
+    this.#deadline = this.#began + limit;
+    this.#retryCutoff = this.#deadline - limit / 8;
+    this.#body = encodeCall(request);
+  }
+
+  async run(): Promise<pb.CallResponse> {
+    const { id, signal } = this.options;
+    try {
+      return await this.#sendCopies();
+    } catch (error) {
+      // The caller of a read or a group request needs to know why it was invalid or aborted, and nothing else.
+      const changesData = id || this.request.alterCluster;
+      if (!changesData) signal?.throwIfAborted();
+      if (!this.#unknown || error instanceof UnknownOutcomeError || !(changesData || isOutage(error))) throw error;
+      const ending = error instanceof NotAttemptedError ? `a retry ended as ${error.reason}` : String(error);
+      throw new UnknownOutcomeError(this.#unknown, ending, id);
+    }
+  }
+
+  async #sendCopies(): Promise<pb.CallResponse> {
+    const [router, { signal }] = [this.#router, this.options];
+    // The node would close the connection, which other calls share. The margin is for the options.
+    if (this.#body.length > FRAME_BYTES_MAX - 64)
+      throw new NotAttemptedError("too_large", `the request has ${this.#body.length} bytes`);
+    for (;;) {
+      signal?.throwIfAborted();
+      router.checkOpen();
+      const now = monotonic();
+      if (now >= this.#deadline) throw this.#giveUp();
+      let group: number;
+      try {
+        group = this.route(router.map);
+      } catch (error) {
+        if (!hasReason(error, "unknown_stream", "unknown_partition")) throw error;
+        this.route(await this.#latestMap());
+        continue;
+      }
+      const node = router.findLeader(group);
+      if (!node?.pipeline) {
+        if (node) router.connect(node);
+        else this.#hasLostLeader = true;
+        await router.changed.wait(this.#deadline - now, signal);
+        continue;
+      }
+      this.#copies++;
+      if (node.pipeline.isFull) {
+        await this.#prepareRetry(new NotAttemptedError("busy", "the connection is stalled", true));
+        continue;
+      }
+      const result = await this.#send(node.pipeline, group, now);
+      if (typeof result === "string") {
+        await this.#prepareRetry(result);
+        continue;
+      }
+      const failure = this.#failureIn(result, node.id, group);
+      if (!failure) return result;
+      await this.#prepareRetry(failure);
+    }
+  }
+
+  #send(pipeline: Pipeline, group: number, now: number): Promise<pb.CallResponse | UnknownReason> {
+    const { holdMs = 0, signal } = this.options;
+    const timeoutMs = Math.max(Math.floor(Math.min(this.#deadline - now, 60_000) * 0.9), 1);
+    const withOwnOptions = this.request.group ?? this.request.alterCluster;
+    if (withOwnOptions) {
+      withOwnOptions.options = pb.CallOptions.create({ timeoutMs, direct: true });
+      this.#body = encodeCall(this.request);
+    }
+    this.#router.hasWork.notify();
+    return new Promise((settle) => {
+      const abort = () => pipeline.finish(id, "interrupted");
+      const resolve = (result: pb.CallResponse | UnknownReason) => {
+        signal?.removeEventListener("abort", abort);
+        settle(result);
+      };
+      const id = pipeline.send(
+        {
+          group,
+          body: this.#body,
+          dateMs: this.#nextDate(),
+          due: now + holdMs,
+          ends: now + timeoutMs,
+          deadline: this.#deadline,
+          resolve,
+        },
+        now,
+      );
+      signal?.addEventListener("abort", abort);
+    });
+  }
+
+  #nextDate(): number | undefined {
+    const { id } = this.options;
+    if (!(id instanceof ChosenId)) return undefined;
+    const now = this.#router.clock.dateMs();
+    // A copy that had no date cannot have run.
+    if (!this.#unknown || !this.#dateMs) this.#dateMs = now;
+    return laterDateMs(this.#dateMs, now, id.keepMs);
+  }
+
+  /** A final response has none. */
+  #failureIn(response: pb.CallResponse, sender: number, group: number): Failure | undefined {
+    const groupError = response.group?.error;
+    const refusal = response.notAttempted ?? groupError?.notAttempted;
+    if (refusal?.notLeader) {
+      const { partition: named = CONTROL, leader } = refusal.notLeader;
+      this.#router.redirect(sender, named, leader);
+      // A stream may have more partitions in the node's map than in ours.
+      if (named !== group) this.#router.request(sender);
+    }
+    if (refusal) return refusalOf(refusal);
+    if (groupError) {
+      const [reason] = caseOf(groupError);
+      return groupError.unknownOutcome || reason === "other" ? "interrupted" : new NotAttemptedError(reason);
+    }
+    if (isFinal(response)) return undefined;
+    const reason = unknownReason(response.unknown);
+    if (reason !== "too_old" || !(this.options.id instanceof ChosenId)) return reason;
+    // Only this copy was refused, for its date. The next may have a better one.
+    this.#router.request(sender);
+    return unavailable(DATE_REFUSED);
+  }
+
+  /** Waits until the next copy may be sent, or throws the error that ends the call. */
+  async #prepareRetry(failure: Failure): Promise<void> {
+    const { id, signal } = this.options;
+    const isLeaderChange = failure === "interrupted" || hasReason(failure, "not_leader");
+    let [pause, isFree] = [0, false];
+    if (typeof failure === "string") {
+      this.#unknown = failure;
+      // That copy may have started the ID's lifetime, and no other may outlive it.
+      if (id instanceof ChosenId) this.#deadline = Math.min(this.#deadline, this.#began + id.keepMs - COPY_DELAY);
+      if (failure === "too_old") {
+        this.#router.requestRefresh(CONTROL);
+        throw this.#giveUp();
+      }
+    } else if (!failure.retryable) {
+      await this.#checkName(failure);
+      isFree = true;
+    } else if (!isLeaderChange) {
+      this.#lastRefusal = failure;
+      pause = failure.retryAfterMs;
+      isFree = failure.detail === DATE_REFUSED;
+    }
+    this.#hasLostLeader ||= isLeaderChange;
+    if (!isLeaderChange || this.#copies > IMMEDIATE_RETRIES) pause += backoff(this.#copies - 1);
+    if (monotonic() + pause >= this.#retryCutoff) throw this.#giveUp();
+    // A leader change, a stale map and a refused date are no signs of overload.
+    if (!(this.#hasLostLeader || isFree || this.caller.budget.spend())) throw this.#giveUp();
+    if (pause) await new Notifier().wait(pause, signal);
+  }
+
+  /** Throws the refusal, unless it came only from a node's stale map. */
+  async #checkName(refusal: NotAttemptedError): Promise<void> {
+    const { reason, detail } = refusal;
+    const { batch, endOffset, alterCluster } = this.request;
+    if (reason === "id_from_future") {
+      this.#router.clock.isFast = true;
+      this.#router.requestRefresh(CONTROL);
+    }
+    if (reason === "unknown_partition" && (batch || endOffset)) {
+      const latest = await this.#latestMap();
+      this.route(latest);
+      if (batch) latest.checkPartitions(batch);
+      if (this.options.id) latest.groupOfId(this.options.id);
+      return;
+    }
+    if (alterCluster || (reason !== "unknown_table" && reason !== "unknown_stream")) throw refusal;
+    const latest = await this.#latestMap();
+    if (!(reason === "unknown_table" ? latest.tables : latest.streams).has(detail)) throw refusal;
+  }
+
+  #latestMap(): Promise<ClusterMap> {
+    return this.caller.latestMap(this.#deadline - monotonic()).catch((error) => {
+      // The barrier's outcome is not this call's.
+      throw isOutage(error) ? this.#giveUp() : error;
+    });
+  }
+
+  #giveUp(): KoreError {
+    if (this.#unknown) return new UnknownOutcomeError(this.#unknown, "", this.options.id);
+    return this.#lastRefusal ?? this.#router.unavailable();
+  }
+}
+
+function isFinal(it: pb.CallResponse): boolean {
+  return (
+    (it.committed ?? it.read ?? it.aborted ?? it.group ?? it.scan ?? it.endOffset ?? it.mapVersion ?? it.noOutcome) !==
+    undefined
+  );
+}

@@ -1,0 +1,274 @@
+import { type AppendOptions, Batch, keyMessage } from "./batch.js";
+import { rowOf } from "./codec.js";
+import { type Config, type GroupConfig, policyWithDefaults, type RetryPolicy, withDefaults } from "./config.js";
+import { Consumer } from "./consumer.js";
+import { AbortedError, expected, hasReason, NotAttemptedError, UnknownOutcomeError, unavailable } from "./errors.js";
+import * as pb from "./messages.js";
+import { Monitor } from "./monitor.js";
+import { type Handler, Processor } from "./processor.js";
+import { type CommitOptions, Requests } from "./requests.js";
+import { Router } from "./router.js";
+import { type ScanOptions, scanPages } from "./scan.js";
+import { describeAny } from "./seeds.js";
+import { resolveEnds, Tail } from "./tail.js";
+import {
+  type Data,
+  type Entry,
+  type EventOffset,
+  type GeneratedId,
+  type Integer,
+  ifGiven,
+  Key,
+  type Receipt,
+  type RequestId,
+  type Row,
+  type Start,
+  type TableSize,
+  toMillis,
+  toPartition,
+  toUnsigned,
+} from "./values.js";
+import { backoff, monotonic, SILENCE_TIMEOUT, sleep } from "./waiting.js";
+
+const WEEK_MS = 7 * 24 * 3_600_000;
+
+export interface StreamOptions {
+  /** The default is the cluster's number. */
+  partitions?: number;
+  /** The default is a week. */
+  retentionMs?: number;
+  /** For each partition. */
+  retentionBytes?: Integer;
+  ifAbsent?: boolean;
+}
+
+export interface ProcessOptions extends Omit<GroupConfig, "autoCommitMs">, RetryPolicy {
+  /** Stops the processor, once a handler that is running has ended. */
+  signal?: AbortSignal;
+}
+
+/** A connection to a cluster. One is enough for a process, which it keeps alive until it is closed. */
+export class Client {
+  readonly #router: Router;
+  readonly #requests: Requests;
+
+  private constructor(router: Router) {
+    this.#router = router;
+    this.#requests = new Requests(router);
+    void new Monitor(router).run();
+  }
+
+  /** Gets the cluster's map from any one of the servers. */
+  static async connect(given: Partial<Config> = {}): Promise<Client> {
+    const config = withDefaults(given);
+    return new Client(new Router(config, await describeAny(config)));
+  }
+
+  /** Ends the client's connections, tails and calls. Leave any consumer groups first. */
+  close(): void {
+    this.#router.close();
+  }
+
+  [Symbol.dispose](): void {
+    this.close();
+  }
+
+  /**
+   * Applies the batch atomically and at most once. It resolves only if the batch committed. Otherwise it throws an
+   * `AbortedError`, a `NotAttemptedError` or an `UnknownOutcomeError`.
+   */
+  commit(batch: Batch, options?: CommitOptions): Promise<Receipt> {
+    return this.#requests.commit(batch, options);
+  }
+
+  /**
+   * A read-modify-write. It reads the keys at one instant, and commits the batch that `decide` makes of their rows,
+   * unless one of them has changed. Then it starts again, until the client's timeout.
+   */
+  async update(keys: readonly Key[], decide: (rows: (Row | undefined)[]) => Batch | Promise<Batch>): Promise<Receipt> {
+    const deadline = monotonic() + this.#router.config.timeoutMs;
+    const read = keys.reduce((batch, key) => batch.read(key), new Batch());
+    for (let conflicts = 0; ; conflicts++) {
+      const { reads } = await this.commit(read).catch((error) => {
+        // Only the read is in doubt, and nothing has been written.
+        throw error instanceof UnknownOutcomeError ? unavailable(`the read ended as ${error.reason}`) : error;
+      });
+      const batch = (await decide([...reads])).clone();
+      const ownConditions = batch.message.conditions.length;
+      for (const [at, key] of keys.entries()) batch.expectUnchanged(key, reads[at]);
+      try {
+        return await this.commit(batch);
+      } catch (error) {
+        const failed = error instanceof AbortedError && error.reason === "condition_failed" ? error.index : undefined;
+        const pause = backoff(conflicts);
+        if (failed === undefined || failed < ownConditions || monotonic() + pause >= deadline) throw error;
+        await sleep(pause);
+      }
+    }
+  }
+
+  /** A new ID, for a caller that wants to record it before it commits. */
+  generateId(batch: Batch): GeneratedId {
+    return this.#requests.generateId(batch.message);
+  }
+
+  /**
+   * Answers "did this batch commit?", and changes nothing.
+   *
+   * It returns the receipt, or throws an `AbortedError`, or else an `UnknownOutcomeError`: `no_outcome` if a copy may
+   * still arrive, `too_old` if the ID may be forgotten, or why the lookup failed.
+   */
+  inspect(id: RequestId): Promise<Receipt> {
+    return this.#requests.lookUp("inspect", id);
+  }
+
+  /**
+   * Like `inspect`, but final: an ID with no outcome is aborted as `cancelled`, and can never commit.
+   *
+   * A chosen ID does not show its age, so give `firstSent`, and the `keepMs` that the batch was sent with. If that
+   * time has passed, or with no `firstSent`, the batch may have committed and been forgotten. The ID is still
+   * cancelled, but the outcome is unknown, as `too_old`.
+   */
+  cancel(id: RequestId, { firstSent }: { firstSent?: Date } = {}): Promise<Receipt> {
+    return this.#requests.lookUp("cancel", id, firstSent);
+  }
+
+  /** Reads one key, linearizably. To read several at one instant, commit a batch of reads. */
+  async get(key: Key, { signal }: { signal?: AbortSignal } = {}): Promise<Row | undefined> {
+    const get = keyMessage(key);
+    const { read } = await this.#requests.call({ get }, (map) => map.groupOfKey(get), { signal });
+    return ifGiven(expected(read).row, rowOf);
+  }
+
+  /** Sets one key, and returns its new version. */
+  async put(key: Key, value: Data, options?: { ttlMs?: number }): Promise<bigint> {
+    return expected((await this.commit(new Batch().put(key, value, options))).writes[0]?.version);
+  }
+
+  async delete(key: Key): Promise<void> {
+    await this.commit(new Batch().delete(key));
+  }
+
+  /** Publishes one event. */
+  async append(stream: string, value: Data | null, options?: AppendOptions): Promise<EventOffset> {
+    return expected((await this.commit(new Batch().append(stream, value, options))).events[0]);
+  }
+
+  /** The offset that the partition's next event will get. It is linearizable. */
+  endOffset(stream: string, partition: number): Promise<bigint> {
+    return this.#requests.endOffset(stream, partition);
+  }
+
+  /** Yields the rows as of one instant. Keys are in order only within a partition. */
+  async *scan(table: string, options: ScanOptions & { keysOnly?: boolean } = {}): AsyncGenerator<Entry, void> {
+    const detail = options.keysOnly ? pb.Scan_Detail.DETAIL_KEYS : pb.Scan_Detail.DETAIL_ROWS;
+    for await (const page of scanPages(this.#requests, table, detail, options)) {
+      for (const { key, routingKey, row, valueBytes } of page.rows) {
+        yield { key: new Key(table, key, routingKey), row: rowOf(expected(row)), valueBytes };
+      }
+    }
+  }
+
+  /** Counts the rows that `scan` would yield, and what they take on one replica. */
+  async count(table: string, options: ScanOptions = {}): Promise<TableSize> {
+    const size = { rows: 0, storedBytes: 0 };
+    for await (const page of scanPages(this.#requests, table, pb.Scan_Detail.DETAIL_COUNT, options)) {
+      size.rows += Number(page.count);
+      size.storedBytes += Number(page.storedBytes);
+    }
+    return size;
+  }
+
+  /**
+   * Reads all the stream's partitions and any that it gains, or those in a map, each from its own start.
+   *
+   * Opening a tail of all partitions needs the control group, unless the start is `"oldest"`.
+   */
+  async tail(stream: string, start: Start | Map<number, Start> = "oldest"): Promise<Tail> {
+    const last = start instanceof Map ? Math.max(0, ...[...start.keys()].map(toPartition)) : 0;
+    // A partition that a stale map lacks would be taken for a new one, and read from its first event.
+    const { info, mayBeStale } =
+      start instanceof Map || start === "oldest"
+        ? await this.#requests.stream(stream, last)
+        : { info: (await this.#requests.latestMap()).stream(stream), mayBeStale: false };
+    const starts = start instanceof Map ? start : new Map(Array<Start>(info.partitions).fill(start).entries());
+    if (!starts.size || last >= info.partitions)
+      throw new NotAttemptedError("unknown_partition", `${stream} has ${info.partitions} partitions`);
+    const resolved = await resolveEnds(this.#requests, { info, starts });
+    return new Tail(this.#requests, { info, starts: resolved, isWhole: starts !== start, mayBeStale });
+  }
+
+  /** Joins a consumer group. */
+  join(config: GroupConfig): Promise<Consumer> {
+    return Consumer.join(this.#requests, config);
+  }
+
+  /**
+   * Joins a group, and processes each of its events exactly once until the signal aborts.
+   *
+   * The handler turns events into the batch of their effects. It may see an event many times, and only what it puts
+   * in the batch happens exactly once. If it throws or its batch is aborted, each half of the events is tried by
+   * itself, until the event at fault is found. That event holds up only its own partition. After its last attempt it
+   * becomes a dead letter, in the same commit as its offset.
+   *
+   * An outage or a rebalance is never an attempt. An error that every event would meet, such as a missing table or
+   * right, is thrown.
+   */
+  async process(
+    { signal = new AbortController().signal, ...options }: ProcessOptions,
+    handler: Handler,
+  ): Promise<void> {
+    const policy = policyWithDefaults(options);
+    if (typeof handler !== "function") throw new TypeError("a processor's handler must be a function");
+    if (!policy.deadLetters || policy.deadLetters === options.stream)
+      throw new TypeError("a processor needs another stream as its deadLetters");
+    await this.#requests.stream(policy.deadLetters);
+    await using consumer = await this.join({ ...options, autoCommitMs: undefined });
+    await new Processor(this.#requests, consumer, policy, handler, signal).run();
+  }
+
+  /** A group's committed offset in each partition of the stream that has one. */
+  committedOffsets(group: string, stream: string): Promise<Map<number, bigint>> {
+    return this.#requests.committedOffsets(group, stream);
+  }
+
+  createTable(name: string, { ifAbsent }: { ifAbsent?: boolean } = {}): Promise<void> {
+    return this.#alter({ createTable: name }, ifAbsent);
+  }
+
+  /** Also creates a stream that gets an event for each write and expiry. See `parseChange`. */
+  async createTableWithChanges(table: string, stream: string, { retentionMs = WEEK_MS } = {}): Promise<void> {
+    await this.#alter({ createTableWithChanges: { table, stream, retention: { ageMs: toMillis(retentionMs) } } });
+  }
+
+  async createStream(name: string, options: StreamOptions = {}): Promise<void> {
+    const { partitions, retentionMs = WEEK_MS, retentionBytes, ifAbsent } = options;
+    const retention = { ageMs: toMillis(retentionMs), bytes: ifGiven(retentionBytes, toUnsigned) };
+    await this.#alter({ createStream: { name, partitions, retention } }, ifAbsent);
+  }
+
+  dropTable(name: string): Promise<void> {
+    return this.#alter({ dropTable: name });
+  }
+
+  dropStream(name: string): Promise<void> {
+    return this.#alter({ dropStream: name });
+  }
+
+  /** How many partitions the stream has. It needs the control group. */
+  async partitions(stream: string): Promise<number> {
+    return (await this.#requests.latestMap()).stream(stream).partitions;
+  }
+
+  async #alter(change: pb.DeepPartial<pb.AlterClusterRequest>, ifAbsent = false): Promise<void> {
+    try {
+      const version = await this.#requests.alterCluster(change);
+      // The change has been made. A later call that finds the map stale refreshes it again.
+      await this.#router
+        .refreshUntil(() => this.#router.map.version >= version, monotonic() + SILENCE_TIMEOUT)
+        .catch(() => {});
+    } catch (error) {
+      if (!(ifAbsent && hasReason(error, "already_exists"))) throw error;
+    }
+  }
+}

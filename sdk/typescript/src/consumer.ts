@@ -1,0 +1,307 @@
+import { Batch } from "./batch.js";
+import { Committer } from "./committer.js";
+import { checkGroupConfig, type GroupConfig } from "./config.js";
+import { AbortedError, closed, expected, hasReason, isOutage } from "./errors.js";
+import type { StreamInfo } from "./messages.js";
+import { type Commit, inChunks, lastOffsets, OwnedPartitions, offsetCommit } from "./owned.js";
+import type { CommitOptions, Requests } from "./requests.js";
+import { type Membership, RETRY_DELAY, Session } from "./session.js";
+import { type PollOptions, pollWith, resolveOffsets, Tail } from "./tail.js";
+import type { Receipt, Start, StreamRecord } from "./values.js";
+import { Notifier, sleep } from "./waiting.js";
+
+/** A fetch of the offsets at which some partitions start. */
+interface Fetch {
+  offsets?: Map<number, bigint>;
+  error?: unknown;
+}
+
+/**
+ * One member of a consumer group. Await each poll, commit or seek before the next: one that overlaps is refused.
+ *
+ * Its partitions change only inside `poll`. So between polls the application can commit what it was given, and no
+ * other member gets the same events.
+ */
+export class Consumer {
+  /** @internal */
+  readonly owned = new OwnedPartitions();
+  readonly config: Readonly<GroupConfig>;
+  readonly #requests: Requests;
+  readonly #ready = new Notifier();
+  readonly #session: Session;
+  readonly #committer: Committer;
+  readonly #stream: StreamInfo;
+  #applied: Membership;
+  #isClosed = false;
+  #isBusy = false;
+  // The tail reads the initialized partitions, and the fetch gets the others' committed offsets.
+  #tail: Tail | undefined;
+  #fetch: Fetch | undefined;
+  #buffered: StreamRecord[] = [];
+
+  private constructor(requests: Requests, config: GroupConfig, stream: StreamInfo) {
+    this.config = config;
+    this.#requests = requests;
+    this.#stream = stream;
+    this.#session = new Session(requests, config, this.#ready);
+    this.#committer = new Committer(requests, config, this.#session);
+    this.#applied = this.#session.latest;
+  }
+
+  /** @internal */
+  static async join(requests: Requests, { ...config }: GroupConfig): Promise<Consumer> {
+    checkGroupConfig(config);
+    try {
+      return await new Consumer(requests, config, (await requests.stream(config.stream)).info).#start();
+    } catch (error) {
+      if (!hasReason(error, "stream_replaced")) throw error;
+      // The control group did not answer, and the map that served instead was stale.
+      return new Consumer(requests, config, (await requests.latestMap()).stream(config.stream)).#start();
+    }
+  }
+
+  /** The member's ID, which changes if it is removed and joins again. */
+  get member(): string {
+    return this.#applied.member;
+  }
+
+  /** The partitions that the member owned at its last poll. */
+  get partitions(): number[] {
+    return [...this.owned.partitions.keys()].sort((a, b) => a - b);
+  }
+
+  /** Waits for events through any outage, and returns each partition's in order. */
+  poll(options: PollOptions = {}): Promise<StreamRecord[]> {
+    return this.#alone(() => {
+      this.#finishPolled();
+      return pollWith(() => this.#take(), this.#ready, options);
+    });
+  }
+
+  /**
+   * Commits the batch together with the offsets of all that has been polled, exactly once.
+   *
+   * After any error, the next poll goes back to the group's committed offsets. So exactly the events that did not
+   * take effect come again, here or to another member. `fenced` and `offset_moved` are ordinary after a rebalance or
+   * a failover: just poll again.
+   */
+  commit(batch = new Batch(), options?: CommitOptions): Promise<Receipt> {
+    // Set before anything can fail. The next commit would otherwise have these events' offsets without their effects.
+    this.owned.isCommitPending = true;
+    return this.commitWith(batch, [...this.owned.uncommitted.values()], options);
+  }
+
+  /** @internal */
+  commitWith(batch: Batch, commits: Commit[], options?: CommitOptions): Promise<Receipt> {
+    return this.#alone(async () => {
+      const offsets = commits.length ? offsetCommit(this.config, this.member, commits, "exact") : undefined;
+      const receipt = offsets || !batch.isEmpty ? await this.#requests.commit(batch, options, offsets) : undefined;
+      this.owned.markCommitted(commits);
+      return receipt ?? { reads: [], writes: [], events: [], replayed: false };
+    });
+  }
+
+  /** Commits the offsets of all that has been polled, for at-least-once work. A failed `commit`'s events come again. */
+  commitOffsets(): Promise<void> {
+    return this.#alone(() => {
+      if (this.owned.isCommitPending) this.rewind();
+      this.#enqueuePolled();
+      return this.#committer.flush();
+    });
+  }
+
+  /** Goes back to the committed offsets, so that all uncommitted events come again. */
+  rewind(): void {
+    this.owned.isCommitPending = false;
+    for (const partition of this.owned.uncommitted.keys()) this.owned.rewind(partition);
+    this.#restartReading();
+  }
+
+  /** Stops these partitions' events, until they are resumed or move. Go on polling, for rebalances. */
+  pause(...partitions: number[]): void {
+    this.#setPaused(partitions, true);
+  }
+
+  /** Continues each partition from the event after the last that a poll returned. */
+  resume(...partitions: number[]): void {
+    this.#setPaused(partitions, false);
+  }
+
+  /**
+   * Makes the next poll read an owned partition from `start`, and returns that offset.
+   *
+   * The events before it count as processed at the next commit. A member cannot move its group's offset back, so a
+   * seek to an earlier one lasts only until a commit fails or the partition moves.
+   */
+  seek(partition: number, start: Start): Promise<bigint> {
+    return this.#alone(async () => {
+      this.owned.get(partition);
+      const offsets = await resolveOffsets(this.#requests, {
+        info: this.#stream,
+        starts: new Map([[partition, start]]),
+      });
+      const offset = expected(offsets.get(partition));
+      this.owned.seek(partition, offset);
+      this.#restartReading();
+      return offset;
+    });
+  }
+
+  /** Gives the partitions to the other members at once. With `autoCommitMs`, it first commits all that was polled. */
+  async leave(): Promise<void> {
+    try {
+      if (!this.#isClosed) {
+        this.#finishPolled();
+        this.close();
+        await this.#committer.flush();
+      }
+    } finally {
+      await this.#requests.group({ group: this.config.group, leave: this.#session.latest.member }).catch((error) => {
+        if (!hasReason(error, "unknown_member", "unknown_group")) throw error;
+      });
+    }
+  }
+
+  /** Stops without leaving or committing. The partitions wait for the session timeout or the instance. */
+  close(): void {
+    this.#isClosed = true;
+    this.#session.stop();
+    this.#restartReading();
+    this.#ready.notify();
+  }
+
+  /** Leaves, unless it is static. It does not commit the last poll, because an error may have ended the block. */
+  async [Symbol.asyncDispose](): Promise<void> {
+    if (this.#isClosed) return;
+    this.close();
+    try {
+      await this.#committer.flush().finally(() => this.config.instance === undefined && this.leave());
+    } catch (error) {
+      this.#requests.router.config.onWarning(`a member did not leave group ${this.config.group} cleanly`, error);
+    }
+  }
+
+  async #start(): Promise<this> {
+    await this.#session.join(this.#stream.id);
+    this.#applyLatest();
+    void this.#committer.run();
+    return this;
+  }
+
+  async #alone<T>(work: () => Promise<T>): Promise<T> {
+    if (this.#isClosed) throw closed("consumer");
+    if (this.#isBusy) throw new Error("the consumer's last poll, commit or seek has not ended: await it first");
+    this.#isBusy = true;
+    try {
+      return await work();
+    } finally {
+      this.#isBusy = false;
+    }
+  }
+
+  #setPaused(partitions: number[], isPaused: boolean): void {
+    for (const partition of partitions) {
+      if (this.owned.partitions.has(partition)) this.owned.get(partition).isPaused = isPaused;
+    }
+    this.#restartReading();
+  }
+
+  #finishPolled(): void {
+    if (this.owned.isCommitPending) this.rewind();
+    else if (this.config.autoCommitMs) this.#enqueuePolled();
+  }
+
+  #enqueuePolled(): void {
+    this.#committer.enqueue(this.member, this.owned.markCommitted([...this.owned.uncommitted.values()]));
+  }
+
+  /** Handles whatever has happened, and delivers any events. */
+  #take(): StreamRecord[] {
+    if (this.#session.error) throw this.#session.error;
+    // A commit was refused during this poll.
+    if (this.owned.isCommitPending) this.rewind();
+    // A new assignment comes before any event, or a busy member would never release a partition.
+    if (this.#session.latest !== this.#applied) this.#applyLatest();
+    const { offsets, error } = this.#fetch ?? {};
+    if (offsets) this.owned.initialize(offsets);
+    if (offsets || error) this.#restartReading();
+    if (error) throw error;
+    if (!this.#buffered.length) this.#refill();
+    const records = this.#buffered.splice(0, this.config.maxPollRecords ?? 1000);
+    for (const [partition, last] of lastOffsets(records)) this.owned.deliver(partition, last + 1n);
+    // If this poll has no events, the application has finished with all that it was given.
+    if (this.#passRemoved() && !records.length && this.config.autoCommitMs) this.#enqueuePolled();
+    return records;
+  }
+
+  #refill(): void {
+    try {
+      this.#buffered = this.#tail?.take() ?? [];
+    } catch (error) {
+      this.#restartReading();
+      throw error;
+    }
+  }
+
+  /** Once every record has been delivered, moves on to the ends of their pages. Returns whether it did. */
+  #passRemoved(): boolean {
+    if (this.#buffered.length || !this.#tail?.ends.size) return false;
+    for (const [partition, end] of this.#tail.ends) this.owned.deliver(partition, end);
+    this.#tail.ends.clear();
+    return true;
+  }
+
+  #applyLatest(): void {
+    const { latest } = this.#session;
+    if (latest.member !== this.member) this.owned.assign(new Map());
+    this.#applied = latest;
+    this.owned.assign(latest.partitions);
+    this.#restartReading();
+    this.#committer.noteApplied(latest);
+  }
+
+  /** Discards all that has not been delivered, and reads on from the positions. */
+  #restartReading(): void {
+    this.#tail?.close();
+    this.#tail = this.#fetch = undefined;
+    this.#buffered = [];
+    if (this.#isClosed) return;
+    const [starts, generations] = [this.owned.positions(), this.owned.uninitialized()];
+    if (starts.size) this.#tail = new Tail(this.#requests, { info: this.#stream, starts }, this.#ready);
+    if (generations.size) void this.#keepFetching(generations);
+  }
+
+  async #keepFetching(generations: Map<number, number>): Promise<void> {
+    const fetch: Fetch = {};
+    this.#fetch = fetch;
+    while (this.#fetch === fetch && !fetch.offsets && !fetch.error) {
+      try {
+        fetch.offsets = await this.#fetchStartOffsets(this.member, generations);
+      } catch (error) {
+        if (isOutage(error) || error instanceof AbortedError) await sleep(RETRY_DELAY);
+        else fetch.error = error;
+      }
+    }
+    this.#ready.notify();
+  }
+
+  /** Commits the configured start where there is no offset. The next owner could resolve it later, and skip events. */
+  async #fetchStartOffsets(member: string, generations: Map<number, number>): Promise<Map<number, bigint>> {
+    const { group, stream, start = "oldest" } = this.config;
+    const partitions = [...generations.keys()];
+    const committed = await this.#requests.committedOffsets(group, stream, partitions);
+    const starts = new Map(partitions.filter((it) => !committed.has(it)).map((it) => [it, start]));
+    if (start === "oldest" || !starts.size) return committed;
+    const offsets = [...(await resolveOffsets(this.#requests, { info: this.#stream, starts }))];
+    const commits = offsets.map(([partition, offset]) => ({
+      partition,
+      generation: generations.get(partition) ?? 0,
+      expected: 0n,
+      offset,
+    }));
+    for (const chunk of inChunks(commits)) {
+      await this.#requests.commit(new Batch(), {}, offsetCommit(this.config, member, chunk, "exact"));
+    }
+    return new Map([...committed, ...offsets]);
+  }
+}

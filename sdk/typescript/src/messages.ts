@@ -1,0 +1,16 @@
+/** The protocol's messages, which `npm run build` generates from `proto/`. */
+
+export { Batch, Key, KeyCondition, OffsetCommit, RequestId } from "./generated/kore/v1/batch.js";
+export { Call, CallResponse } from "./generated/kore/v1/call.js";
+export {
+  AlterClusterRequest,
+  ClusterDescription,
+  ClusterMap,
+  NodeState,
+  StreamInfo,
+} from "./generated/kore/v1/cluster.js";
+export { Crashes, GroupRequest, GroupResponse } from "./generated/kore/v1/group.js";
+export { CallOptions } from "./generated/kore/v1/options.js";
+export { AbortReason, NotAttempted, Row, UnknownOutcome } from "./generated/kore/v1/outcome.js";
+export { Scan, Scan_Detail, ScanPage } from "./generated/kore/v1/scan.js";
+export { type DeepPartial, Page, PartitionStop, Push, TailRequest } from "./generated/kore/v1/stream.js";

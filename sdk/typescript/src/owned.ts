@@ -1,0 +1,162 @@
+/**
+ * One member's partitions, and its position in each. It does no IO.
+ *
+ * A delivered event stays uncommitted until its offset is known to have committed, even if the member loses the
+ * partition meanwhile. So a batch that has an event's effects always has its offset too, and the cluster aborts that
+ * batch if another member has processed the event.
+ */
+
+import assert from "node:assert";
+import type { GroupConfig } from "./config.js";
+import type { OffsetCommit } from "./messages.js";
+import type { Start, StreamRecord } from "./values.js";
+
+/** The most offsets that one batch can commit. */
+const COMMITS_MAX = 4096;
+
+export interface Commit {
+  partition: number;
+  generation: number;
+  expected: bigint;
+  offset: bigint;
+}
+
+/** An exact commit requires the committed offsets to be the expected ones. */
+export function offsetCommit(
+  { group, stream }: GroupConfig,
+  member: string,
+  commits: Commit[],
+  kind: "exact" | "forward",
+): OffsetCommit {
+  const partitions = commits.map((it) => (kind === "exact" ? it : { ...it, expected: undefined }));
+  // In order, so that a batch that is sent again under its ID is the same batch.
+  return { group, member, stream, partitions: partitions.sort((a, b) => a.partition - b.partition) };
+}
+
+export function* inChunks(commits: Commit[]): Generator<Commit[]> {
+  for (let at = 0; at < commits.length; at += COMMITS_MAX) yield commits.slice(at, at + COMMITS_MAX);
+}
+
+/** The offset of the last of the records in each partition. */
+export function lastOffsets(records: readonly StreamRecord[]): Map<number, bigint> {
+  return new Map(records.map((it) => [it.partition, it.offset]));
+}
+
+function max(a: bigint, b: bigint): bigint {
+  return a > b ? a : b;
+}
+
+interface Owned {
+  readonly generation: number;
+  /** Whether the group's committed offset has been fetched. */
+  isInitialized?: boolean;
+  committed: bigint;
+  /** None for the oldest event. */
+  next?: bigint;
+  isPaused?: boolean;
+  deferredSeek?: bigint;
+  /** Whether a processor has committed events here, past all that were in a crash. */
+  isPastCrashes?: boolean;
+}
+
+export class OwnedPartitions {
+  readonly partitions = new Map<number, Owned>();
+  readonly uncommitted = new Map<number, Commit>();
+  /** A batch was sent with the uncommitted offsets, and is not known to have committed. */
+  isCommitPending = false;
+
+  get(partition: number): Owned {
+    const owned = this.partitions.get(partition);
+    if (!owned) throw new RangeError(`this member does not own partition ${partition}`);
+    return owned;
+  }
+
+  /** A partition with a new generation may have had other owners, so it must be initialized again. */
+  assign(generations: ReadonlyMap<number, number>): void {
+    for (const [partition, it] of this.partitions) {
+      if (generations.get(partition) !== it.generation) this.partitions.delete(partition);
+    }
+    for (const [partition, generation] of generations) {
+      if (!this.partitions.has(partition)) this.partitions.set(partition, { generation, committed: 0n });
+    }
+  }
+
+  uninitialized(): Map<number, number> {
+    return new Map(
+      [...this.partitions].flatMap(([partition, it]) => (it.isInitialized ? [] : [[partition, it.generation]])),
+    );
+  }
+
+  /** Takes offsets that were fetched after `uninitialized` was last called. */
+  initialize(committed: ReadonlyMap<number, bigint>): void {
+    for (const [partition, owned] of this.partitions) {
+      if (owned.isInitialized) continue;
+      const { deferredSeek } = owned;
+      owned.isInitialized = true;
+      owned.next = committed.get(partition);
+      owned.committed = owned.next ?? 0n;
+      owned.deferredSeek = undefined;
+      if (deferredSeek !== undefined) this.seek(partition, deferredSeek);
+    }
+  }
+
+  positions(): Map<number, Start> {
+    const readable = [...this.partitions].filter(([, it]) => it.isInitialized && !it.isPaused);
+    return new Map(readable.map(([partition, it]) => [partition, it.next ?? "oldest"]));
+  }
+
+  /** The application has been given the partition's events before the offset. */
+  deliver(partition: number, offset: bigint): void {
+    const owned = this.get(partition);
+    const old = this.uncommitted.get(partition) ?? {
+      partition,
+      generation: owned.generation,
+      expected: owned.committed,
+      offset,
+    };
+    owned.next = offset;
+    // After a seek, the position can be behind the committed offset.
+    this.uncommitted.set(partition, { ...old, offset: max(max(old.offset, offset), owned.committed) });
+  }
+
+  seek(partition: number, offset: bigint): void {
+    const [owned, commit] = [this.get(partition), this.uncommitted.get(partition)];
+    if (!owned.isInitialized || (this.isCommitPending && commit)) {
+      owned.isInitialized = false;
+      owned.deferredSeek = offset;
+      return;
+    }
+    // An offset from an earlier generation stays, so that its events' batch is fenced.
+    if (commit?.generation === owned.generation) this.uncommitted.delete(partition);
+    this.deliver(partition, offset);
+  }
+
+  /** The commits for only these records, which must be the next uncommitted ones of their partitions. */
+  commitsFor(records: readonly StreamRecord[]): Commit[] {
+    return [...lastOffsets(records)].map(([partition, last]) => {
+      const whole = this.uncommitted.get(partition);
+      assert(whole, "a record is uncommitted until its batch commits");
+      return { ...whole, offset: max(last + 1n, whole.expected) };
+    });
+  }
+
+  /** Returns those of the commits whose partitions the member still owns. */
+  markCommitted(commits: Commit[]): Commit[] {
+    this.isCommitPending = false;
+    for (const { partition, offset } of commits) {
+      const rest = this.uncommitted.get(partition);
+      if (rest && rest.offset > offset) this.uncommitted.set(partition, { ...rest, expected: offset });
+      else this.uncommitted.delete(partition);
+    }
+    const stillOwned = commits.filter((it) => this.partitions.get(it.partition)?.generation === it.generation);
+    for (const it of stillOwned) this.get(it.partition).committed = it.offset;
+    return stillOwned;
+  }
+
+  /** Goes back to the group's committed offset. */
+  rewind(partition: number): void {
+    const owned = this.partitions.get(partition);
+    this.uncommitted.delete(partition);
+    if (owned) owned.isInitialized = false;
+  }
+}
