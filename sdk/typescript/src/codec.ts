@@ -1,6 +1,7 @@
 /** Encodes calls, and turns responses into results and errors. */
 
 import { inspect } from "node:util";
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import {
   AbortedError,
   expected,
@@ -23,6 +24,7 @@ import {
 } from "./values.js";
 
 export const FRAME_BYTES_MAX = 16 << 20;
+const SPARE_BYTES_MAX = 2 << 20;
 
 /** The message after its length. `more` is the size of a rest that is written separately. */
 export function frame(message: Uint8Array, more = 0): Buffer {
@@ -32,8 +34,16 @@ export function frame(message: Uint8Array, more = 0): Buffer {
   return framed;
 }
 
+/** All calls share it, because growing a new one costs more than the encoding. */
+let spareWriter: BinaryWriter | undefined;
+
 export function encodeCall(call: Partial<pb.Call>): Uint8Array {
-  return pb.Call.encode({ correlationId: 0n, options: undefined, ...call }).finish();
+  const writer = spareWriter ?? new BinaryWriter();
+  // One that throws keeps half of a message, and must not be used again.
+  spareWriter = undefined;
+  const bytes = pb.Call.encode({ correlationId: 0n, options: undefined, ...call }, writer).finish();
+  if (bytes.length <= SPARE_BYTES_MAX) spareWriter = writer;
+  return bytes;
 }
 
 /** The start of a call's frame. The body that follows has only the request, and Protobuf merges the two. */

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Batch, ChosenId, Client, Key, UnknownOutcomeError } from "kore-client";
+import { Batch, ChosenId, Client, GeneratedId, Key, UnknownOutcomeError } from "kore-client";
 import { laterDateMs } from "../src/caller.js";
 import { frame } from "../src/codec.js";
 import { PIPELINE_OPENING } from "../src/connection.js";
@@ -140,4 +140,14 @@ test("a call on an idle client times out, without waiting for the next idle refr
   await client.commit(BATCH);
   await sleep(200);
   await assert.rejects(client.commit(BATCH), { name: "UnknownOutcomeError" });
+});
+
+test("a batch that cannot be encoded leaves nothing in the next", async (t) => {
+  const [client, batches] = await scripted(t, [COMMITTED]);
+  await assert.rejects(client.commit(BATCH, { id: new GeneratedId(0n, -1n) }), /too large/);
+  await client.commit(BATCH);
+  assert.deepEqual(
+    batches.map((it) => it.writes.length),
+    [1],
+  );
 });
