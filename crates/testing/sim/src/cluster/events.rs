@@ -97,8 +97,12 @@ impl Cluster {
                             .map(|node| (node, self.host_of(node)))
                             .filter(|it| it.1 != host)
                     };
+                    // The planner records who is silent, and only a run that churns has one.
+                    let is_silent = |node, it: HostId| {
+                        map.is_silent(node) || (!self.shape.churns && self[it].node() != Some(node))
+                    };
                     let has_all_answers = peers()
-                        .all(|(node, it)| self.events_of(it).is_some() || map.is_silent(node));
+                        .all(|(node, it)| self.events_of(it).is_some() || is_silent(node, it));
                     let may_serve = |it: &(_, HostId)| {
                         self.events_of(it.1).is_some_and(|it| it.may_serve(hole.partition, epoch))
                     };
