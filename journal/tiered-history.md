@@ -73,6 +73,8 @@ So a backup copies the events, and its hold keeps expired objects until it has. 
 
 ## Wrong guesses
 
+- That a node which is replaced during an outage of the store can become whole. The first tier's fault scenario required that, which is to trust the list unseen, and it failed here.
+  It now requires that the node has everything else during the outage, and is whole after it.
 - That `s3s-fs` could serve a replay. It hashes the whole object for every read of a range, so the test server answers those reads itself.
 - That reading ahead can only help. Against a slow server, readers' own requests queued behind it. Nothing is read ahead while requests take over a second.
 - That one listing after each expiry leaves no garbage. The simulator showed uploads that arrive after it. They go at the next hourly listing.
