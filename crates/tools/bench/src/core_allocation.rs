@@ -40,9 +40,9 @@ impl CoreAllocation {
     }
 
     /// Leaves the nodes to share all but the gateways' cores as they see fit. The gateways go beyond
-    /// their share if they would have under two thirds of those `wanted`, for they would then fall behind.
+    /// their share if they would have under 3/7 of those `wanted`, for they would then fall behind.
     pub fn without_shards(self, wanted: usize) -> Self {
-        let count = self.gateways.len().max(wanted * 2 / 3);
+        let count = self.gateways.len().max(wanted * 3 / 7);
         let mut others = [self.shards.concat(), self.others, self.gateways].concat();
         let gateways = others.split_off(others.len() - count.min(others.len() / 2));
         Self { shards: Vec::new(), gateways, others }
@@ -108,7 +108,7 @@ mod tests {
             assert_eq!([others, gateways.clone()].concat(), cores);
             gateways.len()
         };
-        assert_eq!([7, 14, 21, 99].map(count), [7, 10, 14, 16]);
+        assert_eq!([7, 21, 34, 99].map(count), [7, 10, 14, 16]);
         assert_eq!(CoreAllocation::default().without_shards(9), CoreAllocation::default());
     }
 

@@ -34,13 +34,13 @@ pub struct ExecutorPool {
     pub name: &'static str,
     /// Pieces of work a second.
     pub per_executor: u64,
-    /// The time between polls at full load. It is shorter with less load, and zero with little.
+    /// The time between polls at full load. It follows the load up to twice that, and is zero with little.
     pub period: Duration,
 }
 
 impl ExecutorPool {
     pub fn executors_for(self, per_second: u64) -> usize {
-        (per_second.div_ceil(self.per_executor) as usize).min((2 * cores() / 3).max(1))
+        (per_second.div_ceil(self.per_executor) as usize).min(cores().div_ceil(2))
     }
 
     /// Each executor keeps to the next of `own_cores`, while there are any.
@@ -51,7 +51,7 @@ impl ExecutorPool {
         mut own_cores: impl Iterator<Item = &'a [usize]>,
     ) -> io::Result<Vec<Executor>> {
         let load = per_second as f64 / (self.per_executor * executors as u64) as f64;
-        let period = if load < 0.25 { Duration::ZERO } else { self.period.mul_f64(load.min(1.0)) };
+        let period = if load < 0.25 { Duration::ZERO } else { self.period.mul_f64(load.min(2.0)) };
         (0..executors)
             .map(|_| Executor::open(self.name, period, own_cores.next().unwrap_or_default()))
             .collect()

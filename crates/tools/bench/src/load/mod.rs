@@ -51,7 +51,7 @@ use crate::team::Team;
 /// These keep an executor about two-thirds busy. An idler one loses its core between polls, and
 /// with it all that was cached. What an executor adds to an update's start is reported as lateness.
 const GATEWAYS: ExecutorPool =
-    ExecutorPool { name: "gateway", per_executor: 18_000, period: Duration::from_micros(700) };
+    ExecutorPool { name: "gateway", per_executor: 12_000, period: Duration::from_micros(450) };
 const CONSUMERS: ExecutorPool =
     ExecutorPool { name: "consumer", per_executor: 250_000, period: Duration::from_millis(1) };
 /// For each executor. More at once could overflow a node's queue of new connections.
@@ -114,9 +114,9 @@ impl Sub for Attempts {
 }
 
 impl Load {
-    /// How many threads its clients should have.
+    /// How many threads its clients should have, on a machine with cores enough.
     pub fn gateways(plan: &Plan) -> usize {
-        plan.threads.unwrap_or_else(|| GATEWAYS.executors_for(plan.rate))
+        plan.threads.unwrap_or(plan.rate.div_ceil(GATEWAYS.per_executor) as usize)
     }
 
     /// Connects every client and consumer, and only then starts the clock and the arrivals.
