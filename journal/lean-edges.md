@@ -52,3 +52,37 @@ Planning a batch takes 0.94 µs when warm. In a node's profile, parsing took 2.3
 save at most the parser's part, and would need a second planner for gRPC, HTTP and Kafka. It was not built.
 
 Two small changes failed. Inlining the parser, with a short path for varints of one byte, gave 770 ns against 752. Encoding sub-batches with `postcard::to_extend` gave 1,215 against 947.
+
+## The client and the generator
+
+Runs in turn were useless on that machine: one binary varied threefold. So the variants ran **side by side against one cluster**, each with one thread, 200 clients and 10,000 or 12,000 updates a second.
+Their ratios then repeat within about 3%. The figures are the generator's µs for an update, with a consumer that reads every variant's events. Each column of a block is one run.
+
+| | | | | |
+|---|--:|--:|--:|---|
+| before | 62.2 | 73.6 | 67.7 | |
+| a client's small maps inline; futures that hold no copy of the request; direct varints; two histograms fewer | 59.8 | 71.6 | 64.2 | kept; not measured one by one |
+| and no kernel timer for an arrival before the next poll; the 40 ms above | 58.2 | 67.1 | 61.2 | kept |
+| | | | | |
+| rounds of 375 µs | 61.9 | 60.1 | 52.5 | |
+| rounds of 900 µs, which add 1 ms to the median | 55.8 | 55.1 | 44.5 | kept, for threads with 24,000 updates a second |
+| Reno in the client | 61.5 | 59.9 | 50.4 | dropped |
+| small pages | 61.5 | 61.1 | 50.5 | no change |
+| | | | | |
+| an update's bytes are made before its read | 66.9 | 62.3 | 63.5 | |
+| after it, so that they are still cached (`c20e45e6`) | 65.8 | 61.7 | 63.3 | dropped: 1%, and harder to read |
+
+Prefetching a connection's state and a response's contents in the node (`59c326fc`) showed no clear gain, in one pair of profiles at a load average of 200 to 300. That settles little.
+
+**The budget is missed.** What is left is flat. An update has about sixteen objects on the heap, and each is cold again when its answer comes.
+
+## The generator's cores
+
+On 32 cores a local run kept the gateways to ten, at any rate. To offer 400,000 a second they would have had 25 µs an update. They now take one core for each 28,000 once that is more than ten, which allows 35 µs.
+
+One thread for each 18,000 updates, in place of 12,000, was a wrong guess, and was taken back. On a VM whose host was busy an update cost 80 µs, so such a thread would have fallen behind, and Kore would have been blamed.
+
+## Live tails
+
+The pause between pushes already bounds the pages to about 50,000 a second on each node, whatever the rate. Profiles had 2 to 2.4 µs an update in the nodes, and 3 in the consumers. So only the head of a page was changed, to use the direct codec.
+Its gain was not measured.
