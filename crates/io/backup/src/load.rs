@@ -19,6 +19,7 @@ const READ_AHEAD: usize = 4;
 /// What one group of a backup was found to hold.
 #[derive(Debug)]
 pub struct Verified {
+    pub partitions: usize,
     pub bytes: u64,
     pub keys: u64,
     pub request_ids: u64,
@@ -78,6 +79,7 @@ pub(crate) async fn load_state(
     }
     let stats = state.stats();
     let verified = Verified {
+        partitions: state.partitions().count(),
         bytes: backup.objects().map(|object| object.bytes).sum(),
         keys: stats.keys as u64,
         request_ids: stats.request_ids as u64,

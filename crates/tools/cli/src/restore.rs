@@ -45,7 +45,7 @@ pub struct Args {
     /// How many copies of each partition to keep: 1, 3 or 5 [default: as in the backup]
     #[arg(long)]
     replicas: Option<u32>,
-    /// How many Raft groups hold the partitions [default: as in the backup]
+    /// How many Raft groups hold the partitions. It must be as in the backup
     #[arg(long, value_name = "N")]
     raft_groups: Option<u32>,
     /// Any text. Give a new one each time that you restore the same backup to the same addresses, so

@@ -274,7 +274,7 @@ pub fn read_groups(
                 let seconds = began.elapsed().as_secs_f64();
                 let rate = size((bytes as f64 / seconds) as u64);
                 let left = seconds * (of - done) as f64 / done as f64;
-                format!("{doing}: {done} of {of} partitions, {rate}/s, {left:.0} s left")
+                format!("{doing}: {done} of {of} Raft groups, {rate}/s, {left:.0} s left")
             });
             results.push((partition, verified));
         }
@@ -299,7 +299,7 @@ impl Contents {
         let contents = Self {
             name: manifest.name.clone(),
             taken: Time(manifest.taken),
-            partitions: all.len(),
+            partitions: all.iter().map(|it| it.partitions).sum(),
             bytes: sum(|it| it.bytes),
             keys: sum(|it| it.keys),
             request_ids: sum(|it| it.request_ids),

@@ -11,6 +11,8 @@ use kore_model::{
 };
 use kore_wire::{Call, CallOptions, CallResponse, pb};
 
+use crate::backup;
+use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, TABLE, committed};
 
 const PARTITIONS: u32 = 7;
@@ -120,5 +122,34 @@ async fn a_client_that_knows_only_partitions_is_told_the_leader_of_each() {
             panic!("{answer:?}");
         };
         assert_eq!(named, Some(PartitionId(partition)));
+    }
+}
+
+#[tokio::test]
+async fn the_status_says_when_a_cluster_has_more_nodes_than_raft_groups() {
+    let kore = Kore::start_with(options(3)).await;
+    assert!(kore.run("cluster status --wait 60s").text().contains("outgrown its Raft groups"));
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_raft_groups_and_refuses_another_number() {
+    let (kore, store) = (filled(1).await, tempfile::tempdir().unwrap());
+    let store = store.path().display().to_string();
+    let created = kore.run(&format!("backup create {store} --json")).json();
+    let mut cluster = kore_local::Cluster::prepare(options(1)).unwrap();
+    let restore = backup::restore(&store, backup::name(&created), &cluster);
+    finish(&mut command(&format!("{restore} --raft-groups 3"))).failed(2, &["has 2 Raft groups"]);
+    assert_eq!(finish(&mut command(&format!("{restore} --json"))).json()["partitions"], PARTITIONS);
+    backup::start(&mut cluster);
+    let client = backup::connect(&cluster).await;
+    for retry in payments(&kore) {
+        committed(client.commit_outcome(retry).await);
+    }
+    for partition in 0..PARTITIONS {
+        let end = client.end_offset(STREAM, StreamPartition(partition)).await.unwrap();
+        assert_eq!(
+            first_offset(&client, partition).await..end,
+            Offset(0)..Offset(u64::from(partition) + 1)
+        );
     }
 }
