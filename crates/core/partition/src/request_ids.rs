@@ -14,6 +14,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use itertools::Itertools;
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
@@ -25,8 +26,6 @@ use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
 const BUCKET_MILLIS: u64 = 250;
 /// Enough for the outcome of a batch of a few parts.
 const INLINE_BYTES: usize = 24;
-/// The most outcomes in one item of a checkpoint.
-const RUN_MAX: usize = 16;
 
 /// Why a batch's request ID stops it from running.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,6 +55,8 @@ pub(crate) struct RequestIds {
     dirty: BTreeSet<BucketKey>,
     /// The buckets that a checkpoint has, and that have since expired.
     tombstones: Vec<BucketKey>,
+    /// The buckets whose `until` a leap has moved since the last checkpoint.
+    moved: BTreeSet<BucketKey>,
     /// The least `kept_longer_than` of the orders to give up IDs.
     pub given_up_over: Option<Duration>,
 }
@@ -101,18 +102,16 @@ type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RequestIdDelta {
     Tombstone(BucketKey),
-    /// What earlier releases wrote in place of [`Self::Outcomes`].
     Outcome {
         key: BucketKey,
         until: Timestamp,
         is_chosen: bool,
         stored: StoredOutcome,
     },
-    /// A bucket's next outcomes, each with whether its ID is chosen. There are none if only `until` has moved.
-    Outcomes {
+    /// A leap has moved the bucket's `until`.
+    Moved {
         key: BucketKey,
         until: Timestamp,
-        outcomes: Vec<(StoredOutcome, bool)>,
     },
 }
 
@@ -172,6 +171,7 @@ impl RequestIds {
             bytes: 0,
             dirty: BTreeSet::new(),
             tombstones: Vec::new(),
+            moved: BTreeSet::new(),
             given_up_over: None,
         }
     }
@@ -266,7 +266,7 @@ impl RequestIds {
     /// The same for generated IDs too. Their buckets' keys must stay, because they are found by those.
     pub fn move_all(&mut self, millis: i64) {
         self.buckets.values_mut().for_each(|it| it.until = it.until.moved(millis));
-        self.dirty = self.keys.clone();
+        self.moved = self.keys.clone();
         self.rewrite_chosen(Timestamp(0), |key, until, _| (key.moved(millis), until));
     }
 
@@ -335,13 +335,19 @@ impl RequestIds {
         })
     }
 
-    fn delta_from(&self, key: BucketKey, first: usize) -> RequestIdDelta {
-        let outcomes = self.outcomes_from(key, first).take(RUN_MAX).collect();
-        RequestIdDelta::Outcomes { key, until: self.buckets[&key].until, outcomes }
+    fn unsaved_in(&self, key: BucketKey) -> impl Iterator<Item = RequestIdDelta> {
+        let TimeBucket { until, saved, .. } = self.buckets[&key];
+        self.outcomes_from(key, saved).map(move |(stored, is_chosen)| RequestIdDelta::Outcome {
+            key,
+            until,
+            is_chosen,
+            stored,
+        })
     }
 
     fn remove_with_tombstone(&mut self, key: BucketKey) -> TimeBucket {
         self.dirty.remove(&key);
+        self.moved.remove(&key);
         let bucket = self.remove(key).expect("the bucket exists");
         self.tombstones.extend((bucket.saved > 0).then_some(key));
         bucket
@@ -350,13 +356,16 @@ impl RequestIds {
     /// Makes the next checkpoint write every ID.
     pub fn mark_all_dirty(&mut self) {
         self.tombstones.clear();
+        self.moved.clear();
         self.dirty = self.keys.clone();
         self.buckets.values_mut().for_each(|bucket| bucket.saved = 0);
     }
 
     pub fn dirty_count(&self) -> usize {
         let dirty = self.dirty.iter().map(|key| &self.buckets[key]);
-        self.tombstones.len() + dirty.map(|it| (it.outcomes.len() - it.saved).max(1)).sum::<usize>()
+        self.tombstones.len()
+            + self.moved.len()
+            + dirty.map(|it| it.outcomes.len() - it.saved).sum::<usize>()
     }
 
     /// Passes one change after another to `save`, until it returns false or none is left.
@@ -365,10 +374,14 @@ impl RequestIds {
         while has_room && let Some(key) = self.tombstones.pop() {
             has_room = save(RequestIdDelta::Tombstone(key));
         }
+        while has_room && let Some(key) = self.moved.pop_first() {
+            has_room = save(RequestIdDelta::Moved { key, until: self.buckets[&key].until });
+        }
         while has_room && let Some(&key) = self.dirty.first() {
-            has_room = save(self.delta_from(key, self.buckets[&key].saved));
+            let saves = self.unsaved_in(key).map(&mut save).inspect(|&more| has_room = more);
+            let count = saves.take_while_inclusive(|&more| more).count();
             let bucket = self.buckets.get_mut(&key).expect("a dirty bucket exists");
-            bucket.saved = bucket.outcomes.len().min(bucket.saved + RUN_MAX);
+            bucket.saved += count;
             if bucket.saved == bucket.outcomes.len() {
                 self.dirty.pop_first();
             }
@@ -377,12 +390,10 @@ impl RequestIds {
 
     /// The changes that [`Self::save`] would pass on, without marking any as saved.
     pub fn unsaved(&self) -> impl Iterator<Item = RequestIdDelta> {
-        let outcomes = self.dirty.iter().flat_map(move |&key| {
-            let TimeBucket { ref outcomes, saved, .. } = self.buckets[&key];
-            let firsts = (saved..outcomes.len().max(saved + 1)).step_by(RUN_MAX);
-            firsts.map(move |first| self.delta_from(key, first))
-        });
-        self.tombstones.iter().copied().map(RequestIdDelta::Tombstone).chain(outcomes)
+        let moved = |&key| RequestIdDelta::Moved { key, until: self.buckets[&key].until };
+        (self.tombstones.iter().copied().map(RequestIdDelta::Tombstone))
+            .chain(self.moved.iter().map(moved))
+            .chain(self.dirty.iter().flat_map(|&key| self.unsaved_in(key)))
     }
 
     pub fn load(&mut self, change: RequestIdDelta) {
@@ -391,11 +402,8 @@ impl RequestIds {
             RequestIdDelta::Outcome { key, until, is_chosen, stored } => {
                 self.insert(key, until, is_chosen, stored).saved += 1;
             }
-            RequestIdDelta::Outcomes { key, until, outcomes } => {
+            RequestIdDelta::Moved { key, until } => {
                 self.buckets.entry(key).and_modify(|bucket| bucket.until = until);
-                for (stored, is_chosen) in outcomes {
-                    self.insert(key, until, is_chosen, stored).saved += 1;
-                }
             }
         }
     }
