@@ -1,8 +1,8 @@
 //! Aborts a transaction that was open when acknowledged writes may have been lost.
 //!
 //! EndTxn does not say how much was sent. So after a restore, a `recover` or a `trust-disk`, what is
-//! left of a transaction looks like the whole of it. A restore changes the cluster's ID, and the other
-//! two change the *term epoch* of each partition that they touch.
+//! left of a transaction looks like the whole of it. All three change the *term epoch* of each
+//! partition that they touch, and a restore also changes the cluster's ID.
 //!
 //! - The ID's row records the cluster's ID and its own partition's term epoch. If either has changed,
 //!   the row may have lost partitions, offsets or the very beginning of a transaction. Its producer
