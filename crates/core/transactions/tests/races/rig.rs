@@ -1,4 +1,5 @@
-//! A host with real partitions and leaders, whose every command commits at once.
+//! A host with real partitions and leaders, whose every command commits at once. Two partitions share
+//! each state machine.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -42,7 +43,7 @@ pub struct Rig {
 
 impl Host {
     pub fn new() -> Self {
-        let mut catalog = Catalog::new(PARTITIONS);
+        let mut catalog = Catalog { raft_groups: Some(2), ..Catalog::new(PARTITIONS) };
         let (first, retention) = (PartitionId(0), Retention::default());
         let stream =
             StreamInfo { id: STREAM, first, partitions: PARTITIONS, retention, revision: 0 };

@@ -27,7 +27,8 @@ struct Stage {
 }
 
 pub async fn play(options: Options, home: &Path, logs: &Path) -> Result<Cast> {
-    let mut cluster = Cluster::start(options)?;
+    // Two of each topic's partitions share a Raft group.
+    let mut cluster = Cluster::start(Options { raft_groups: Some(2), ..options })?;
     let kore = kore_client::Client::connect(cluster.addresses()).await?;
     for name in PRODUCERS.map(topic).into_iter().chain(["payments", "totals"].map(String::from)) {
         kore.create_stream(name, Some(PARTITIONS), Retention::default()).await?;
