@@ -60,7 +60,7 @@ impl<H: BrokerBackend> Broker<H> {
         let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
         let mut raft_partitions = BTreeSet::new();
         for topic in &known {
-            if raft_partitions.len() < map.placements.len() {
+            if raft_partitions.len() < map.catalog.partitions as usize {
                 raft_partitions.extend(topic.topic_partitions().map(|it| it.raft_partition));
             }
         }

@@ -24,6 +24,17 @@ pub fn about(names: &[&str]) -> MetadataRequest {
 }
 
 #[tokio::test]
+async fn topics_with_more_partitions_than_there_are_raft_groups_all_have_leaders() {
+    let mut kore = Kore::start_with(Options { raft_groups: Some(1), ..Kore::options(1) }).await;
+    kore.settle().await;
+    for name in ["a", "b"] {
+        kore.client.create_stream(name, Some(1), Default::default()).await.unwrap();
+    }
+    let topics = Wire::to(&kore, 0).await.call(12, &about(&["a", "b"])).await.topics;
+    assert_eq!(Vec::from_iter(topics.iter().map(|it| it.partitions[0].error_code)), [0, 0]);
+}
+
+#[tokio::test]
 async fn a_follower_whose_link_to_the_leader_is_cut_still_names_it() {
     use kore_local::network;
 
