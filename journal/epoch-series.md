@@ -35,6 +35,7 @@ Passing on a node's own earlier epoch was a mistake too. It told peers of proces
 - A process with no record hears every voter before it takes part, and each saves its epoch first. Later voters get that epoch with the change of voters, and an old disk gets it with the responses of its probation.
 - That epoch is above the whole of the original's series, whatever the clocks say, because a peer fences a lower one.
 - A process that is fenced saves a number above the clone's, and starts again. Its disk is then of another series than its record, and so not complete.
+- A machine that finds that it was resumed begins a new series, because its original may still have the same record. At first it did not, and a review lost a write so: a few kills took the original past its copy.
 - The record is now replaced at a process's first flush, and not at its start. Until then the process has promised nothing.
 
 The restart model has series, the passing on of epochs and a handshake whose answer is lost. It loses no write in its seven configurations, and loses one if each start begins a series, or if epochs are not passed on.

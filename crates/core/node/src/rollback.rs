@@ -93,12 +93,22 @@ pub struct RollbackDetector {
     keepalives: Option<(u32, Instant)>,
 }
 
+/// In a flush record, this says that the machine has gone back in time.
+const PAST_ANY_LOG: WalPosition = WalPosition(u64::MAX / 2);
+
 impl Rollback {
     /// The flush record that the process with this `epoch` must leave for the next. It leaves no
     /// [`StampMemory`], so the same echo does not stop the next too.
     pub fn flush_record(self, epoch: Epoch) -> Option<FlushRecord> {
-        let past_any_log = WalPosition(u64::MAX / 2);
-        (self == Self::Heard).then_some(FlushRecord { epoch, flushed: Some(past_any_log) })
+        (self == Self::Heard).then_some(FlushRecord { epoch, flushed: Some(PAST_ANY_LOG) })
+    }
+}
+
+impl FlushRecord {
+    /// The epoch whose [series](crate::Epochs) the next process may continue. A machine that was resumed
+    /// has none, because the one from which the snapshot was taken may still have the same record.
+    pub fn series(self) -> Option<Epoch> {
+        (self.flushed != Some(PAST_ANY_LOG)).then_some(self.epoch)
     }
 }
 

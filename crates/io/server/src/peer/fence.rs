@@ -56,7 +56,7 @@ impl Fence {
         let location = rests.iter().find_map(|rest| postcard::from_bytes(rest).ok()?);
         let mut saved = copies.into_iter().fold(Epochs::default(), Epochs::merge);
         let (epoch, file) = (
-            saved.begin(node, random, wall, record.map(|it| it.epoch)),
+            saved.begin(node, random, wall, record.and_then(FlushRecord::series)),
             EpochsFile { disk, location },
         );
         // Our own epoch need not be durable: a peer that knows a later one will tell us.

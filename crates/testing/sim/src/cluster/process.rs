@@ -283,7 +283,8 @@ impl Cluster {
         let random = Incarnation(self.rng.bits());
         let wall = self.clocks(host).wall;
         let last_flush = self[host].flush_records.get(&self[host].disk_id.0).copied();
-        let epoch = self[host].epochs.begin(node, random, wall, last_flush.map(|it| it.epoch));
+        let epoch =
+            self[host].epochs.begin(node, random, wall, last_flush.and_then(|it| it.series()));
         let (disk, incarnation) = (self[host].disk_id.0, epoch.incarnation);
         let machine = MachineId { names: host.0 as u64, boot: self[host].power_cuts, device: 0 };
         let location = DiskLocation::at_start(self[host].location, machine);

@@ -90,6 +90,32 @@ fn a_machine_whose_clock_stood_still_starts_again_only_once() -> Judgement {
     world.recover_and_judge()
 }
 
+/// Two machines have one flush record. The copy knows that it was resumed, and the original was only killed.
+#[test]
+fn an_original_undoes_nothing_that_a_resumed_copy_of_its_machine_wrote() -> Judgement {
+    let mut world = until_the_snapshot(lagging)?;
+    world.run_for(A_MOMENT)?;
+    world.cluster.pause(A);
+    world.run_for(A_MOMENT)?;
+    world.resume_from_snapshot(A, until_the_snapshot(lagging)?);
+    let resumed = world.cluster[A].incarnation();
+    world.cluster.network.heal();
+    world.expect("the copy starts again", |it| it.cluster[A].incarnation() != resumed)?;
+    world.run_for(10 * A_MOMENT)?;
+    lagging(&mut world);
+    commit(&mut world, "paid")?;
+    world.cluster.cut_power(B);
+    world.cluster.pause(A);
+    world.run_for(A_MOMENT)?;
+    world.resume_from_snapshot(A, until_the_snapshot(lagging)?);
+    for _ in 0..8 {
+        world.cluster.kill(A);
+        world.cluster.start(A);
+    }
+    world.cluster.kill(A);
+    only_b_knows(world)
+}
+
 /// The bound of an assumption. To A and C, this is a pause of A's machine in which B has died, so they
 /// must serve. They lose only what came after the snapshot, and go on taking writes.
 #[test]
@@ -106,17 +132,7 @@ fn a_resume_that_leaves_no_sign_loses_only_the_writes_since_its_snapshot() -> Ju
 
 /// A and B have committed a write since the snapshot, and B has lost power.
 fn a_machine_that_has_been_resumed(set_c_aside: fn(&mut World)) -> Judgement<World> {
-    let until_the_snapshot = || {
-        let mut world = an_order_that_is_pending()?;
-        set_c_aside(&mut world);
-        commit(&mut world, "due")?;
-        world.run_for(A_MOMENT)?;
-        // The workers and the disk come to rest.
-        let beats = world.cluster[A].heartbeats;
-        world.expect("A sends a heartbeat", |it| it.cluster[A].heartbeats > beats)?;
-        world.run_for(Duration::from_millis(4)).map(|()| world)
-    };
-    let (mut world, twin) = (until_the_snapshot()?, until_the_snapshot()?);
+    let (mut world, twin) = (until_the_snapshot(set_c_aside)?, until_the_snapshot(set_c_aside)?);
     commit(&mut world, "paid")?;
     world.run_for(A_MOMENT)?;
     world.cluster.cut_power(B);
@@ -124,4 +140,15 @@ fn a_machine_that_has_been_resumed(set_c_aside: fn(&mut World)) -> Judgement<Wor
     world.run_for(A_MOMENT)?;
     world.resume_from_snapshot(A, twin);
     Ok(world)
+}
+
+fn until_the_snapshot(set_c_aside: fn(&mut World)) -> Judgement<World> {
+    let mut world = an_order_that_is_pending()?;
+    set_c_aside(&mut world);
+    commit(&mut world, "due")?;
+    world.run_for(A_MOMENT)?;
+    // The workers and the disk come to rest.
+    let beats = world.cluster[A].heartbeats;
+    world.expect("A sends a heartbeat", |it| it.cluster[A].heartbeats > beats)?;
+    world.run_for(Duration::from_millis(4)).map(|()| world)
 }
