@@ -55,6 +55,6 @@ the page, 15 in the index and 1 for the page's own record. The preload's request
 other 200 MB was not traced. A wrong guess was that the allocator loses a block in each of its own
 pages to a header; it keeps those elsewhere.
 
-The index is between 10 and 21 bytes a key, as it doubles. A row with a TTL takes about 33 more, which
+The index and the expiries have [since been replaced](lean-state-machine.md). The index was between 10 and 21 bytes a key, as it doubled. A row with a TTL takes about 33 more, which
 was not measured, and would put a table of such rows over the budget. The index of one table on one
 partition still doubles all at once: by estimate some milliseconds at half a million keys.
