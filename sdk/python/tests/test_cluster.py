@@ -279,3 +279,29 @@ def test_a_wrong_wall_clock_does_no_harm(client: Client, name: str, skew: int, m
         for _ in range(2):
             skewed.commit(Batch().add(Key(name, "n"), 1))
     assert value_of(client, name, "n") == b"2"
+
+
+def test_concurrent_updates_lose_nothing(client: Client, name: str) -> None:
+    key = Key(name, "marks")
+
+    def mark(rows: list[kore.Row | None]) -> Batch:
+        return Batch().put(key, (rows[0].value if rows[0] else b"") + b"x")
+
+    async def mark_later(rows: list[kore.Row | None]) -> Batch:
+        return mark(rows)
+
+    async def from_tasks() -> None:
+        async with await kore.AsyncClient.connect(kore.Config.from_env(timeout=TIMEOUT)) as other:
+            await asyncio.gather(*(other.update([key], it) for it in (mark, mark_later) * 3))
+
+    with ThreadPoolExecutor(6) as pool:
+        updates = [pool.submit(client.update, [key], mark) for _ in range(6)]
+        asyncio.run(from_tasks())
+    assert all(it.result().writes for it in updates) and value_of(client, name, "marks") == b"x" * 12
+
+
+def test_an_update_does_not_retry_a_condition_of_its_own(client: Client, name: str) -> None:
+    key = Key(name, "absent")
+    batches = [Batch().expect_present(key).put(key, "v")]
+    with pytest.raises(kore.AbortedError):
+        client.update([key], lambda _: batches.pop())

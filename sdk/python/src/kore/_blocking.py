@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import queue
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from datetime import datetime
@@ -19,6 +19,7 @@ from ._crashes import HandlerExited
 from ._errors import KoreError, NotAttemptedError
 from ._loop_thread import LoopThread
 from ._tail import AsyncTail
+from ._update import Update
 from ._values import (
     Data,
     Duration,
@@ -72,6 +73,13 @@ class Client:
     def commit(self, batch: Batch, *, id: RequestId | None = None) -> Receipt:
         """Returns only if the batch committed."""
         return self._loop.run(self._client.commit(batch, id=id))
+
+    def update(self, keys: Sequence[Key], decide: Callable[[list[Row | None]], Batch]) -> Receipt:
+        """`decide` runs on the calling thread."""
+        update = Update(self._client._requests, keys)
+        while True:
+            if receipt := self._loop.run(update.commit(decide(self._loop.run(update.read())))):
+                return receipt
 
     def generate_id(self, batch: Batch) -> GeneratedId:
         return self._loop.call(lambda: self._client.generate_id(batch))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from time import monotonic
@@ -19,6 +19,7 @@ from ._requests import Requests
 from ._router import Router
 from ._seeds import describe_any
 from ._tail import AsyncTail, resolve_ends
+from ._update import Update
 from ._values import (
     Data,
     Duration,
@@ -76,6 +77,19 @@ class AsyncClient:
         call generates one. Cancelling the task stops the wait, but not a batch that has been sent.
         """
         return await self._requests.commit(batch, id)
+
+    async def update(
+        self, keys: Sequence[Key], decide: Callable[[list[Row | None]], Batch | Awaitable[Batch]]
+    ) -> Receipt:
+        """A read-modify-write. It reads the keys at one instant, and commits the batch that `decide` makes of them.
+
+        If one of them has changed, it starts again, until the client's timeout. What `decide` raises is raised.
+        """
+        update = Update(self._requests, keys)
+        while True:
+            decided = decide(await update.read())
+            if receipt := await update.commit(decided if isinstance(decided, Batch) else await decided):
+                return receipt
 
     def generate_id(self, batch: Batch) -> GeneratedId:
         """A new ID, for a caller that wants to record it before it commits."""
