@@ -64,3 +64,20 @@ impl NodeFlags {
 pub fn between(least: u64, most: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(least..=most)
 }
+
+/// Parses a size in bytes, with or without a unit.
+pub fn size_between(least: u64, most: u64) -> impl Fn(&str) -> Result<usize, String> + Clone {
+    move |text| match text.parse::<ByteSize>()?.as_u64() {
+        size if (least..=most).contains(&size) => Ok(size as usize),
+        size => Err(format!("{size} is not in {least}..={most}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_size_may_have_a_unit_and_must_be_in_range() {
+        let parsed = ["300", "4KiB", "15", "1MiB", "lots"].map(super::size_between(16, 1_000_000));
+        assert_eq!(parsed.map(Result::ok), [Some(300), Some(4096), None, None, None]);
+    }
+}

@@ -14,7 +14,7 @@ use kore_local::network;
 
 use crate::job::{HOT_SHARE, Label};
 use crate::load::Plant;
-use crate::node_flags::NodeFlags;
+use crate::node_flags::{NodeFlags, size_between};
 use crate::plan::{GiveUp, KEPT_BYTES, Place, Plan};
 use crate::run::{self, Fault};
 use crate::team::TeamFlags;
@@ -99,7 +99,7 @@ pub struct Orders {
     hot_balance: bool,
     /// The size of each event's value
     #[arg(long, default_value_t = 300)]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(EVENT_BYTES_MIN..=1_000_000))]
+    #[arg(value_name = "SIZE", value_parser = size_between(EVENT_BYTES_MIN, 1_000_000))]
     event_bytes: usize,
     /// Keep events for only this long [default: as long as fits the disk]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]

@@ -25,7 +25,7 @@ use crate::Error;
 use crate::job::STREAM;
 use crate::load::{Clock, Executor, Work};
 use crate::measure::Latencies;
-use crate::node_flags::{NodeFlags, between};
+use crate::node_flags::{NodeFlags, between, size_between};
 use crate::plan::cores;
 use crate::run::{Meter, Testbed, own_cpu};
 use crate::seeds::Seeds;
@@ -48,7 +48,8 @@ pub struct Crowd {
     #[arg(long, default_value_t = 75_000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
     /// The size of each event's value
-    #[arg(long, default_value_t = 300, value_parser = between(16, 1_000_000))]
+    #[arg(long, default_value_t = 300, value_name = "SIZE")]
+    #[arg(value_parser = size_between(16, 1_000_000))]
     event_bytes: usize,
     /// How many readers there are in each step
     #[arg(long, value_delimiter = ',', default_value = "25,50,100,150,200,300,400,500,600,800")]

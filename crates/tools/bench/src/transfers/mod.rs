@@ -28,7 +28,7 @@ pub use self::summary::Summary;
 use crate::Error;
 use crate::job::STREAM;
 use crate::load::{Clock, Executor, audit, setup};
-use crate::node_flags::{NodeFlags, between};
+use crate::node_flags::{NodeFlags, between, size_between};
 use crate::plan::cores;
 use crate::run::{Meter, Testbed};
 use crate::seeds::Seeds;
@@ -85,7 +85,7 @@ struct Mix {
     balance: i64,
     /// Pad each balance to this size
     #[arg(long, default_value_t = 0, requires = "swap")]
-    #[arg(value_parser = between(0, limits::VALUE_BYTES as u64))]
+    #[arg(value_name = "SIZE", value_parser = size_between(0, limits::VALUE_BYTES as u64))]
     value_bytes: usize,
     /// How many of a hundred operations only get a balance
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
