@@ -280,6 +280,36 @@ paths:
                   end_offset: { type: integer, format: int64 }
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         default: { $ref: "#/components/responses/NotAttempted" }
+  /v1/streams/{stream}/events:
+    get:
+      operationId: findEvents
+      summary: Finds the events with one key, by reading the stream from replicas that may lag a little.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - { name: key, in: query, required: true, schema: { type: string } }
+        - name: from
+          in: query
+          description: Where to begin in each partition. An offset, `oldest`, or a time.
+          schema: { type: string, default: oldest }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 100 } }
+        - name: all_partitions
+          in: query
+          description: Also reads the partitions that the key does not hash to, for events that named their own.
+          schema: { type: boolean, default: false }
+        - { name: cursor, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: Some of the events, or none. Ask again with `cursor` and the same parameters, until it is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, all_partitions]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+                  cursor: { type: [string, "null"] }
+                  all_partitions: { type: boolean, description: It is always true if Kore does not hash the stream's keys. }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams/{stream}/tail:
     get:
       operationId: tailStream

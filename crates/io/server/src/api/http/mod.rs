@@ -8,6 +8,7 @@
 mod console;
 mod error;
 mod guard;
+mod keyed_events;
 mod listener;
 mod metering;
 mod parsing;
@@ -115,6 +116,7 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
         .route("/v1/tables/{table}/count", get(scans::count))
         .route("/v1/streams", get(streams::list))
         .route("/v1/streams/{stream}/partitions/{partition}/events", get(streams::page))
+        .route("/v1/streams/{stream}/events", get(keyed_events::search))
         .route("/v1/streams/{stream}/tail", get(streams::tail))
         .fallback(refuse(
             StatusCode::NOT_FOUND,

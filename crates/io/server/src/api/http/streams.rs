@@ -32,8 +32,8 @@ use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
-const EVENTS_DEFAULT: usize = 100;
-const EVENTS_MAX: usize = 10_000;
+pub const EVENTS_DEFAULT: usize = 100;
+pub const EVENTS_MAX: usize = 10_000;
 /// An idle tail sends an empty line this often, to keep proxies open and to notice a reader that
 /// left.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -62,13 +62,19 @@ pub struct TailParameters {
 }
 
 #[derive(Serialize)]
-struct EventJson {
+pub struct EventJson {
     partition: StreamPartition,
-    offset: Offset,
+    pub offset: Offset,
     time: String,
     key: Option<JsonBytes>,
     value: Option<JsonBytes>,
     headers: Vec<EventHeader>,
+}
+
+impl EventJson {
+    pub fn has_key(&self, key: &[u8]) -> bool {
+        self.key.as_ref().is_some_and(|it| it.0 == key)
+    }
 }
 
 /// One line of a tail.
@@ -293,7 +299,7 @@ fn put_line(line: &Line, chunk: &mut Vec<u8>) {
     chunk.push(b'\n');
 }
 
-fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpError>> {
+pub fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpError>> {
     let damaged = |why: DecodeError| {
         HttpError::not_attempted(StatusCode::INTERNAL_SERVER_ERROR, "damaged", why)
     };
@@ -311,7 +317,7 @@ fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpError>> 
     })
 }
 
-fn parse_start(text: &str) -> Result<Start, HttpError> {
+pub fn parse_start(text: &str) -> Result<Start, HttpError> {
     let time = || humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok();
     let start = match text {
         "oldest" => Some(Start::OLDEST),

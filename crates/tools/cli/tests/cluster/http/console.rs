@@ -283,3 +283,24 @@ async fn the_console_is_behind_the_login_and_reads_with_its_users_rights() {
     kore.client.alter_user("watcher", UserChange::RevokeToken(token.hash().id())).await.unwrap();
     browser.wait_for("#offline", "no answer").await;
 }
+
+#[tokio::test]
+#[ignore = "it needs Chromium"]
+async fn the_console_finds_a_keys_events_a_page_at_a_time() {
+    let kore = Kore::start_with_http(1).await;
+    kore.client.create_stream("audit", Some(4), Retention::default()).await.unwrap();
+    for n in 0..60 {
+        let event = Event::new(["other", "a&b"][n % 2], format!("payment-{n}"));
+        kore.client.append("audit", event).await.unwrap();
+    }
+    let browser = open(&kore, 0).await;
+    browser.click("nav a[href='#events']").await;
+    browser.wait_for("#find-form", "audit").await;
+    browser.type_into("#find-form [name=key]", "a&b").await;
+    browser.click("#find-form button").await;
+    browser.wait_for("#found-list", "payment-49").await;
+    browser.click("#more-found").await;
+    browser.wait_for("#found-list", "payment-59").await;
+    assert_eq!(browser.text("#found-list").await.matches("payment-").count(), 5);
+    assert_eq!(browser.errors().await, [""; 0]);
+}

@@ -3,5 +3,6 @@
 mod alerts;
 mod api;
 mod console;
+mod keyed_events;
 mod monitoring;
 mod security;

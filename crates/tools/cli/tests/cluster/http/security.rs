@@ -35,13 +35,14 @@ const CLUSTER_ROUTES: [&str; 13] = [
     "/readyz",
 ];
 /// They need a right on what they name.
-const DATA_ROUTES: [&str; 6] = [
+const DATA_ROUTES: [&str; 7] = [
     "/v1/batch",
     "/v1/tables/{table}/rows",
     "/v1/tables/{table}/count",
     "/v1/tables/{table}/keys/{key}",
     "/v1/streams/{stream}/partitions/{partition}/events",
     "/v1/streams/{stream}/tail",
+    "/v1/streams/{stream}/events",
 ];
 /// They show only what the caller may read.
 const LISTS: [&str; 2] = ["/v1/tables", "/v1/streams"];
@@ -78,6 +79,7 @@ async fn status(http: &Http, route: &str) -> u16 {
         "/v1/batch" => keyed.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
         "/v1/batch/outcome" => keyed.open("GET", route, None).await,
         "/v1/batch/cancel" => keyed.open("POST", route, None).await,
+        "/v1/streams/{stream}/events" => http.open("GET", &format!("{path}?key=k"), None).await,
         _ => http.open("GET", &path, None).await,
     };
     opened.unwrap().status().as_u16()

@@ -7,6 +7,7 @@ const PAGE_KEYS = 25;
 const keyForm = byId('key-form');
 const scanForm = byId('scan-form');
 const eventForm = byId('event-form');
+const findForm = byId('find-form');
 
 /** Aborted when something else is asked for, so that a slow answer cannot overwrite a newer one. */
 let current = new AbortController();
@@ -105,10 +106,10 @@ export const openKeys = (parameters) => attempt(parameters.has('scan') ? 'key-li
   show('row', element('dl', ...Object.entries(fields).flatMap(([name, it]) => [element('dt', name), element('dd', it)])));
 });
 
-function showEvents(events, empty) {
+function showEvents(events, empty, id = 'event-list') {
   const header = ({ name, value }) => element('div', data(name, 100), ': ', data(value, 100));
   const hasHeaders = events.some((it) => it.headers.length > 0);
-  table('event-list', [
+  table(id, [
     ['Partition', 'number', (it) => it.partition],
     ['Offset', 'number', (it) => it.offset],
     ['Committed', 'muted', (it) => it.time],
@@ -128,10 +129,33 @@ function pageButton(id, from) {
 
 const streamPath = () => `v1/streams/${encodeURIComponent(eventForm.stream.value)}`;
 
-export const openEvents = (parameters) => attempt('event-list', async (signal) => {
+/** A stream has no index, so the node reads it a part at a time, from the oldest event or from a time. */
+async function findEvents(parameters, signal) {
+  const path = `v1/streams/${encodeURIComponent(parameters.get('find'))}/events`;
+  const search = { key: findForm.key.value, from: findForm.since.value.trim() || 'oldest', all_partitions: findForm.all.value };
+  let [events, cursor] = [[], parameters.get('cursor') ?? '0'];
+  showEvents(events, 'Searching…', 'found-list');
+  while (events.length < PAGE_EVENTS && cursor !== null) {
+    const page = await getJson(`${path}?${new URLSearchParams({ ...search, cursor, limit: PAGE_EVENTS - events.length })}`, { signal });
+    [events, cursor] = [[...events, ...page.events], page.cursor];
+    const none = `No ${parameters.has('cursor') ? 'further ' : ''}event has this key${page.all_partitions ? '' : ', in the partition that it hashes to'}.`;
+    showEvents(events, cursor === null ? none : 'Searching…', 'found-list');
+    if (events.length && events.length < PAGE_EVENTS && cursor !== null) byId('found-list').append(element('p.empty', 'Searching…'));
+  }
+  byId('more-found').disabled = cursor === null;
+  byId('more-found').onclick = () => {
+    location.hash = `#events?${new URLSearchParams({ ...Object.fromEntries(parameters), cursor })}`;
+  };
+}
+
+export const openEvents = (parameters) => attempt(parameters.has('find') ? 'found-list' : 'event-list', async (signal) => {
   const { streams } = await getJson('v1/streams', { signal });
   eventForm.from.value = '';
   fill(eventForm, 'stream', streams.map((it) => it.name), parameters);
+  fill(findForm, 'find', streams.map((it) => it.name), parameters);
+  byId('more-found').disabled = true;
+  show('found-list', '');
+  if (parameters.has('find')) return findEvents(parameters, signal);
   if (!eventForm.stream.value) return showEvents([], 'There is no such stream that you may read.');
   const path = `${streamPath()}/partitions/${Number(eventForm.partition.value)}/events`;
   const read = (from) => getJson(`${path}?${new URLSearchParams({ from, limit: PAGE_EVENTS })}`, { signal });
@@ -167,4 +191,5 @@ const follow = () => attempt('event-list', async (signal) => {
 submitTo('keys', keyForm);
 submitTo('keys', scanForm);
 submitTo('events', eventForm);
+submitTo('events', findForm);
 byId('follow').onclick = () => (byId('follow').textContent.startsWith('Stop') ? leave() : follow());

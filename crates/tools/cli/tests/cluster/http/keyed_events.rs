@@ -1,0 +1,45 @@
+//! Finding a key's events.
+
+use kore_client::StreamChange;
+use kore_model::{Batch, Event, Retention};
+use serde_json::json;
+
+use crate::support::Kore;
+
+#[tokio::test]
+async fn a_search_finds_each_event_of_a_key_once_across_pages_and_added_partitions() {
+    let kore = Kore::start_with_http(1).await;
+    let (http, client) = (kore.http(0), &kore.client);
+    client.create_stream("audit", Some(1), Retention::default()).await.unwrap();
+    let append = async |value| client.append("audit", Event::new("abc", value)).await.unwrap();
+    append("a").await;
+    append("b").await;
+    for _ in 0..20 {
+        client
+            .commit(Batch::new().append("audit", Event::new("ab", vec![0; 900_000])))
+            .await
+            .unwrap();
+    }
+    append("c").await;
+    let more = StreamChange { partitions: Some(5), ..Default::default() };
+    client.alter_stream("audit", more).await.unwrap();
+    assert_eq!(append("d").await.partition.0, 2);
+    let named = json!({ "stream": "audit", "partition": 4, "key": "abc", "value": "e" });
+    http.batch(&json!({ "parts": [{ "append": named }] })).await.json(200);
+
+    let find = async |query: &str| {
+        let (mut values, mut cursor) = (String::new(), json!("0"));
+        while let Some(at) = cursor.as_str() {
+            let page =
+                http.get(&format!("/v1/streams/audit/events?{query}&cursor={at}")).await.json(200);
+            let events = page["events"].as_array().unwrap();
+            values.extend(events.iter().map(|it| it["value"].as_str().unwrap()));
+            cursor = page["cursor"].clone();
+        }
+        values
+    };
+    assert_eq!(find("key=abc").await, "abcd");
+    assert_eq!(find("key=abc&limit=1&all_partitions=true").await, "abcde");
+    assert_eq!(find("key=nobody").await, "");
+    http.get("/v1/streams/audit/events?key=abc&cursor=0:x").await.json(400);
+}
