@@ -2,6 +2,7 @@ package kore
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
@@ -66,6 +67,7 @@ type Batch struct {
 	writes     []write
 	events     []appended
 	offsets    *korepb.OffsetCommit
+	trace      string
 }
 
 type conditionKind uint8
@@ -200,6 +202,13 @@ func (b *Batch) Append(stream string, event Event) *Batch {
 // AppendTo publishes an event on the given partition.
 func (b *Batch) AppendTo(stream string, partition uint32, event Event) *Batch {
 	b.events = append(b.events, appended{stream, partition, true, event})
+	return b
+}
+
+// WithTraceparent gives each event this W3C traceparent as a header, unless it has its own. A retry
+// may have another one, and is still the same batch.
+func (b *Batch) WithTraceparent(traceparent string) *Batch {
+	b.trace = strings.ToValidUTF8(traceparent, "?")
 	return b
 }
 

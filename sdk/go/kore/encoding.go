@@ -94,6 +94,7 @@ func (e *encoder) batch(b *Batch, id RequestID) {
 	if b.offsets != nil {
 		e.message(7, b.offsets)
 	}
+	putUnlessEmpty(e, 8, b.trace)
 	e.end(start)
 }
 

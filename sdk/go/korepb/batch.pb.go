@@ -45,6 +45,10 @@ type Batch struct {
 	Events []*Append `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
 	// Consumer-group offsets to commit together with the rest of the batch.
 	OffsetCommits []*OffsetCommit `protobuf:"bytes,7,rep,name=offset_commits,json=offsetCommits,proto3" json:"offset_commits,omitempty"`
+	// A W3C `traceparent`. Each event gets it as a header of that name, unless it has one. It never
+	// changes an outcome: a retry may have another, and it is left out if it is not valid or would take
+	// the batch over a limit.
+	Traceparent   string `protobuf:"bytes,8,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +130,13 @@ func (x *Batch) GetOffsetCommits() []*OffsetCommit {
 		return x.OffsetCommits
 	}
 	return nil
+}
+
+func (x *Batch) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 // A batch is applied at most once, however often it is sent with the same ID. Every retry gets the
@@ -1285,7 +1296,7 @@ var File_kore_v1_batch_proto protoreflect.FileDescriptor
 
 const file_kore_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x13kore/v1/batch.proto\x12\akore.v1\"\xb4\x02\n" +
+	"\x13kore/v1/batch.proto\x12\akore.v1\"\xd6\x02\n" +
 	"\x05Batch\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.kore.v1.RequestIdR\x02id\x12\x17\n" +
 	"\x04home\x18\x02 \x01(\rH\x00R\x04home\x88\x01\x01\x122\n" +
@@ -1295,7 +1306,8 @@ const file_kore_v1_batch_proto_rawDesc = "" +
 	"\x05reads\x18\x04 \x03(\v2\f.kore.v1.KeyR\x05reads\x12&\n" +
 	"\x06writes\x18\x05 \x03(\v2\x0e.kore.v1.WriteR\x06writes\x12'\n" +
 	"\x06events\x18\x06 \x03(\v2\x0f.kore.v1.AppendR\x06events\x12<\n" +
-	"\x0eoffset_commits\x18\a \x03(\v2\x15.kore.v1.OffsetCommitR\roffsetCommitsB\a\n" +
+	"\x0eoffset_commits\x18\a \x03(\v2\x15.kore.v1.OffsetCommitR\roffsetCommits\x12 \n" +
+	"\vtraceparent\x18\b \x01(\tR\vtraceparentB\a\n" +
 	"\x05_home\"v\n" +
 	"\tRequestId\x124\n" +
 	"\tgenerated\x18\x01 \x01(\v2\x14.kore.v1.GeneratedIdH\x00R\tgenerated\x12+\n" +

@@ -1190,8 +1190,11 @@ type ClusterSettings struct {
 	IdWindowMs uint64 `protobuf:"varint,4,opt,name=id_window_ms,json=idWindowMs,proto3" json:"id_window_ms,omitempty"`
 	// How long a node may be silent before its replicas are rebuilt on other nodes.
 	ReplaceAfterMs uint64 `protobuf:"varint,5,opt,name=replace_after_ms,json=replaceAfterMs,proto3" json:"replace_after_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Partition `p` is in the Raft group `p % raft_groups`, and a group's partitions have the same replicas
+	// and leader. Routing needs none of this. If unset, each partition is a group.
+	RaftGroups    *uint32 `protobuf:"varint,6,opt,name=raft_groups,json=raftGroups,proto3,oneof" json:"raft_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -1255,6 +1258,13 @@ func (x *ClusterSettings) GetIdWindowMs() uint64 {
 func (x *ClusterSettings) GetReplaceAfterMs() uint64 {
 	if x != nil {
 		return x.ReplaceAfterMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetRaftGroups() uint32 {
+	if x != nil && x.RaftGroups != nil {
+		return *x.RaftGroups
 	}
 	return 0
 }
@@ -2186,7 +2196,7 @@ func (x *ResourceUsage) GetIsNear() bool {
 // The state of one replica of a Raft group.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset for the control group.
+	// The group's number, which is also that of its first partition. Unset for the control group.
 	Partition    *uint32  `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	Leader       *uint32  `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	Term         uint64   `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
@@ -3063,7 +3073,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x16target_cluster_version\x18) \x01(\rR\x14targetClusterVersion\x122\n" +
 	"\x15first_cluster_version\x18* \x01(\rR\x13firstClusterVersion\x12\x17\n" +
 	"\x04tier\x182 \x01(\x06H\x00R\x04tier\x88\x01\x01B\a\n" +
-	"\x05_tier\"\xaf\x01\n" +
+	"\x05_tier\"\xe5\x01\n" +
 	"\x0fClusterSettings\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -3072,7 +3082,10 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x01(\rR\x05nodes\x12 \n" +
 	"\fid_window_ms\x18\x04 \x01(\x04R\n" +
 	"idWindowMs\x12(\n" +
-	"\x10replace_after_ms\x18\x05 \x01(\x04R\x0ereplaceAfterMs\"\xce\x02\n" +
+	"\x10replace_after_ms\x18\x05 \x01(\x04R\x0ereplaceAfterMs\x12$\n" +
+	"\vraft_groups\x18\x06 \x01(\rH\x00R\n" +
+	"raftGroups\x88\x01\x01B\x0e\n" +
+	"\f_raft_groups\"\xce\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x18\n" +
@@ -3351,6 +3364,7 @@ func file_kore_v1_cluster_proto_init() {
 	file_kore_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*PendingDrop_Table)(nil),

@@ -24,7 +24,7 @@ def id_from(it: Json | None) -> kore.RequestId | None:
 
 
 def batch_from(json: Json) -> kore.Batch:
-    batch = kore.Batch()
+    batch = kore.Batch().with_traceparent(json.get("traceparent"))
     for it in json.get("conditions") or ():
         match it["kind"]:
             case "absent":

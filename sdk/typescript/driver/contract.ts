@@ -23,8 +23,8 @@ export function idFrom(it: Json): kore.RequestId {
   return it.generated ? kore.GeneratedId.parse(it.generated) : new kore.ChosenId(it.chosen, it.keep_ms);
 }
 
-export function batchFrom({ conditions = [], reads = [], writes = [], events = [] }: Json): kore.Batch {
-  const batch = new kore.Batch();
+export function batchFrom({ conditions = [], reads = [], writes = [], events = [], traceparent }: Json): kore.Batch {
+  const batch = new kore.Batch().withTraceparent(traceparent);
   for (const it of conditions) {
     if (it.kind === "absent") batch.expectAbsent(keyFrom(it.key));
     else if (it.kind === "present") batch.expectPresent(keyFrom(it.key));

@@ -43,7 +43,15 @@ export function keyMessage(key: Key): pb.Key {
  */
 export class Batch {
   /** @internal */
-  readonly message: pb.Batch = { id: undefined, conditions: [], reads: [], writes: [], events: [], offsetCommits: [] };
+  readonly message: pb.Batch = {
+    id: undefined,
+    conditions: [],
+    reads: [],
+    writes: [],
+    events: [],
+    offsetCommits: [],
+    traceparent: "",
+  };
 
   /** A batch with the same parts, to which more can be added. */
   clone(): Batch {
@@ -54,7 +62,7 @@ export class Batch {
       writes: [...writes],
       events: [...events],
     });
-    return copy;
+    return copy.withTraceparent(this.message.traceparent);
   }
 
   get isEmpty(): boolean {
@@ -131,6 +139,15 @@ export class Batch {
       createdMs: ifGiven(createdMs, toMillis),
     };
     this.message.events.push({ stream, partition: ifGiven(partition, toPartition), event });
+    return this;
+  }
+
+  /**
+   * Gives each event this W3C `traceparent` as a header, unless it has its own. A retry may have another one, and is
+   * still the same batch.
+   */
+  withTraceparent(traceparent: string | undefined): this {
+    this.message.traceparent = String(traceparent ?? "");
     return this;
   }
 

@@ -106,7 +106,10 @@ impl BatchPlan {
         date: Option<CopyDate>,
     ) -> Result<Self, Invalid> {
         let size = limits::check_batch(batch)?;
-        let bytes = size + batch.parts() * PART_BYTES + batch.headers() * HEADER_BYTES;
+        // The fingerprint and the limit on reads are of the batch as it was sent, without its trace.
+        let traced = batch.with_traced_events();
+        let (stored, stored_size) = traced.as_ref().map_or((batch, size), |(it, size)| (it, *size));
+        let bytes = stored_size + batch.parts() * PART_BYTES + stored.headers() * HEADER_BYTES;
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
@@ -115,13 +118,13 @@ impl BatchPlan {
             batch.keys().filter_map(|key| Some((key, key.qualified()?))).collect();
         let (layout, home_partition) = (catalog.layout(), catalog.home(batch)?);
         let (home, mut parts) = (layout.group_of(home_partition), Parts::new());
-        locate_parts(catalog, batch, &qualified, &mut parts)?;
+        locate_parts(catalog, stored, &qualified, &mut parts)?;
         for (number, commit) in (0..).zip(&offset_commits) {
             commit.add(number, &mut parts);
         }
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let id_at = id_at.map(|partition| layout.group_of(partition));
-        let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
+        let mut sub_batches = Vec::with_capacity(stored_size + (batch.parts() + 1) * FRAMING_BYTES);
         let id = batch
             .id
             .as_ref()

@@ -105,8 +105,16 @@ impl<'a> Permission<'a> {
             Request::Batch(batch) => batch,
         };
         // Every field is named, so that a new kind of part cannot go unchecked.
-        let Batch { id, home: _, conditions, reads, writes, events, offset_commits: progress } =
-            batch;
+        let Batch {
+            id,
+            home: _,
+            conditions,
+            reads,
+            writes,
+            events,
+            offset_commits: progress,
+            traceparent: _,
+        } = batch;
         // A chosen ID stores the batch's reads for as long as the caller likes, so it needs the
         // right to write.
         let only_keeps = matches!(id, Some(RequestId::Chosen { .. })) && batch.is_read_only();

@@ -27,6 +27,8 @@ pub struct Batch {
     pub events: Vec<Append>,
     /// Consumer-group offsets that commit together with the rest of the batch.
     pub offset_commits: Vec<OffsetCommit>,
+    /// See [`Self::with_traceparent`].
+    pub traceparent: Option<Box<str>>,
 }
 
 /// A key in a named table.

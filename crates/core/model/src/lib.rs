@@ -31,6 +31,7 @@ mod snapshot;
 pub mod start_offsets;
 mod tier;
 mod time;
+mod traceparent;
 pub mod transaction;
 
 pub use batch::{Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Write};

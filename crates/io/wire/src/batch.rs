@@ -21,6 +21,7 @@ impl From<Batch> for pb::Batch {
             writes: each(batch.writes),
             events: each(batch.events),
             offset_commits: each(batch.offset_commits),
+            traceparent: batch.traceparent.unwrap_or_default().into(),
         }
     }
 }
@@ -37,7 +38,9 @@ impl TryFrom<pb::Batch> for Batch {
             writes: try_each(batch.writes)?,
             events: try_each(batch.events)?,
             offset_commits: each(batch.offset_commits),
-        })
+            traceparent: None,
+        }
+        .with_traceparent(&batch.traceparent))
     }
 }
 

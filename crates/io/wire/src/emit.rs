@@ -103,7 +103,7 @@ impl FieldWriter<'_> {
 impl FieldWriter<'_> {
     fn batch(
         &mut self,
-        Batch { id, home, conditions, reads, writes, events, offset_commits: commit }: &Batch,
+        Batch { id, home, conditions, reads, writes, events, offset_commits, traceparent }: &Batch,
     ) -> &mut Self {
         self.each(id, |it, id| it.message(1, |it| it.id(id)))
             .each(home, |it, home| it.varint(2, home.0))
@@ -111,9 +111,10 @@ impl FieldWriter<'_> {
             .each(reads, |it, key| it.key(4, key))
             .each(writes, |it, write| it.message(5, |it| it.write(write)))
             .each(events, |it, append| it.message(6, |it| it.append(append)))
-            .each(commit, |it, commit| {
+            .each(offset_commits, |it, commit| {
                 it.bytes(7, &pb::OffsetCommit::from(commit.clone()).encode_to_vec())
             })
+            .each(traceparent, |it, trace| it.bytes(8, trace.as_bytes()))
     }
 
     fn id(&mut self, id: &RequestId) -> &mut Self {

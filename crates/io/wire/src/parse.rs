@@ -48,7 +48,7 @@ pub fn call(whole: &Bytes) -> Option<Call> {
 
 impl FieldReader<'_> {
     fn batch(&mut self) -> Option<Batch> {
-        Some(Batch {
+        let batch = Batch {
             id: self.message(1, Self::id),
             home: self.varint(2).map(|home| PartitionId(home as u32)),
             conditions: self.list(3, Self::condition),
@@ -56,6 +56,11 @@ impl FieldReader<'_> {
             writes: self.list(5, Self::write),
             events: self.list(6, Self::append),
             offset_commits: Vec::new(),
+            traceparent: None,
+        };
+        Some(match self.delimited(8, |text| str::from_utf8(text).ok()) {
+            Some(traceparent) => batch.with_traceparent(traceparent),
+            None => batch,
         })
     }
 

@@ -102,6 +102,8 @@ pub struct Batch {
     pub reads: Vec<Key>,
     pub writes: Vec<Write>,
     pub events: Vec<Event>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub traceparent: Option<Box<str>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

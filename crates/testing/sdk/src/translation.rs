@@ -28,7 +28,7 @@ impl TryFrom<Batch> for model::Batch {
             reads: batch.reads.into_iter().map(Into::into).collect(),
             writes: batch.writes.into_iter().map(Into::into).collect(),
             events: batch.events.into_iter().map(Into::into).collect(),
-            ..Self::new()
+            ..Self::new().with_traceparent(&batch.traceparent.unwrap_or_default())
         })
     }
 }

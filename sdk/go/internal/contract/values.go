@@ -23,8 +23,9 @@ type RequestID struct {
 }
 
 type Batch struct {
-	ID         *RequestID
-	Conditions []struct {
+	Traceparent string
+	ID          *RequestID
+	Conditions  []struct {
 		Kind, Value, Stream string
 		Key                 Key
 		Version, Offset     uint64
@@ -66,7 +67,7 @@ func (id *RequestID) Build() kore.RequestID {
 }
 
 func (b Batch) Build() *kore.Batch {
-	built := kore.NewBatch().WithID(b.ID.Build())
+	built := kore.NewBatch().WithID(b.ID.Build()).WithTraceparent(b.Traceparent)
 	for _, c := range b.Conditions {
 		switch c.Kind {
 		case "absent":

@@ -104,6 +104,14 @@ class Batch:
         self._message.events.add(stream=stream, partition=partition, event=event)
         return self
 
+    def with_traceparent(self, traceparent: str | None) -> Self:
+        """Gives each event this W3C `traceparent` as a header, unless it has its own.
+
+        A retry may have another one, and is still the same batch.
+        """
+        self._message.traceparent = traceparent if traceparent and traceparent.isascii() else ""
+        return self
+
     # A part is added only once it is whole, so that a bad argument leaves the batch as it was.
 
     def _expect(self, key: Key, condition: pb.KeyCondition) -> Self:

@@ -183,7 +183,8 @@ class AsyncConsumer:
     async def _commit(self, batch: Batch, commits: list[Commit], id: RequestId | None = None) -> Receipt:
         self._check_open()
         receipt = Receipt([], [], [])
-        if commits or batch._message.ByteSize():
+        message = batch._message
+        if commits or message.conditions or message.reads or message.writes or message.events:
             offsets = offset_commit(self._config, self.member, commits, exact=True) if commits else None
             receipt = await self._requests.commit(batch, id, offsets)
         self._owned.mark_committed(commits)

@@ -109,7 +109,13 @@ impl Kore for GrpcService {
     type PipelineStream = BoxStream<'static, Result<pb::CallResponse, Status>>;
     type TailStream = BoxStream<'static, Result<pb::Push, Status>>;
 
-    async fn batch(&self, request: Request<pb::BatchRequest>) -> Reply<pb::CallResponse> {
+    async fn batch(&self, mut request: Request<pb::BatchRequest>) -> Reply<pb::CallResponse> {
+        let trace = request.metadata().get(kore_model::Batch::TRACEPARENT).cloned();
+        if let (Some(trace), Some(batch)) = (trace, &mut request.get_mut().batch)
+            && batch.traceparent.is_empty()
+        {
+            batch.traceparent = trace.to_str().unwrap_or_default().into();
+        }
         self.call(request).await
     }
 

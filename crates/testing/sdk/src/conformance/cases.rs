@@ -41,6 +41,7 @@ pub async fn run(
     report("a mistake is not attempted, and says why", cases.mistakes().await)?;
     report("an aborted batch is an error, and says why", cases.aborts().await)?;
     report("a request ID applies once", cases.request_ids().await)?;
+    report("a trace reaches the events, and a retry may have another", cases.traces().await)?;
     report("a retry learns its outcome, though its reads are freed", cases.freed_reads().await)?;
     report("a consumer goes back after an abort", cases.rewinds().await)?;
     report("a cancelled commit skips no event", cases.abandoned_commit().await)?;
@@ -123,6 +124,22 @@ impl Cases<'_> {
             );
         }
         self.done(json!({"op": "close", "reader": "tail"})).await
+    }
+
+    async fn traces(&self) -> Result<()> {
+        let stream = format!("{}.traced", self.name);
+        self.admin.create_stream(&*stream, Some(1), Retention::default()).await?;
+        let trace = |span: u64| format!("00-{:032x}-{span:016x}-01", 7);
+        let headers = |value: &str| json!([{"name": "traceparent", "value": value}]);
+        let events = json!([{"stream": stream}, {"stream": stream, "headers": headers("its own")}]);
+        for traceparent in [trace(1), trace(2), "nonsense".into()] {
+            let id = json!({"chosen": stream, "keep_ms": 3_600_000});
+            self.commit(json!({"id": id, "events": events, "traceparent": traceparent})).await?;
+        }
+        self.done(json!({"op": "tail", "reader": "traced", "stream": stream})).await?;
+        let got = Vec::from_iter(self.poll("traced", 2).await?.iter().map(|it| json!(it.headers)));
+        ensure!(got == [headers(&trace(1)), headers("its own")], "the headers are {got:?}");
+        self.done(json!({"op": "close", "reader": "traced"})).await
     }
 
     async fn large_values(&self) -> Result<()> {

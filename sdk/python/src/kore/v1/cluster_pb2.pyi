@@ -236,18 +236,20 @@ class ClusterMap(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., version: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., control: _Optional[_Union[Placement, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[TableInfo, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., last_name_id: _Optional[int] = ..., recent_change_ids: _Optional[_Iterable[int]] = ..., last_initial_node: _Optional[int] = ..., dropping: _Optional[_Iterable[_Union[PendingDrop, _Mapping]]] = ..., ring: _Optional[_Iterable[int]] = ..., voters_are_chosen: bool = ..., trusts_disks: bool = ..., lost: _Optional[_Iterable[int]] = ..., cluster_version: _Optional[int] = ..., target_cluster_version: _Optional[int] = ..., first_cluster_version: _Optional[int] = ..., tier: _Optional[int] = ...) -> None: ...
 
 class ClusterSettings(_message.Message):
-    __slots__ = ("partitions", "replicas", "nodes", "id_window_ms", "replace_after_ms")
+    __slots__ = ("partitions", "replicas", "nodes", "id_window_ms", "replace_after_ms", "raft_groups")
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     ID_WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
     REPLACE_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    RAFT_GROUPS_FIELD_NUMBER: _ClassVar[int]
     partitions: int
     replicas: int
     nodes: int
     id_window_ms: int
     replace_after_ms: int
-    def __init__(self, partitions: _Optional[int] = ..., replicas: _Optional[int] = ..., nodes: _Optional[int] = ..., id_window_ms: _Optional[int] = ..., replace_after_ms: _Optional[int] = ...) -> None: ...
+    raft_groups: int
+    def __init__(self, partitions: _Optional[int] = ..., replicas: _Optional[int] = ..., nodes: _Optional[int] = ..., id_window_ms: _Optional[int] = ..., replace_after_ms: _Optional[int] = ..., raft_groups: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("node", "disk", "address", "state", "rack", "silent_since_ms", "kafka", "min_cluster_version", "max_cluster_version")

@@ -65,7 +65,8 @@ pub async fn batch(
     check_content_type(&headers)?;
     let id = request_id(&headers)?;
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
-    let request = Request::Batch(Batch { id: id.clone(), ..batch });
+    let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
+    let request = Request::Batch(Batch { id: id.clone(), ..batch.with_traceparent(trace) });
     let CallResponse { generated_id, response, .. } =
         call(api, &principal, request, size, time).await?;
     respond(id.or(generated_id), response)

@@ -6,3 +6,4 @@ mod console;
 mod keyed_events;
 mod monitoring;
 mod security;
+mod traces;

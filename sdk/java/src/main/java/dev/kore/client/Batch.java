@@ -34,6 +34,15 @@ public final class Batch {
     return this;
   }
 
+  /**
+   * Gives each event this W3C {@code traceparent} as a header, unless it has its own. A retry may
+   * have another one, and is still the same batch. Null is none.
+   */
+  public Batch withTraceparent(String traceparent) {
+    message.setTraceparent(traceparent == null ? "" : traceparent);
+    return this;
+  }
+
   /** Aborts the batch if the key exists. */
   public Batch expectAbsent(Key key) {
     return expect(key, KeyCondition.newBuilder().setAbsent(UNIT));

@@ -76,6 +76,9 @@ public final class Values {
 
   public static Batch batch(JsonObject json) {
     var batch = new Batch();
+    if (has(json, "traceparent")) {
+      batch.withTraceparent(text(json, "traceparent"));
+    }
     if (has(json, "id")) {
       batch.withId(id(json.getAsJsonObject("id")));
     }
