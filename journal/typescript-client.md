@@ -26,3 +26,19 @@ A Node service had only HTTP, which has no groups or offset commits, and so no e
 
 The first run of the conformance suite found a pause of 6,037 ms, in the client with one call at a time. Sending a call did not wake
 the monitor, which alone times calls out. Every unit test had passed, and so had the busy client, whose monitor never sleeps.
+
+## The figures
+
+The client's CPU time for one update of the main job with four groups, in µs, as the median of three runs. The machine had a
+load of hundreds on 32 cores, and the nodes were not release builds, so rates meant nothing and these are rough.
+
+| events | workers | Go | Python | TypeScript, at first | with one writer for all calls |
+|---|--:|--:|--:|--:|--:|
+| 300 bytes | 64 | 205 | 325 | 248 | 220 |
+| 60,000 bytes | 16 | 900 | 1,866 | 2,973 | 2,378 |
+
+With small events, the profile's largest entry outside Node itself was the growing of a new Protobuf writer for each message, at 6.5%.
+
+Large events are still the worst gap. Their runs lasted a second, so they count some compilation too. Garbage collection takes 15% of that
+profile. Node allocates a buffer for each read of a socket, and a frame that spans reads is copied into another. Reading into one
+buffer with `onread` was not tried.
