@@ -36,6 +36,11 @@ on the branch `keep/time-slab-maps`). Decoding rows by hand shows no gain of its
 - Expiries were one queue, which was copied as it grew. Versions are given out at the Prepare, so rows also came out of order, and went to a tree.
 - A leap rewrote every request ID. It now moves one time in each bucket of generated IDs. It still rewrites chosen IDs, and the rows that move, in one step.
 
+## Memory
+
+In a throwaway test, one table's resident memory grew by this much beyond each key and value: 34 bytes for lasting rows of 667 bytes, 53 for rows of 240 with a TTL,
+and 59 for rows of 100 with one. The example's peak at full size rose by 2%, probably because the index of request IDs now keeps hashes.
+
 ## Wrong guesses
 
 - *Waiting for the table is most of it.* Under callgrind the example took 139,000 instructions for an update, and over a quarter were decoding. Prefetching adds a pass over the parts, so it gained
