@@ -1,5 +1,5 @@
 //! Makes a busy node batch its work, rather than wake a thread for each thing that arrives. See
-//! `journal/rounds.md`.
+//! `journal/pacing.md`.
 //!
 //! Waking a thread costs more than most of the work that it wakes for, and an iteration's packets
 //! and flushes cost the same however little they carry. A thread that handles everything at once
