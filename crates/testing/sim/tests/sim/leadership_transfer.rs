@@ -33,7 +33,7 @@ fn no_batch_waits_for_a_timer_during_a_leadership_transfer() -> Judgement {
 }
 
 #[test]
-fn a_leadership_transfer_in_mid_round_drops_no_command() -> Judgement {
+fn no_batch_waits_for_a_timer_during_a_transfer_with_long_rounds() -> Judgement {
     no_batch_waits_for_a_timer(Shape { mid_round_percent: 90, ..Shape::plain(3, 12) })
 }
 
