@@ -132,3 +132,19 @@ A transaction's record batches for one partition are not pipelined, and each fir
 In Kafka's first protocol EndTxn does not say which transaction it ends, so a delayed copy can commit part of the next. Kore
 offers `transaction.version` 2, in which each transaction has its own epoch. Java's client from 4.0 and franz-go use it.
 For other clients the hazard is Kafka's own, and Kore narrows it only once the request has begun to run.
+
+## A record batch that overtook a failed one
+
+Heads expire, so once an epoch is half an hour old, a partition with no head takes any sequence number. **We wrongly guessed** that
+a skipped record batch would be sent again, be refused, and abort its transaction. But librdkafka takes an acknowledgement for that
+of every earlier record batch. With the ID's partition paused for seven seconds, three of six such producers were told that two records
+had committed, and only the second had. Now a record batch is deferred if the one before it on its connection failed, and none of 18 lost one.
+Refusing every such number would have aborted a transaction after each idle hour.
+
+These attacks with librdkafka found nothing. Each ran once, on eight partitions in three Raft groups.
+
+| attack | result |
+|---|---|
+| Six backups during commits of 90,000 records, with the tier on and three nodes killed in turn | Each restored whole transactions and their offsets, though some cuts fell between steps. |
+| Five KIP-848 members copied 4,000 records through 26 pauses, 7 kills and 4 restarts of a node | Each was copied once. Five commits were fenced. |
+| One of two topics was deleted 0 to 60 ms into a commit of 400,000 records | The other had all of its records. |

@@ -270,10 +270,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         let asked = it.topic_data.iter().map(partitions_of!(partition_data, index));
         let map = self.broker.map_with_topics(asked).await;
         let transaction = match it.transactional_id {
-            Some(_) => Box::pin(self.broker.transaction_of(&map, &head, &it, self.unknown_offset))
-                .await
-                .map(Some),
-            None => Ok(None),
+            Some(_) => Some(
+                Box::pin(self.broker.transaction_of(&map, &head, &it, self.unknown_offset)).await,
+            ),
+            None => None,
         };
         let response = self.broker.produce(
             &map,

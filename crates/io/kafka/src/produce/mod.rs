@@ -7,7 +7,8 @@
 //! - An idempotent producer's record batch waits only until the one before it has been submitted,
 //!   so several share a sync. It is then *pipelined*: its condition on the producer's row lets it
 //!   commit only after that one. If it fails, it waits for that one's result and runs again.
-//! - A transaction's record batch is only staged, and is not pipelined.
+//! - A transaction's record batch is only staged. It is not pipelined, and fails if the one before
+//!   it did.
 
 mod compression;
 mod describe;
@@ -40,7 +41,7 @@ pub use self::produced_batch::ProducedBatch;
 pub use self::producer_id::ProducerIdIssuer;
 pub use self::sequence::RoutingKeys;
 use self::sequence::{PriorSequence, RETRY_UNCHANGED};
-use self::transactional::TransactionalProduce;
+use self::transactional::FoundTransaction;
 use crate::error::KafkaError;
 use crate::request::millis;
 use crate::topic_partition::Topic;
@@ -93,7 +94,7 @@ pub struct ProduceOrder {
 /// A record batch's place in its connection's order.
 struct ProduceTicket {
     topic_partition: TopicPartition,
-    transaction: Option<Arc<TransactionalProduce>>,
+    transaction: Option<FoundTransaction>,
     previous: Option<Predecessor>,
     submitted: Submitted,
     finished: oneshot::Sender<PriorSequence>,
@@ -113,7 +114,7 @@ type Submitted = Option<oneshot::Sender<PriorSequence>>;
 /// One try at committing a record batch.
 struct AppendAttempt<'a> {
     topic_partition: &'a TopicPartition,
-    transaction: Option<&'a TransactionalProduce>,
+    transaction: Option<&'a FoundTransaction>,
     unpacking: &'a Mutex<()>,
     submitted: Submitted,
     /// Whether the record batch before it has yet to finish.
@@ -125,7 +126,7 @@ impl ProduceOrder {
     fn issue_ticket(
         &mut self,
         topic_partition: TopicPartition,
-        transaction: Option<Arc<TransactionalProduce>>,
+        transaction: Option<FoundTransaction>,
     ) -> ProduceTicket {
         let (submitted, finished) = (oneshot::channel(), oneshot::channel());
         let own = Predecessor { submitted: submitted.1, finished: finished.1 };
@@ -143,7 +144,7 @@ impl<H: BrokerBackend> Broker<H> {
         self: &Arc<Self>,
         map: &ClusterMap,
         request: ProduceRequest,
-        transaction: Result<Option<Arc<TransactionalProduce>>, KafkaError>,
+        transaction: Option<FoundTransaction>,
         produce_order: &mut ProduceOrder,
         unknown: UnknownOffset,
     ) -> impl Future<Output = ProduceResponse> + use<H> {
@@ -151,7 +152,7 @@ impl<H: BrokerBackend> Broker<H> {
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
         let mut issue_ticket = |topic: Result<&str, Code>, partition| match acks {
             -1..=1 => Ok(produce_order
-                .issue_ticket(TopicPartition::find(map, topic?, partition)?, transaction.clone()?)),
+                .issue_ticket(TopicPartition::find(map, topic?, partition)?, transaction.clone())),
             _ => Err(Code::InvalidRequiredAcks.into()),
         };
         let topics = topic_data.into_iter().map(|topic| {
@@ -220,7 +221,7 @@ impl<H: BrokerBackend> Broker<H> {
         let (topic_partition, unpacking) = (&topic_partition, &*unpacking);
         let mut attempt = AppendAttempt {
             topic_partition,
-            transaction: transaction.as_deref(),
+            transaction: transaction.as_ref(),
             unpacking,
             submitted,
             is_pipelined: true,
@@ -272,6 +273,9 @@ impl<H: BrokerBackend> Broker<H> {
             prior,
             produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed),
         );
+        if let Some(Err(error)) = attempt.transaction {
+            return Err(error.clone());
+        }
         if attempt.is_pipelined
             && produced.sequence.and_then(|it| previous.state_before(it)).is_none()
         {
@@ -292,7 +296,9 @@ impl<H: BrokerBackend> Broker<H> {
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
         if attempt.transaction.is_some() || produced.is_transactional {
-            return Box::pin(self.stage(attempt, &produced, batch)).await.map(Some);
+            let offset = Box::pin(self.stage(attempt, &produced, batch, previous)).await?;
+            *prior = PriorSequence::Unknown;
+            return Ok(Some(offset));
         }
         let Some(sequence) = produced.sequence else {
             self.check_new_records(topic_partition, &batch).await?;

@@ -10,7 +10,7 @@ use kore_transactions::{
     ProducerEpoch, SequencedEvents, StagedPosition, Transaction, TransactionError,
 };
 
-use super::sequence::{ProducerSequence, RETRY_UNCHANGED, digest};
+use super::sequence::{PriorSequence, ProducerSequence, RETRY_UNCHANGED, digest};
 use super::{AppendAttempt, ProducedBatch, UnknownOffset};
 use crate::error::KafkaError;
 use crate::request::RequestHead;
@@ -20,6 +20,9 @@ use crate::{Broker, BrokerBackend, TopicPartition};
 const ADDS_PARTITIONS_SINCE: i16 = 12;
 /// The first of [`OffsetStyle::Negative`]'s numbers.
 const NEGATIVE_BASE: i64 = -(1 << 62);
+
+/// A failure goes to each record batch in its turn, so that the next one hears of it.
+pub type FoundTransaction = Result<Arc<TransactionalProduce>, KafkaError>;
 
 /// The transaction that a Produce request belongs to.
 pub struct TransactionalProduce {
@@ -69,7 +72,7 @@ impl<H: BrokerBackend> Broker<H> {
         head: &RequestHead,
         request: &ProduceRequest,
         unknown: UnknownOffset,
-    ) -> Result<Arc<TransactionalProduce>, KafkaError> {
+    ) -> FoundTransaction {
         let id = request.transactional_id.as_ref().map_or("", |it| it.as_str());
         let coordinator = self.coordinator(id)?;
         let mut all = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
@@ -101,16 +104,23 @@ impl<H: BrokerBackend> Broker<H> {
         &AppendAttempt { topic_partition, transaction, .. }: &AppendAttempt<'_>,
         produced: &ProducedBatch,
         batch: Batch,
+        prior: PriorSequence,
     ) -> Result<i64, KafkaError> {
-        let Some(TransactionalProduce { transaction, style }) = transaction else {
+        let Some(Ok(found)) = transaction else {
             return Err(KafkaError::new(
                 Code::InvalidRecord,
                 "the request has no transactional ID",
             ));
         };
+        let TransactionalProduce { transaction, style } = &**found;
         let (producer, first_sequence) = producer_of(produced)?;
         if producer != transaction.producer {
             return Err(Code::InvalidProducerEpoch.into());
+        }
+        // A partition that may have forgotten the producer takes any sequence number. librdkafka would
+        // then count the record batch that failed as acknowledged too, and commit without it.
+        if produced.sequence.is_some_and(|it| it.follows_failure(prior)) {
+            return Err(error(TransactionError::Early));
         }
         self.check_new_records(topic_partition, &batch).await?;
         let events = Vec::from_iter(batch.events.into_iter().map(|it| it.event));

@@ -9,10 +9,11 @@ use kafka_protocol::messages::txn_offset_commit_request::*;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Encodable, Request, StrBytes};
 use kore_local::Cluster;
-use kore_model::{Batch, Event, Key, Offset, limits};
+use kore_model::{Batch, ClockState, Event, Key, Offset, limits};
 
 use super::wire::*;
 use crate::backup;
+use crate::clocks::{HOUR, WallClock, until_all_are};
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, until};
 
@@ -79,18 +80,22 @@ impl Producer {
         Self { wire, is_new, id: it.producer_id, epoch: it.producer_epoch, sequences: [0; _] }
     }
 
+    async fn add_partition(&mut self, partition: i32) -> Result<(), Code> {
+        let topic = AddPartitionsToTxnTopic::default().with_name(text(STREAM));
+        let request = AddPartitionsToTxnRequest::default()
+            .with_v3_and_below_transactional_id(text("tx"))
+            .with_v3_and_below_producer_id(self.id)
+            .with_v3_and_below_producer_epoch(self.epoch)
+            .with_v3_and_below_topics(vec![topic.with_partitions(vec![partition])]);
+        let code = |it: &AddPartitionsToTxnResponse| {
+            it.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
+        };
+        insist(&mut self.wire, 3, &request, code).await.map(drop)
+    }
+
     async fn send(&mut self, partition: i32, events: &[Event]) -> Result<i64, Code> {
         if !self.is_new {
-            let topic = AddPartitionsToTxnTopic::default().with_name(text(STREAM));
-            let request = AddPartitionsToTxnRequest::default()
-                .with_v3_and_below_transactional_id(text("tx"))
-                .with_v3_and_below_producer_id(self.id)
-                .with_v3_and_below_producer_epoch(self.epoch)
-                .with_v3_and_below_topics(vec![topic.with_partitions(vec![partition])]);
-            let code = |it: &AddPartitionsToTxnResponse| {
-                it.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
-            };
-            insist(&mut self.wire, 3, &request, code).await?;
+            self.add_partition(partition).await?;
         }
         let (version, request) =
             self.produce(partition, self.sequences[partition as usize], events);
@@ -249,6 +254,26 @@ async fn an_open_transaction_delays_nobody_and_commits_whole_and_once() {
             assert_eq!(kore.values(1).await, ["c"]);
         }
     }
+}
+
+/// librdkafka takes a record batch's acknowledgement for that of every earlier one, and would commit.
+#[tokio::test]
+async fn no_record_batch_of_an_old_producer_overtakes_one_that_failed() {
+    let Some((clock, kore)) = WallClock::found_with(-HOUR, Kore::options(3)).await else { return };
+    let mut producer = Producer::new(&kore, false).await;
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+    kore.run("cluster accept-clocks --yes").text();
+    kore.run("cluster status --wait 60s").text();
+
+    let (debit, credit) = (events(["debit"]), events(["credit"]));
+    producer.send_at(0, &debit).await.unwrap_err();
+    producer.add_partition(0).await.unwrap();
+    assert!(producer.send_at(1, &credit).await.unwrap_err().is_retriable());
+    producer.send(0, &debit).await.unwrap();
+    producer.send(0, &credit).await.unwrap();
+    producer.end(true).await.unwrap();
+    assert_eq!(kore.values(0).await, ["debit", "credit"]);
 }
 
 #[tokio::test]
