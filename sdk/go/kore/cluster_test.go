@@ -67,13 +67,22 @@ func concurrently(count int, work func(int)) {
 func TestConcurrentUpdatesLoseNothing(t *testing.T) {
 	ctx, client, name := connect(t)
 	key := kore.Key{Table: name, Name: "n"}
+	mark := func(rows []*kore.Row) (*kore.Batch, error) {
+		if rows[0] == nil {
+			return kore.NewBatch().Put(key, []byte("x")), nil
+		}
+		return kore.NewBatch().Put(key, append(rows[0].Value, 'x')), nil
+	}
 	concurrently(20, func(int) {
-		must(client.Update(ctx, []kore.Key{key}, func(rows []*kore.Row) (*kore.Batch, error) {
-			if rows[0] == nil {
-				return kore.NewBatch().Put(key, []byte("x")), nil
+		// A node with a slow disk sheds calls. If one of those applied, the count would show it.
+		eventually(t, "an update is not shed", func() bool {
+			_, err := client.Update(ctx, []kore.Key{key}, mark)
+			if refusal := (*kore.NotAttemptedError)(nil); errors.As(err, &refusal) && refusal.Reason == kore.Busy {
+				return false
 			}
-			return kore.NewBatch().Put(key, append(rows[0].Value, 'x')), nil
-		}))
+			check(err)
+			return true
+		})
 	})
 	equal(t, len(must(client.Get(ctx, key)).Value), 20)
 }
