@@ -7,7 +7,7 @@ import type { Consumer } from "./consumer.js";
 import { Announcer, Crashed } from "./crashes.js";
 import { hasReason, isOutage, NotAttemptedError } from "./errors.js";
 import type { Requests } from "./requests.js";
-import type { StreamRecord } from "./values.js";
+import { copyOptionalBytes, type StreamRecord } from "./values.js";
 import { monotonic, Notifier } from "./waiting.js";
 
 /** Turns events into the batch of their effects, which may be empty. The signal aborts when the processor is stopped. */
@@ -129,10 +129,7 @@ export class Processor {
     const commits = this.consumer.owned.commitsFor(records);
     // The handler gets copies, so that a change to them reaches no retry and no dead letter.
     const [batch, isSuspect] = await this.#announcer.call(records, this.signal, () =>
-      this.handler(
-        records.map((it) => ({ ...it })),
-        this.signal,
-      ),
+      this.handler(records.map(copyOf), this.signal),
     );
     if (!(batch instanceof Batch)) throw new NoBatchError("a handler must return a Batch, which may be empty");
     await this.consumer.commitWith(batch, commits);
@@ -185,6 +182,11 @@ export class Processor {
   #warn(what: string, cause: unknown): void {
     this.requests.router.config.onWarning(`group ${this.consumer.config.group} ${what}`, cause);
   }
+}
+
+function copyOf(record: StreamRecord): StreamRecord {
+  const headers = record.headers.map(([name, value]) => [name, copyOptionalBytes(value)] as const);
+  return { ...record, key: copyOptionalBytes(record.key), value: copyOptionalBytes(record.value), headers };
 }
 
 function isTransient(error: unknown): boolean {

@@ -158,3 +158,21 @@ test("a handler that returns no batch stops its processor, and no event is passe
   );
   assert.equal((await client.committedOffsets(name, name)).size, 0);
 });
+
+test("a handler's changes to an event's bytes reach no retry and no dead letter", async () => {
+  const [name, deadLetters, stop] = [await prepare(), await prepare(), new AbortController()];
+  await client.append(name, "v", { key: "k", headers: { name: "h" } });
+  const bytesOf = (records: StreamRecord[]) => records.flatMap((it) => [it.key, it.value, it.headers[0]?.[1]]);
+  const seen: string[] = [];
+  const options = { group: name, stream: name, deadLetters, attempts: 2, signal: stop.signal };
+  const running = client.process(options, (records) => {
+    seen.push(`${bytesOf(records)}`);
+    for (const bytes of bytesOf(records)) bytes?.fill(0);
+    throw new Error("the card was declined");
+  });
+  using dead = await client.tail(deadLetters);
+  const letter = await dead.poll();
+  stop.abort();
+  await running;
+  assert.deepEqual([seen[1], `${bytesOf(letter)}`], ["k,v,h", "k,v,h"]);
+});
