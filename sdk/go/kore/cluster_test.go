@@ -261,6 +261,8 @@ func TestEachEventHasItsEffectOrItsDeadLetter(t *testing.T) {
 		var total int64
 		for _, record := range records {
 			text := string(record.Value)
+			// This must reach no retry and no dead letter.
+			clear(record.Value)
 			switch failures[text]--; {
 			case text == "poison":
 				return nil, fmt.Errorf("%w: not a number", kore.ErrDeadLetter)

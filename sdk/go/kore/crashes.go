@@ -49,8 +49,8 @@ func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch,
 			_, err = p.announce(ctx, records, true)
 		}
 		if err == nil {
-			// The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-			batch, err = p.handler(ctx, slices.Clone(records))
+			// The handler gets a copy, so that its changes reach no offset, retry or dead letter.
+			batch, err = p.handler(ctx, cloneRecords(records))
 		}
 		// A panic must skip this.
 		p.endCall(ctx)

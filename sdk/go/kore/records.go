@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
@@ -21,6 +22,19 @@ type Record struct {
 	// Time is when the event committed.
 	Time time.Time
 	Event
+}
+
+// cloneRecords returns records that share no memory with these.
+func cloneRecords(records []Record) []Record {
+	records = slices.Clone(records)
+	for i := range records {
+		r := &records[i]
+		r.Key, r.Value, r.Headers = slices.Clone(r.Key), slices.Clone(r.Value), slices.Clone(r.Headers)
+		for j, header := range r.Headers {
+			r.Headers[j].Value = slices.Clone(header.Value)
+		}
+	}
+	return records
 }
 
 // appendRecords decodes a page of Kafka record batches. It fails unless the page has exactly its
