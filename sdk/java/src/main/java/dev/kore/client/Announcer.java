@@ -2,6 +2,7 @@ package dev.kore.client;
 
 import dev.kore.proto.v1.Crashes;
 import dev.kore.proto.v1.HandlerCall;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
@@ -71,7 +72,10 @@ final class Announcer {
       if (crashes.getCount() > 0 && turn != null) {
         announce(records, true);
       }
-      return new Handled(handler.handle(records), crashes.getIsSuspect());
+      // The handler gets copies, so that its changes reach no retry and no dead letter.
+      List<StreamRecord> copies = new ArrayList<>(records);
+      copies.replaceAll(StreamRecord::copy);
+      return new Handled(handler.handle(copies), crashes.getIsSuspect());
     } catch (Error crash) {
       caller = null;
       Turns.noteCrash();

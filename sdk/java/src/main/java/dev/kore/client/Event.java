@@ -86,6 +86,16 @@ public record Event(byte[] key, byte[] value, List<Header> headers, Instant crea
     return Objects.hash(Arrays.hashCode(key), Arrays.hashCode(value), headers, created);
   }
 
+  /** Returns an event that shares no array with this one. */
+  Event copy() {
+    var copies = headers.stream().map(it -> new Header(it.name(), copy(it.value()))).toList();
+    return new Event(copy(key), copy(value), copies, created);
+  }
+
+  private static byte[] copy(byte[] bytes) {
+    return bytes == null ? null : bytes.clone();
+  }
+
   dev.kore.proto.v1.Event message() {
     var message = dev.kore.proto.v1.Event.newBuilder();
     if (key != null) {

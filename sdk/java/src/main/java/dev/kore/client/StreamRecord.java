@@ -7,4 +7,8 @@ import java.time.Instant;
  *
  * @param time when the event committed
  */
-public record StreamRecord(int partition, long offset, Instant time, Event event) {}
+public record StreamRecord(int partition, long offset, Instant time, Event event) {
+  StreamRecord copy() {
+    return new StreamRecord(partition, offset, time, event.copy());
+  }
+}

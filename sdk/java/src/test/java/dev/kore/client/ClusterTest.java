@@ -332,6 +332,13 @@ class ClusterTest {
     }
   }
 
+  /** Wipes the value, which must reach no retry and no dead letter. */
+  private static String takeText(Event event) {
+    String text = event.text();
+    Arrays.fill(event.value(), (byte) 0);
+    return text;
+  }
+
   @Test
   void anEventThatKeepsFailingBecomesADeadLetter() throws Exception {
     client.createStream(name + ".dead", StreamConfig.DEFAULT.withPartitions(1));
@@ -356,7 +363,7 @@ class ClusterTest {
                             .add(
                                 sum,
                                 records.stream()
-                                    .mapToLong(it -> Long.parseLong(it.event().text()))
+                                    .mapToLong(it -> Long.parseLong(takeText(it.event())))
                                     .sum()));
               } catch (InterruptedException | RuntimeException e) {
                 ended.complete(e);
