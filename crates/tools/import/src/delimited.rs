@@ -1,6 +1,7 @@
 //! Reads CSV with a header.
 
 use std::io::Read;
+use std::iter::repeat_n;
 
 use bytes::Bytes;
 use csv::{ByteRecord, ReaderBuilder};
@@ -32,11 +33,12 @@ pub(crate) fn read(text: &mut Text, columns: &Columns, sink: Sink) -> Result<(),
             let line = place.end_record(open.strip_suffix(b"\n").unwrap_or(open));
             return Err(BadLine { line, cause: "it opens a quote that is never closed".into() });
         }
+        let quotes = check_quotes(&place.record(), fields);
         let line = place.end_record(all);
         if all == &END[1..] || fields.is_empty() {
             return Ok(None);
         } else if !all.trim_ascii().is_empty() {
-            return Ok(Some(line));
+            return quotes.map(|()| Some(line)).map_err(|cause| BadLine { line, cause });
         }
     };
     let (mut header, mut fields) = (ByteRecord::new(), ByteRecord::new());
@@ -91,9 +93,36 @@ fn check(fields: &ByteRecord, header: &ByteRecord) -> Result<(), Cause> {
         Err(format!("the header has {} fields, and it has {}", header.len(), fields.len()).into())
     } else if fields == header {
         Err("it repeats the header".into())
+    } else if fields[0].starts_with("\u{feff}".as_bytes()) {
+        Err("it has a byte-order mark, so another file begins there".into())
     } else {
         Ok(())
     }
+}
+
+/// Whether the record's text spells its fields exactly. The parser reads on after a closing quote, so
+/// it would drop quotes, and join all the rows between two stray ones into one field.
+fn check_quotes(text: &[u8], fields: &ByteRecord) -> Result<(), Cause> {
+    if !text.contains(&b'"') {
+        return Ok(());
+    }
+    let mut text = text.iter().skip_while(|it| b"\r\n".contains(it)).peekable();
+    for field in fields {
+        if text.next_if_eq(&&b'"').is_some() {
+            let doubled = field.iter().flat_map(|it| repeat_n(it, 1 + usize::from(*it == b'"')));
+            if !doubled.chain(b"\"").all(|it| text.next() == Some(it)) {
+                return Err(
+                    "it has a quote that is not closed, or an inner one that is not doubled".into(),
+                );
+            }
+            text.next();
+        } else if field.trim_ascii().starts_with(b"\"") {
+            return Err("it has a space before an opening quote".into());
+        } else {
+            text.nth(field.len());
+        }
+    }
+    Ok(())
 }
 
 fn utf8(field: &[u8]) -> Result<&str, Cause> {

@@ -48,8 +48,12 @@ pub fn read(
     columns: &Columns,
     mut take: impl FnMut(Row) -> Result<(), Cause>,
 ) -> Result<(), BadLine> {
-    let mut text = Text::new(decode(file).map_err(|why| BadLine { line: 1, cause: why.into() })?);
-    let sink: Sink = &mut |record| take(columns.row(table, record)?);
+    let (text, is_utf16) = decode(file).map_err(|why| BadLine { line: 1, cause: why.into() })?;
+    let mut text = Text::new(text);
+    let sink: Sink = &mut |record| match columns.row(table, record)? {
+        row if is_utf16 && has_replacement(&row) => Err("its UTF-16 text is damaged".into()),
+        row => take(row),
+    };
     match text.skip_blank_lines().map_err(|why| text.place.bad(why))? {
         None => Ok(()),
         Some(b'[') if columns.delimiter.is_none() => json::read_array(&mut text, sink),
@@ -58,12 +62,22 @@ pub fn read(
     }
 }
 
-fn decode<'a>(file: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
+/// The decoder never fails, and puts U+FFFD for what it cannot read.
+fn has_replacement(Row { key, value, .. }: &Row) -> bool {
+    let mut parts = [&key.bytes, value].into_iter().chain(&key.routing_key);
+    parts.any(|part| part.windows(3).any(|it| it == "\u{fffd}".as_bytes()))
+}
+
+/// Returns the text as UTF-8, and whether it was UTF-16.
+fn decode<'a>(file: impl Read + 'a) -> io::Result<(Box<dyn Read + 'a>, bool)> {
     const GZIP: u8 = 0x1f;
     let mut file = BufReader::new(file);
     let plain: Box<dyn Read> = match file.fill_buf()? {
         [GZIP, ..] => Box::new(MultiGzDecoder::new(file)),
         _ => Box::new(file),
     };
-    Ok(Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(plain)))
+    let mut plain = BufReader::new(plain);
+    let is_utf16 = matches!(plain.fill_buf()?, [0xfe | 0xff, ..]);
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(plain);
+    Ok((Box::new(text), is_utf16))
 }

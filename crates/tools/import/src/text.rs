@@ -1,6 +1,6 @@
 //! Feeds a parser no more than a line at a time, so that it is known which line the parser is on.
 
-use std::cell::Cell;
+use std::cell::{Cell, Ref, RefCell};
 use std::io::{self, BufRead, BufReader, Read};
 use std::rc::Rc;
 
@@ -24,13 +24,18 @@ pub(crate) struct Text<'a> {
 pub(crate) struct Place {
     /// The line of the last byte, and that byte.
     last: Cell<(u64, Option<u8>)>,
-    record_bytes: Cell<usize>,
+    record: RefCell<Vec<u8>>,
 }
 
 impl Place {
+    /// The file's own text since the last record ended.
+    pub fn record(&self) -> Ref<'_, Vec<u8>> {
+        self.record.borrow()
+    }
+
     /// Notes that the last byte has ended a record, and returns the line on which it began.
     pub fn end_record(&self, record: &[u8]) -> u64 {
-        self.record_bytes.set(0);
+        self.record.borrow_mut().clear();
         let breaks = record.iter().filter(|&&it| it == b'\n').count();
         self.last.get().0.saturating_sub(breaks as u64)
     }
@@ -44,7 +49,7 @@ impl Place {
         let (line, last) = self.last.get();
         let is_new = last.is_none_or(|it| it == b'\n' || it == b'\r' && bytes[0] != b'\n');
         self.last.set((line + u64::from(is_new), bytes.last().copied()));
-        self.record_bytes.set(self.record_bytes.get() + bytes.len());
+        self.record.borrow_mut().extend_from_slice(bytes);
     }
 }
 
@@ -62,6 +67,7 @@ impl<'a> Text<'a> {
                 return Ok(Some(first));
             }
             self.place.pass(line);
+            self.place.end_record(line);
             line.clear();
         }
         Ok(None)
@@ -75,7 +81,7 @@ impl<'a> Text<'a> {
 
 impl Read for Text<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        if self.place.record_bytes.get() > RECORD_BYTES_MAX {
+        if self.place.record().len() > RECORD_BYTES_MAX {
             return Err(io::Error::other(
                 "it is far larger than a row may be, or an earlier quote is not closed",
             ));

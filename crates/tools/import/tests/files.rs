@@ -133,6 +133,25 @@ fn a_bad_line_is_named_with_its_cause_after_the_rows_before_it() {
 }
 
 #[test]
+fn stray_quotes_joined_files_and_damaged_utf16_are_refused_and_not_misread() {
+    let utf16 = "\u{feff}id,note\n1,\"a\"\n2,".encode_utf16().chain([0xd83d, 10]);
+    let after_a_row = |rest: &str| format!("id,note\r\n1,\"a\"\r\n{rest}").into_bytes();
+    for (file, cause) in [
+        (after_a_row("2,\"b\n3,c\n4,\"d\"\n"), "not closed"),
+        (after_a_row("2,\"Big\" shop\n"), "not doubled"),
+        (after_a_row(r#"2,"a \"b\" c""#), "not doubled"),
+        (after_a_row("2, \"b\"\n"), "a space before"),
+        (after_a_row("\u{feff}id,note\n2,b\n"), "another file"),
+        (utf16.flat_map(u16::to_le_bytes).collect(), "damaged"),
+    ] {
+        let (rows, end) = read(&file[..], &by_id());
+        assert_eq!(rows, [row("1", r#"{"id":"1","note":"a"}"#)]);
+        let why = end.unwrap_err();
+        assert!(why.starts_with("line 3 ") && why.contains(cause), "{why}");
+    }
+}
+
+#[test]
 fn a_gzip_file_that_is_cut_short_fails_and_gives_no_part_of_a_row() {
     let (packed, (whole, _)) = (gzip(CSV.as_bytes()), read(CSV.as_bytes(), &by_id()));
     for length in 1..packed.len() {
