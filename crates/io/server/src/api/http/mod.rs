@@ -23,13 +23,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
-use axum::extract::State;
-use axum::http::StatusCode;
+use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::from_fn_with_state;
+use axum::http::{StatusCode, Uri};
+use axum::middleware::{from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use kore_model::{NotAttempted, Timestamp};
+use percent_encoding::percent_decode_str;
 use serde::Serialize;
 
 use self::console::ConsoleCache;
@@ -118,6 +119,7 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
         .route("/v1/streams/{stream}/partitions/{partition}/events", get(streams::page))
         .route("/v1/streams/{stream}/events", get(keyed_events::search))
         .route("/v1/streams/{stream}/tail", get(streams::tail))
+        .route_layer(map_request(check_query))
         .fallback(refuse(
             StatusCode::NOT_FOUND,
             "unknown_route",
@@ -131,6 +133,12 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
         .layer(from_fn_with_state(gateway.clone(), guard::authenticate))
         .layer(from_fn_with_state(gateway.clone(), metering::meter))
         .with_state(gateway)
+}
+
+/// The query's parser would put U+FFFD for other bytes, and so answer about another key.
+async fn check_query(uri: Uri, request: Request) -> Result<Request, HttpError> {
+    let text = percent_decode_str(uri.query().unwrap_or_default()).decode_utf8();
+    text.map(|_| request).map_err(|_| error::malformed("a query's parameters must be UTF-8 text"))
 }
 
 fn json_response(value: &impl Serialize) -> Response {

@@ -43,3 +43,16 @@ async fn a_search_finds_each_event_of_a_key_once_across_pages_and_added_partitio
     assert_eq!(find("key=nobody").await, "");
     http.get("/v1/streams/audit/events?key=abc&cursor=0:x").await.json(400);
 }
+
+#[tokio::test]
+async fn a_query_that_is_not_text_is_refused_and_not_taken_for_another_key() {
+    let kore = Kore::start_with_http(1).await;
+    kore.client.create_stream("audit", Some(1), Retention::default()).await.unwrap();
+    kore.client.create_table("cards").await.unwrap();
+    for path in
+        ["streams/audit/events?key", "tables/cards/rows?prefix", "tables/cards/count?routing_key"]
+    {
+        kore.http(0).get(&format!("/v1/{path}=%C3%A9")).await.json(200);
+        kore.http(0).get(&format!("/v1/{path}=%E9")).await.json(400);
+    }
+}
