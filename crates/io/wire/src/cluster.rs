@@ -9,7 +9,7 @@ use kore_control::{
     NodeCapacity, ReplicaReport, StreamChange,
 };
 use kore_model::{
-    Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, Layout, LogIndex, NodeId,
+    Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, Layout, LogIndex, NodeId, PartitionId,
     RecoveryStatus, Slowness, StreamId, Term, Timestamp, limits,
 };
 use prost::Message;
@@ -372,10 +372,8 @@ impl Leadership {
         for Self { group, leader, term } in all {
             let (partition, leader) = (group_number(group), leader.map(|node| node.0));
             let first = pb::Leadership { partition, leader, term: term.0, is_repeat: false };
-            let others =
-                group.data_group().into_iter().flat_map(|it| layout.partitions_of(it).skip(1));
             encoded.push(first);
-            encoded.extend(others.map(|it| pb::Leadership {
+            encoded.extend(other_partitions(group, layout).map(|it| pb::Leadership {
                 partition: Some(it.0),
                 is_repeat: true,
                 ..first
@@ -392,6 +390,36 @@ impl Leadership {
         };
         all.into_iter().filter(|it| !it.is_repeat).map(decode).collect()
     }
+}
+
+impl NodeStatus {
+    /// Gives each partition an entry of its own, because a client that knows only partitions takes one
+    /// with no entry for lost. The repeats have no counts, so that sums over all entries are right.
+    pub fn encode(self, layout: Layout) -> pb::NodeStatus {
+        let mut encoded = pb::NodeStatus::from(self);
+        let repeats = Vec::from_iter(encoded.replicas.iter().flat_map(|first| {
+            other_partitions(group(first.partition), layout).map(|it| pb::ReplicaStatus {
+                partition: Some(it.0),
+                is_repeat: true,
+                keys: 0,
+                request_ids: 0,
+                intents: 0,
+                txn_records: 0,
+                bytes: 0,
+                missing_events: 0,
+                requests: 0,
+                torn_batches: 0,
+                ..first.clone()
+            })
+        }));
+        encoded.replicas.extend(repeats);
+        encoded
+    }
+}
+
+/// The group's partitions after its first.
+fn other_partitions(group: GroupId, layout: Layout) -> impl Iterator<Item = PartitionId> {
+    group.data_group().into_iter().flat_map(move |it| layout.partitions_of(it).skip(1))
 }
 
 impl From<NodeStatus> for pb::NodeStatus {
@@ -419,7 +447,8 @@ impl From<NodeStatus> for pb::NodeStatus {
 }
 
 impl From<pb::NodeStatus> for NodeStatus {
-    fn from(status: pb::NodeStatus) -> Self {
+    fn from(mut status: pb::NodeStatus) -> Self {
+        status.replicas.retain(|it| !it.is_repeat);
         Self {
             node: NodeId(status.node),
             replicas: each(status.replicas),
@@ -539,6 +568,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             moves: replica.moves,
             requests: replica.requests,
             recovery: Some(replica.recovery.into()),
+            is_repeat: false,
         }
     }
 }

@@ -218,7 +218,7 @@ impl Kore for GrpcService {
     }
 
     async fn node_status(&self, _: Request<pb::Unit>) -> Reply<pb::NodeStatus> {
-        reply(self.0.status().await)
+        reply(self.0.status().await.encode(self.0.node.layout))
     }
 
     async fn node_activity(&self, _: Request<pb::Unit>) -> Reply<pb::NodeActivity> {

@@ -128,7 +128,8 @@ impl Recovery<'_> {
                 if plan.rebuilds.contains_key(&GroupId::Control) {
                     self.note("Rebuilding the control group.");
                 } else {
-                    self.note(&format!("Rebuilding {} of the partitions.", plan.rebuilds.len()));
+                    let rebuilt = plan.rebuilds.keys().flat_map(|&it| status.map.partitions_of(it));
+                    self.note(&format!("Rebuilding {} of the partitions.", rebuilt.count()));
                     if self.unsettled_elsewhere.is_none() {
                         self.unsettled_elsewhere =
                             Some(self.unsettled(&status, false).await.map_err(text)?);

@@ -126,6 +126,17 @@ async fn a_client_that_knows_only_partitions_is_told_the_leader_of_each() {
 }
 
 #[tokio::test]
+async fn a_client_that_knows_only_partitions_finds_each_in_the_status_and_counts_no_key_twice() {
+    let kore = filled(1).await;
+    let status = kore.plain(0).await.node_status(pb::Unit {}).await.unwrap().into_inner();
+    let serving = status.replicas.iter().filter(|it| it.serving).filter_map(|it| it.partition);
+    assert_eq!(BTreeSet::from_iter(serving), (0..PARTITIONS).collect());
+    assert_eq!(status.replicas.iter().map(|it| it.keys).sum::<u64>(), payments(&kore).len() as u64);
+    let by_group = kore.client.node_status(kore.nodes.address(0)).await.unwrap().replicas;
+    assert_eq!(by_group.iter().filter_map(|it| it.group.data_group()).count(), 2);
+}
+
+#[tokio::test]
 async fn the_status_says_when_a_cluster_has_more_nodes_than_raft_groups() {
     let kore = Kore::start_with(options(3)).await;
     assert!(kore.run("cluster status --wait 60s").text().contains("outgrown its Raft groups"));
