@@ -110,7 +110,7 @@ impl Partition {
             epoch_starts: Vec::new(),
             former_history: Vec::new(),
             changes: PendingChanges::default(),
-            tears: TearDetector::default(),
+            tears: TearDetector::new(layout),
             snapshots: Snapshots::default(),
             unloaded: None,
         }

@@ -10,13 +10,15 @@
 
 use std::hash::{Hash, Hasher};
 
+use kore_model::Layout;
+
 use crate::{ApplyPosition, Attempt};
 
 /// About two seconds' worth on a partition of a busy cluster.
-const REMEMBERED_MAX: usize = 1024;
+const REMEMBERED_PER_PARTITION: usize = 1024;
 
 /// The torn batches that one replica has noticed since it was loaded.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct TearDetector {
     pub count: usize,
     /// Names the latest, alike on every replica and in every replay.
@@ -24,18 +26,24 @@ pub(crate) struct TearDetector {
     /// `intents` has the first intents after this position, with their attempts' sequence numbers.
     after: Option<ApplyPosition>,
     intents: Vec<(ApplyPosition, u64)>,
+    intents_max: usize,
 }
 
 impl TearDetector {
+    pub fn new(layout: Layout) -> Self {
+        let intents_max = REMEMBERED_PER_PARTITION * layout.partitions_per_group();
+        Self { count: 0, latest: None, after: None, intents: Vec::new(), intents_max }
+    }
+
     pub fn on_new_term(&mut self, position: ApplyPosition) {
-        if self.after.is_none() || self.intents.len() == REMEMBERED_MAX {
+        if self.after.is_none() || self.intents.len() == self.intents_max {
             self.after = Some(position);
             self.intents.clear();
         }
     }
 
     pub fn on_intent(&mut self, attempt: Attempt, position: ApplyPosition) {
-        if self.intents.len() < REMEMBERED_MAX && self.after.is_some() {
+        if self.intents.len() < self.intents_max && self.after.is_some() {
             self.intents.push((position, attempt.sequence));
         }
     }
@@ -48,7 +56,7 @@ impl TearDetector {
         named: ApplyPosition,
         last: ApplyPosition,
     ) -> bool {
-        let known_through = self.intents.get(REMEMBERED_MAX - 1).map_or(last, |intent| intent.0);
+        let known_through = self.intents.get(self.intents_max - 1).map_or(last, |intent| intent.0);
         let is_known = self.after.is_some_and(|after| after < named && named <= known_through);
         named > last
             || (is_known && self.intents.binary_search(&(named, attempt.sequence)).is_err())
@@ -61,7 +69,7 @@ impl Hash for TearDetector {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::{Layout, RaftGroupId, Term, Timestamp};
+    use kore_model::{RaftGroupId, Term, Timestamp};
 
     use super::*;
     use crate::output::Outputs;
@@ -106,5 +114,19 @@ mod tests {
         assert_eq!(commit(&mut old_disk, 2, second), 2);
         let late = prepare(&mut old_disk, 2000);
         assert_eq!([(); 2].map(|()| commit(&mut old_disk, 2000, late)), [2, 2]);
+    }
+
+    #[test]
+    fn a_raft_group_notices_tears_as_far_back_as_each_of_its_partitions_would() {
+        let mut partition =
+            Partition::new(RaftGroupId(1), Layout::new(512, Some(48)), Default::default());
+        partition.apply_empty(Term(1));
+        let mut old_disk = partition.clone();
+        (1..5000).for_each(|sequence| _ = prepare(&mut partition, sequence));
+        let lost = prepare(&mut partition, 5000);
+
+        old_disk.apply_empty(Term(2));
+        (5001..12_000).for_each(|sequence| _ = prepare(&mut old_disk, sequence));
+        assert_eq!(commit(&mut old_disk, 5000, lost), 1);
     }
 }
