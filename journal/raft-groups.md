@@ -48,3 +48,12 @@ nodes lead two. That number is argued from the runs above, and was not tuned.
 
 The split of the types was to keep the simulator's trace hash. It did for 33 of 40 seeds, with one item of the checkpoint held at its old number.
 Two messages now name a partition beside each stream, which probably explains the other seven. That was not shown.
+
+## What was missed at first
+
+- A node's status named only each group's first partition. A program that knows only partitions took the other 464 for lost, and the old `recover` offered to rebuild them. It now repeats each entry, without the counts.
+- Every batch of a consumer-group coordinator queued with its Raft group's first partition, so a flood there refused the consumer groups of ten others. Each now queues with its own partition.
+- The detector of torn batches remembered 1,024 intents for a group, where it had that many for each partition.
+
+These attacks found nothing: about 380 of the tests on real processes, with their clusters forced to three groups; Kafka's real clients on twelve partitions in two;
+an old client through two failovers; and the replacement, under load, of the leader of one group of 890 MB.

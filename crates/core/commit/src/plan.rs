@@ -288,7 +288,7 @@ impl BatchPlan {
     /// A plan for a group coordinator's own batch, on the [`GroupTable`]s of one partition. It is
     /// never resent, so it needs no request ID. It counts as adding nothing, because groups have
     /// their own limits, and must keep working when memory or disk is short.
-    pub fn of_groups(home: RaftGroupId, batch: &Batch) -> Self {
+    pub fn of_groups(home: RaftGroupId, home_partition: PartitionId, batch: &Batch) -> Self {
         let mut tables = BTreeMap::from(GroupTable::ALL.map(|table| (table.name(), table.id())));
         tables.insert(TransactionTable::TOKENS, TransactionTable::Tokens.id());
         // The groups' keys are stored as they are given, as in an offset commit.
@@ -303,7 +303,7 @@ impl BatchPlan {
             parts.iter().map(|(_, part)| part),
             &mut sub_batches,
         );
-        let (own, home_partition) = (SubBatchMeta { adds: false, ..own }, home.first_partition());
+        let own = SubBatchMeta { adds: false, ..own };
         let (read_bytes_max, bytes) = (header.read_bytes_max(), sub_batches.len());
         Self {
             sub_batches: sub_batches.into(),

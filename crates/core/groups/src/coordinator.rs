@@ -67,7 +67,7 @@ impl GroupCoordinator {
             Input::List { caller, partition } => {
                 partitions.serve(view, partition, caller, Operation::List, cx);
             }
-            Input::BatchDone(GroupBatchTag { partition, incarnation, purpose }, response) => {
+            Input::BatchDone(GroupBatchTag { partition, incarnation, purpose, .. }, response) => {
                 let coordinator = partitions
                     .loaded
                     .get_mut(&partition)
@@ -118,7 +118,11 @@ impl LoadedPartitions {
         }
         let coordinator = self.loaded.entry(partition).or_insert_with(|| {
             self.last_incarnation += 1;
-            PartitionCoordinator::load(partition, term, self.last_incarnation, cx)
+            let home = match &operation {
+                Operation::Request(group, ..) => cx.map.catalog.partition_of_group(group),
+                Operation::List => partition.first_partition(),
+            };
+            PartitionCoordinator::load(partition, home, term, self.last_incarnation, cx)
         });
         coordinator.serve(caller, operation, cx);
     }

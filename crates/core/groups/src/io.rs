@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::group::{GroupRequest, GroupResult, StreamPartitionRef};
-use kore_model::{Batch, Name, NotAttempted, RaftGroupId, Response, Term, Timestamp};
+use kore_model::{Batch, Name, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp};
 
 /// The period of [`Input::Tick`]. The coordinator counts time in ticks, so a node that was frozen
 /// does not wake up and expire every member's session.
@@ -79,6 +79,9 @@ pub struct UnusedGroup {
 #[derive(Debug)]
 pub struct GroupBatchTag {
     pub partition: RaftGroupId,
+    /// The partition of the consumer group that needs the batch. The batch queues with that partition's
+    /// others, so a flood on the rest of the Raft group does not keep it out.
+    pub home: PartitionId,
     /// Distinguishes this load of the partition from an earlier one, whose batches may still be
     /// finishing.
     pub(crate) incarnation: u64,

@@ -18,8 +18,8 @@ use std::mem::take;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::{
-    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, RaftGroupId,
-    Receipt, Response, Row, Term, Version, WriteResult,
+    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, PartitionId,
+    RaftGroupId, Receipt, Response, Row, Term, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -81,8 +81,10 @@ fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
 }
 
 impl PartitionCoordinator {
+    /// `home` is the partition of the request that needs it loaded.
     pub fn load(
         partition: RaftGroupId,
+        home: PartitionId,
         term: Term,
         incarnation: u64,
         cx: &mut CoordinatorContext,
@@ -101,7 +103,7 @@ impl PartitionCoordinator {
         };
         let batch = slots(cx.map).map(GroupStore::key).fold(Batch::new(), Batch::read);
         let batch = batch.read(GroupStore::any_dormant_key()).put(epoch_key(), "");
-        coordinator.run(BatchPurpose::Load, batch, cx);
+        coordinator.run_at(home, BatchPurpose::Load, batch, cx);
         coordinator
     }
 
@@ -153,7 +155,7 @@ impl PartitionCoordinator {
             {
                 if !self.waking.contains_key(&group) {
                     let batch = Batch::new().read(GroupStore::dormant_key(&group));
-                    self.run(BatchPurpose::Wake(group.clone()), batch, cx);
+                    self.run(&group, BatchPurpose::Wake(group.clone()), batch, cx);
                 }
                 self.waking.entry(group).or_default().push((caller, *request, user));
             }
@@ -190,6 +192,7 @@ impl PartitionCoordinator {
                 let (stream_partitions, reads) =
                     store.map(|it| it.offset_keys(of, cx.map)).unwrap_or_default();
                 self.run(
+                    &group,
                     BatchPurpose::Read(caller, stream_partitions),
                     Batch { reads, ..Batch::new() },
                     cx,
@@ -324,6 +327,7 @@ impl PartitionCoordinator {
             if store.is_idle_check_due() {
                 let reads = store.offset_keys(None, cx.map).1;
                 self.run(
+                    &group,
                     BatchPurpose::CheckForOffsets(group.clone()),
                     Batch { reads, ..Batch::new() },
                     cx,
@@ -403,19 +407,33 @@ impl PartitionCoordinator {
             self.stores.remove(group);
         }
         if let Some(batch) = batch {
-            self.run(BatchPurpose::Save(group.clone()), batch, cx);
+            self.run(group, BatchPurpose::Save(group.clone()), batch, cx);
         }
         for (caller, reply) in replies {
             self.reply(caller, reply, cx);
         }
     }
 
-    fn run(&self, purpose: BatchPurpose, mut batch: Batch, cx: &mut CoordinatorContext) {
+    fn run(&self, group: &str, purpose: BatchPurpose, batch: Batch, cx: &mut CoordinatorContext) {
+        self.run_at(cx.map.catalog.partition_of_group(group), purpose, batch, cx);
+    }
+
+    fn run_at(
+        &self,
+        home: PartitionId,
+        purpose: BatchPurpose,
+        mut batch: Batch,
+        cx: &mut CoordinatorContext,
+    ) {
         if let Some(version) = self.epoch {
             batch = batch.expect(epoch_key(), Expect::Version(version));
         }
-        let tag =
-            GroupBatchTag { partition: self.partition, incarnation: self.incarnation, purpose };
+        let tag = GroupBatchTag {
+            partition: self.partition,
+            home,
+            incarnation: self.incarnation,
+            purpose,
+        };
         cx.effects.push(Effect::RunBatch(tag, batch));
     }
 

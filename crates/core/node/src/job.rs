@@ -192,9 +192,12 @@ impl Job {
     }
 
     /// Makes a consumer-group coordinator's batch. No other batch may name the groups' tables.
-    pub fn for_group_coordinator(group: RaftGroupId, batch: &Batch) -> Self {
-        let body = JobBody::Batch(BatchPlan::of_groups(group, batch));
-        let partition = group.first_partition();
+    pub fn for_group_coordinator(
+        group: RaftGroupId,
+        partition: PartitionId,
+        batch: &Batch,
+    ) -> Self {
+        let body = JobBody::Batch(BatchPlan::of_groups(group, partition, batch));
         Self { group: group.into(), partition, body, is_from_coordinator: true }
     }
 

@@ -105,7 +105,11 @@ fn plan(cluster: &Cluster, home: RaftGroupId, caller: Caller, parts: &str) -> Ba
 #[test]
 fn a_batch_that_nearly_fills_a_message_is_not_proposed() {
     let (mut cluster, row) = (Cluster::new(), Key::new(GroupTable::Groups.name(), "row"));
-    let plan = BatchPlan::of_groups(HOME, &Batch::new().put(row, vec![0; (32 << 20) - 100]));
+    let plan = BatchPlan::of_groups(
+        HOME,
+        HOME.first_partition(),
+        &Batch::new().put(row, vec![0; (32 << 20) - 100]),
+    );
     cluster.submit(LeaderId::Leader(HOME), 1, plan, Duration::from_secs(5));
     let is_refused = |it| matches!(it, ClusterOutput::Replied(_, Response::NotAttempted(_)));
     assert!(cluster.outputs.pop().is_some_and(is_refused));

@@ -206,8 +206,10 @@ impl GroupService {
     }
 
     async fn run(self: Arc<Self>, tag: GroupBatchTag, batch: Batch) {
-        let (job, cost) =
-            (Job::for_group_coordinator(tag.partition, &batch), batch.parts() * PART_BYTES);
+        let (job, cost) = (
+            Job::for_group_coordinator(tag.partition, tag.home, &batch),
+            batch.parts() * PART_BYTES,
+        );
         let deadline = clock::instant() + GROUP_BATCH_TIMEOUT;
         let response = self.node.run(job, RequestCost::of(cost), deadline).await;
         self.step(&mut self.state.lock(), Input::BatchDone(tag, response));

@@ -145,8 +145,11 @@ impl BrokerBackend for RigHost {
                     Effect::Reply(to, it) if to == *caller => reply = Some(it),
                     Effect::Reply(..) | Effect::CheckLag(_) => {}
                     Effect::RunBatch(tag, batch) => {
-                        let response =
-                            self.rig.lock().run(Job::for_group_coordinator(tag.partition, &batch));
+                        let response = self.rig.lock().run(Job::for_group_coordinator(
+                            tag.partition,
+                            tag.home,
+                            &batch,
+                        ));
                         inputs.push(Input::BatchDone(tag, response));
                     }
                 }

@@ -83,7 +83,7 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::RunBatch(tag, batch) => {
-                    let job = Job::for_group_coordinator(tag.partition, &batch);
+                    let job = Job::for_group_coordinator(tag.partition, tag.home, &batch);
                     let caller = self.cluster.submit(host, job, GROUP_BATCH_TIMEOUT);
                     self.jobs.insert(caller, OpenJob { tag: Some(tag), ..OpenJob::at(host) });
                 }

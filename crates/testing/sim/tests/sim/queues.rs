@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
+use kore_model::group::GroupRequest;
 use kore_model::{
     Batch, Key, NotAttempted, PartitionId, RaftGroupId, Request, RequestId, Response,
 };
@@ -95,6 +96,29 @@ fn a_home_with_lock_waiters_commits_others() -> Judgement {
         let answer = world.history.last_answer(sound);
         assert!(matches!(answer, Some(Response::Final(Ok(_)))), "round {round}: {answer:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_flooded_partition_does_not_keep_out_the_consumer_groups_of_its_neighbours() -> Judgement {
+    let shape = Shape { queued_bytes: QUEUED_BYTES, ..Shape::plain(3, 3).with_partitions(6) };
+    let mut world = World::new(shape, 0)?;
+    world.run_for(Duration::from_secs(3))?;
+    let catalog = &world.cluster.map().catalog;
+    let is_beside = |name: &String| catalog.partition_of_group(name) == PartitionId(3);
+    let group = (0..).map(|n| format!("ledger-{n}")).find(is_beside).expect("some name is there");
+    // Loading the groups takes more than a partition's share of so small a budget.
+    world.ask_group(HostId(0), group.clone().into(), GroupRequest::FetchOffsets(None));
+    world.run_for(Duration::from_millis(100))?;
+
+    (0..3).for_each(|host| world.cluster[HostId(host)].is_disk_hung = true);
+    flood(&mut world, 1)?;
+    let caller = world.ask_group(HostId(0), group.into(), GroupRequest::FetchOffsets(None));
+    world.run_for(Duration::from_millis(20))?;
+    (0..3).for_each(|host| world.cluster[HostId(host)].is_disk_hung = false);
+    world.run_for(Duration::from_secs(2))?;
+    let reply = world.history.groups.reply(caller);
+    assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
     Ok(())
 }
 
