@@ -148,3 +148,6 @@ These attacks with librdkafka found nothing. Each ran once, on eight partitions 
 | Six backups during commits of 90,000 records, with the tier on and three nodes killed in turn | Each restored whole transactions and their offsets, though some cuts fell between steps. |
 | Five KIP-848 members copied 4,000 records through 26 pauses, 7 kills and 4 restarts of a node | Each was copied once. Five commits were fenced. |
 | One of two topics was deleted 0 to 60 ms into a commit of 400,000 records | The other had all of its records. |
+
+The conformance test sometimes failed because franz-go gives up on EndTxn when its search for the coordinator dials a dead node twice. Over nine
+kills of a node, 10 of 25 of its drivers died so. The driver now sends the same EndTxn again: 12 of 25 had to, and all committed every transaction once.
