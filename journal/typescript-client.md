@@ -42,3 +42,11 @@ With small events, the profile's largest entry outside Node itself was the growi
 Large events are still the worst gap. Their runs lasted a second, so they count some compilation too. Garbage collection takes 15% of that
 profile. Node allocates a buffer for each read of a socket, and a frame that spans reads is copied into another. Reading into one
 buffer with `onread` was not tried.
+
+## Attempts to break it
+
+Sixteen writers, two processors and two plain consumers ran through kills of each node and of all three, a paused node, a blocked event loop, and signals that
+aborted polls and commits at random. Of 17,974 committed batches none was lost or doubled, in the stream or in either group's output, and all 2,598 unknown outcomes were settled rightly.
+
+One fault showed. A handler's records were copies, but their bytes were not. So one that decrypted in place and then failed got the changed bytes in its next
+call, and they went into the dead letter. Go and Java had the same fault. All three now copy the bytes for each call, at a cost that was not measured.
