@@ -147,7 +147,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     // An identity found on disk may be an old copy, even one that has yet to join.
     let mut is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
-    options.tier.iter().try_for_each(|tier| tier.check(identity.membership.is_some()))?;
+    let check_tier = |may_be_late| options.tier.iter().try_for_each(|it| it.check(may_be_late));
+    check_tier(identity.membership.is_some() || !options.seeds.is_empty())?;
     let info = NodeInfo {
         disk: identity.disk,
         address: address.clone(),
@@ -195,6 +196,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             is_new |= membership.map.members.len() == 1;
             Wal::claim(&*disk, membership.map.cluster.0)?;
             options.given_settings.check(membership.map.settings)?;
+            check_tier(membership.map.tier.is_some())?;
             (membership, wal)
         }
     };

@@ -60,10 +60,10 @@ impl TierConfig {
         Ok(Some(Self { location, settings }))
     }
 
-    /// Refuses a location that cannot be right. A member of a cluster starts even if the directory is
-    /// missing, because its volume may only be late, and writes do not need it.
-    pub fn check(&self, is_member: bool) -> Result<(), Error> {
-        self.open(if is_member { IfMissing::Ignore } else { IfMissing::Fail }).map(drop)
+    /// Refuses a location that cannot be right. A missing directory `may_be_late` for a member, and for a
+    /// node that joins a cluster with a tier. Such a node starts, because writes do not need the store.
+    pub fn check(&self, may_be_late: bool) -> Result<(), Error> {
+        self.open(if may_be_late { IfMissing::Ignore } else { IfMissing::Fail }).map(drop)
     }
 
     /// Call it before the log is replayed.

@@ -378,6 +378,50 @@ async fn nodes_start_and_take_writes_while_the_tiers_directory_is_missing() {
 }
 
 #[tokio::test]
+async fn a_disk_is_replaced_while_the_tiers_directory_is_missing() {
+    let (mut kore, shared, records) = start_with_history().await;
+    let elsewhere = TempDir::new().unwrap();
+    fs::rename(shared.path(), elsewhere.path().join("tier")).unwrap();
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    until("the new node answers", async || {
+        let members = kore.client.status().await.members;
+        members.iter().filter(|it| it.status.is_ok()).count() == 3
+    })
+    .await;
+    write(&kore, STREAM, EVENTS..EVENTS + 50).await;
+
+    mount_over(shared.path(), &elsewhere.path().join("tier")).await;
+    kore.settle().await;
+    assert!(kore.replay(0).await.starts_with(&records));
+}
+
+/// Hides whatever was uploaded before the nodes noticed that the directory was missing.
+async fn mount_over(point: &Path, volume: &Path) {
+    until("the directory is back", async || {
+        _ = fs::remove_dir_all(point);
+        fs::rename(volume, point).is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_event_is_lost_by_an_upload_to_the_bare_mount_point_of_the_tier() {
+    let (mut kore, shared, _) = start_with_history().await;
+    let elsewhere = TempDir::new().unwrap();
+    for round in 1..=3 {
+        fs::rename(shared.path(), elsewhere.path().join("tier")).unwrap();
+        write(&kore, STREAM, round * EVENTS..(round + 1) * EVENTS).await;
+        let usable = async || total(&kore, |it| it.is_usable.into()).await;
+        until("every node has noticed", async || usable().await == 0).await;
+        mount_over(shared.path(), &elsewhere.path().join("tier")).await;
+        until("every node has the store again", async || usable().await == 3).await;
+    }
+    restart_all(&mut kore).await;
+    assert_eq!(kore.replay(0).await.len() as u64, 4 * EVENTS);
+}
+
+#[tokio::test]
 async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objects_alone() {
     let (kore, s3) = start().await;
     let (url, backups) = (s3.url("tier"), tempfile::tempdir().unwrap());
