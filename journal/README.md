@@ -126,6 +126,7 @@ Read these five first:
 | [java-client](java-client.md) | How does Java get both blocking calls and futures? | Blocking sockets, calls as state machines, and futures that complete on a pool. | Stands. Its rates are from a busy machine. |
 | [python-client](python-client.md) | How does one Python library serve both threads and asyncio? | The blocking client runs the asyncio client on a thread of its own. | Stands. Its rates are from a busy machine. |
 | [typescript-client](typescript-client.md) | How does Node get the same promises as the other libraries? | A port of the asyncio client, with `bigint` and `AbortSignal`. | Stands. Its figures are from a busy machine. |
+| [import](import.md) | How does an import read files as people save them? | The contents show the format, and nothing else is guessed. | Stands. |
 | [client-cost](client-cost.md) | What does a client cost? | A caller now writes to the socket itself, and the load generator batches its work. That took an update from 107 µs to 43. | Stands. |
 | [lean-edges](lean-edges.md) | What can be saved in the clients, their sockets and the codec? | Little in the kernel: io_uring gained nothing. The direct codec still pays. | Stands. |
 
