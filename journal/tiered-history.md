@@ -79,9 +79,19 @@ So a backup copies the events, and its hold keeps expired objects until it has. 
 - That reading ahead can only help. Against a slow server, readers' own requests queued behind it. Nothing is read ahead while requests take over a second.
 - That one listing after each expiry leaves no garbage. The simulator showed uploads that arrive after it. They go at the next hourly listing.
 
+## Attacks
+
+| attack | result | now |
+|---|---|---|
+| One byte of an object is changed while the disks still have its events. | Every replica deleted its copy, because the size was right. | Each replica reads an object back before it deletes a segment. That is three reads of each byte, whose cost was not measured. |
+| A copy of the disks runs out of the original's reach, and drops a stream. | It deleted the original's objects. | [Signs of life](../crates/io/server/src/tier/copies.rs) stop all deleting while both run. A token of ownership was rejected, since the copy may take it first. |
+| One backup is restored twice with the same arguments, before either cluster starts. | Both got one directory. | The second restore of a node is refused. |
+| `recover` goes on from a control replica that never heard of the tier. | No loss. The newest map of any survivor is put back, and a node that has deleted a segment has a map with the tier. | A test. |
+| A trim of one partition of a shared Raft group. | No loss. | A test. |
+
 ## Not done
 
 - The tier is set for a cluster, and not for each stream.
-- Objects are not read back, merged or compressed. A quiet stream partition makes one every quarter of an hour.
+- Objects are not scrubbed, merged or compressed. A quiet stream partition makes one every quarter of an hour.
 - The list is in memory twice, and grows without end for a stream that is kept for ever.
 - After a recovery, an object that only the lost history listed is not adopted, even where its events are of both histories.

@@ -27,4 +27,4 @@ pub use manifest::{Manifest, Object};
 pub use repository::Repository;
 pub use restore::{NodeDisks, Restore, restored_map};
 pub use session::{Progress, Source, SourceError};
-pub use tiering::claim_tier;
+pub use tiering::{claim_tier, mark_restored};

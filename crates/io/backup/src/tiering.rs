@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::{Offset, PartitionId, Retention, StreamId, TierObject, Timestamp};
+use kore_model::{NodeId, Offset, PartitionId, Retention, StreamId, TierObject, Timestamp};
 use kore_tier::{NewObject, ObjectBuilder, TierLog, TierRoot, TierSettings};
 use object_store::{ObjectStore, ObjectStoreExt};
 
@@ -25,16 +25,36 @@ pub(crate) struct TierWriter<'a> {
 
 /// Makes `store` the tier of the cluster that is being restored. Two restores with the same arguments
 /// get the same directory, and each cluster would delete the other's objects. So it fails if a node
-/// has already run on that directory.
-pub async fn claim_tier(store: &dyn ObjectStore, map: &ClusterMap) -> Result<(), Error> {
+/// has already run on that directory, or one of `nodes` has been [restored](mark_restored) to it.
+pub async fn claim_tier(
+    store: &dyn ObjectStore,
+    map: &ClusterMap,
+    nodes: &[NodeId],
+) -> Result<(), Error> {
     let root = TierRoot::of(map).expect("the restored map has a tier");
-    match store.head(&root.in_use_marker()).await {
-        Ok(_) => Err(Error::TierInUse(root.directory().to_string())),
-        Err(object_store::Error::NotFound { .. }) => {
-            Ok(store.put(&root.marker(), Default::default()).await.map(drop)?)
+    for marker in nodes.iter().map(|&it| root.restored_marker(it)).chain([root.in_use_marker()]) {
+        match store.head(&marker).await {
+            Ok(_) => return Err(Error::TierInUse(root.directory().to_string())),
+            Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(error.into()),
         }
-        Err(error) => Err(error.into()),
     }
+    Ok(store.put(&root.marker(), Default::default()).await.map(drop)?)
+}
+
+/// Call it just before the directories get their identities, so that a restore which failed earlier
+/// can be repeated. It fails if another restore has finished meanwhile.
+pub async fn mark_restored(
+    store: &dyn ObjectStore,
+    map: &ClusterMap,
+    nodes: &[NodeId],
+) -> Result<(), Error> {
+    claim_tier(store, map, nodes).await?;
+    let root = TierRoot::of(map).expect("the restored map has a tier");
+    for &node in nodes {
+        store.put(&root.restored_marker(node), Default::default()).await?;
+    }
+    Ok(())
 }
 
 impl<'a> TierWriter<'a> {

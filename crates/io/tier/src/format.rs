@@ -111,6 +111,17 @@ impl ObjectBuilder {
     }
 }
 
+impl NewObject {
+    /// Whether the contents are those that the object's checksum stands for.
+    pub fn is_intact(&self) -> bool {
+        let part = |at: Range<u64>| self.contents.get(at.start as usize..at.end as usize);
+        let is_sound =
+            |it: &Chunk| part(it.bytes.clone()).is_some_and(|all| it.verify(all).is_ok());
+        let index = part(ChunkIndex::position(&self.object)).unwrap_or_default();
+        ChunkIndex::decode(&self.object, index).is_ok_and(|index| index.0.iter().all(is_sound))
+    }
+}
+
 impl ChunkIndex {
     /// Where the index is in the object. Its end is the object's size.
     pub fn position(object: &TierObject) -> Range<u64> {

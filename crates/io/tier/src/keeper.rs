@@ -2,7 +2,7 @@
 //!
 //! - The leader uploads objects, and deletes those that are not listed and never can be.
 //! - Every replica looks in the store for the listed objects, and deletes its old segments only just
-//!   after it has seen theirs. If the store lacks an object whose events it has, it uploads that again.
+//!   after it has read theirs back. If one is lost or damaged and it has the events, it uploads that again.
 //!
 //! A request may be carried out at any later time, whatever has become of its node.
 
@@ -31,7 +31,7 @@ const HEADS_MAX: usize = 8;
 /// The most that S3 deletes in one request.
 const DELETES_MAX: usize = 1000;
 
-/// The size of each object that a [`Request::Head`] or a [`Request::List`] found.
+/// The size of each object that a request found.
 pub type Found = BTreeMap<ObjectName, u64>;
 
 /// A request of the store, about one stream partition's directory. An answer that lacks an object
@@ -40,6 +40,11 @@ pub type Found = BTreeMap<ObjectName, u64>;
 pub enum Request {
     Put(NewObject),
     Head(Vec<ObjectName>),
+    /// Finds each of `unread` only if all its bytes match their checksums, and looks for the others.
+    ReadBack {
+        unread: Vec<TierObject>,
+        others: Vec<ObjectName>,
+    },
     List,
     Delete(Vec<ObjectName>),
 }
@@ -59,6 +64,8 @@ pub struct LogKeeper {
     inventoried: Option<Instant>,
     /// This replica cannot make the absent objects before this offset, as of the last inventory.
     unrepairable_to: Offset,
+    /// The objects that the last eviction found intact. The next segment often begins in one of them.
+    read_back: Found,
     retry_at: BTreeMap<Work, Instant>,
     awaited: Option<(Work, Awaited)>,
 }
@@ -121,7 +128,7 @@ impl LogKeeper {
     /// reads files only for an upload, and begins none unless it `may_upload`.
     pub fn begin(&mut self, cx: &LogContext, may_upload: bool) -> Result<Option<Request>> {
         let Some(work) = self.next_work(cx) else { return Ok(None) };
-        let head = |objects: &[TierObject]| Request::Head(objects.iter().map(Into::into).collect());
+        let names = |objects: &[TierObject]| objects.iter().map(Into::into).collect();
         let next = match work {
             Work::Inventory => cx.with_objects(|list| {
                 let (start, objects) = (list.kept_from(), list.from(Offset(0)).copied().collect());
@@ -130,9 +137,13 @@ impl LogKeeper {
             Work::Verify => {
                 let unseen: Vec<_> =
                     cx.with_objects(|it| it.unseen().take(HEADS_MAX).copied().collect());
-                Some((head(&unseen), Awaited::Verify(unseen)))
+                Some((Request::Head(names(&unseen)), Awaited::Verify(unseen)))
             }
-            Work::Evict => evictable(cx).map(|due| (head(&due.objects), Awaited::Evict(due))),
+            Work::Evict => evictable(cx).map(|due| {
+                let is_read = |it: &&TierObject| self.read_back.contains_key(&(*it).into());
+                let (read, unread): (Vec<_>, _) = due.objects.iter().partition(is_read);
+                (Request::ReadBack { unread, others: names(&read) }, Awaited::Evict(due))
+            }),
             Work::Delete => {
                 let names = self.garbage.iter().take(DELETES_MAX).copied().collect();
                 Some((Request::Delete(names), Awaited::Delete))
@@ -179,6 +190,7 @@ impl LogKeeper {
             Awaited::Verify(objects) => note(&objects),
             Awaited::Evict(due) => {
                 note(&due.objects);
+                self.read_back = found;
                 cx.events.evict(stream, partition, &due)?;
             }
             Awaited::Repair(object) => cx.events.set_found(stream, partition, &object, true),

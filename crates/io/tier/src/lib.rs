@@ -7,7 +7,7 @@
 //!
 //! - An object's name has its checksum, so no write can replace it with other bytes.
 //! - A replica deletes a local segment only if its own checkpoint lists the objects that hold those
-//!   events, and it has just seen them in the store.
+//!   events, and it has just read them back from the store.
 //! - An object is deleted only if it is not listed, and never can be.
 //!
 //! Only [`TierReader`] talks to a store. [`LogKeeper`] decides the rest, and the simulator runs it too.

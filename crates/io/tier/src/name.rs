@@ -6,7 +6,7 @@
 use std::fmt;
 
 use kore_control::{ClusterId, ClusterMap, TierId};
-use kore_model::{Offset, PartitionId, StreamId, TierObject};
+use kore_model::{NodeId, Offset, PartitionId, StreamId, TierObject};
 use object_store::path::Path;
 
 /// The directory of all of one cluster's objects.
@@ -52,6 +52,16 @@ impl TierRoot {
     /// An empty object that says that a node of a [restored](TierId::RESTORED) cluster has run.
     pub fn in_use_marker(&self) -> Path {
         self.directory().join("in-use")
+    }
+
+    /// An empty object that says that a restore has written this node's data directory.
+    pub fn restored_marker(&self, node: NodeId) -> Path {
+        self.directory().join("restored").join(node.0.to_string())
+    }
+
+    /// A small object that is written again and again while `who` runs.
+    pub fn sign_of_life(&self, who: impl fmt::Display) -> Path {
+        self.directory().join("running").join(who.to_string())
     }
 
     pub fn log(self, stream: StreamId, partition: PartitionId) -> TierLog {

@@ -69,14 +69,16 @@ impl Replica {
         for _ in 0..100 {
             self.now = self.now + Duration::from_millis(100);
             let cx = LogContext { conditions, events: &self.events, now: self.now };
-            match self.keeper.begin(&cx, true).unwrap() {
+            let request = self.keeper.begin(&cx, true).unwrap();
+            let reads = matches!(request, Some(Request::ReadBack { .. }));
+            match request {
                 None => continue,
                 Some(Request::Put(new)) => _ = self.store.insert((&new.object).into(), new),
                 Some(Request::Delete(names)) => self.store.retain(|it, _| !names.contains(it)),
-                Some(Request::Head(_) | Request::List) => {}
+                Some(Request::Head(_) | Request::ReadBack { .. } | Request::List) => {}
             }
-            let found: Found =
-                self.store.iter().map(|(&name, it)| (name, it.contents.len() as u64)).collect();
+            let found = self.store.iter().filter(|(_, it)| !reads || it.is_intact());
+            let found: Found = found.map(|(&name, it)| (name, it.contents.len() as u64)).collect();
             let command = self.keeper.finish(&cx, Some(found)).unwrap();
             command.into_iter().for_each(|it| self.apply(it));
         }
@@ -187,6 +189,22 @@ fn a_segment_whose_object_has_vanished_stays_and_is_uploaded_again() {
     replica.store.pop_first();
     replica.work(LATER);
     assert_eq!((replica.stored().len(), replica.first_local()), (3, None));
+}
+
+#[test]
+fn a_segment_whose_object_is_damaged_stays_until_that_is_uploaded_again() {
+    let mut replica = Replica::with(0..25, 4000);
+    replica.work(AFTER_SPANS);
+    replica.checkpoint();
+    for (new, at) in replica.store.values_mut().zip([1, 50, 5000]) {
+        let mut damaged = new.contents.to_vec();
+        damaged[new.contents.len() - at] ^= 1;
+        new.contents = damaged.into();
+        assert!(!new.is_intact());
+    }
+    replica.work(LATER);
+    assert!(replica.store.values().all(NewObject::is_intact));
+    assert_eq!(replica.first_local(), None);
 }
 
 #[test]

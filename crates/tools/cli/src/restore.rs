@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use kore_backup::{Manifest, NodeDisks, Repository, Restore, claim_tier, restored_map};
+use kore_backup::{
+    Manifest, NodeDisks, Repository, Restore, claim_tier, mark_restored, restored_map,
+};
 use kore_control::{ClusterMap, TierId};
 use kore_model::NodeId;
 use kore_objects::IfMissing;
@@ -96,7 +98,8 @@ impl Args {
         }
         let open = |url| kore_objects::open(url, IfMissing::Fail, self.outages.stall_timeout);
         let tier = self.tier.as_deref().map(open).transpose().map_err(Failure::usage)?;
-        tier.iter().try_for_each(|store| runtime.block_on(claim_tier(store, &map)))?;
+        let nodes = Vec::from_iter(disks.iter().map(|it| it.0));
+        tier.iter().try_for_each(|store| runtime.block_on(claim_tier(store, &map, &nodes)))?;
         let contents = write(&runtime, &repository, &manifest, &map, &disks, tier.as_deref())
             .map_err(|failure| {
                 failure.advise(
@@ -199,6 +202,8 @@ fn write(
     let write = |group| runtime.block_on(restore.write_group(group));
     let verified = read_groups("restoring", &restore.groups(), write)?;
     restore.finish()?;
+    let nodes = Vec::from_iter(disks.iter().map(|it| it.0));
+    tier.into_iter().try_for_each(|store| runtime.block_on(mark_restored(store, map, &nodes)))?;
     let contents = Contents::new(manifest, verified, began)?;
     for (node, disk) in disks {
         if manifest.was_secured() != Some(false) {

@@ -32,7 +32,7 @@ impl Tier {
             }
             if leads
                 && due <= Instant::now()
-                && self.is_usable()
+                && self.may_delete()
                 && self.sweep_streams().await.is_some()
             {
                 (due, pause) = (Instant::now() + pause, (2 * pause).min(PAUSE_MAX));
@@ -52,6 +52,7 @@ impl Tier {
         let streams: BTreeSet<_> = of_objects.chain(listed.common_prefixes).collect();
         for directory in streams.iter().filter(|it| root.is_of_dropped_stream(it, &map)) {
             let paths = self.list(directory).await?.into_iter().map(|(path, _)| path);
+            self.may_delete().then_some(())?;
             self.delete(paths.filter(|it| root.is_object(it)).collect()).await?;
         }
         Some(())

@@ -4,6 +4,7 @@
 //! Nothing here is on the path of a write. If the store is away, events stay on the local disk, and
 //! the node's status says so.
 
+mod copies;
 mod dropped;
 mod failures;
 mod pacer;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use self::copies::Watch;
 use self::failures::RecentFailure;
 use self::pacer::ReadPacer;
 use self::probe::StoreState;
@@ -32,7 +34,7 @@ use crate::shared::node::Node;
 const MEMORY_DIVISOR: u64 = 32;
 const UPLOADS_MAX: u64 = 8;
 const CACHE_BYTES_MAX: u64 = 256 << 20;
-/// Requests that carry no events.
+/// Requests that carry at most a chunk of events.
 const SMALL_REQUESTS_MAX: usize = 16;
 
 /// A node's connection to the tier.
@@ -44,6 +46,7 @@ pub struct Tier {
     pub pacer: ReadPacer,
     pub failure: RecentFailure,
     state: Mutex<StoreState>,
+    watch: Mutex<Watch>,
     uploads: Semaphore,
     small_requests: Semaphore,
     /// The totals of the last round.
@@ -70,6 +73,7 @@ impl Tier {
             failure: RecentFailure::default(),
             pacer: ReadPacer::new(),
             state: StoreState::Unknown.into(),
+            watch: Mutex::default(),
             uploads: Semaphore::new((memory / settings.object_bytes).clamp(1, UPLOADS_MAX) as usize),
             small_requests: Semaphore::new(SMALL_REQUESTS_MAX),
             totals: Mutex::default(),
@@ -83,7 +87,7 @@ impl Tier {
         TierStatus {
             uploaded_bytes: self.uploaded_bytes.load(Relaxed),
             read_bytes: self.read_bytes.load(Relaxed),
-            failure: self.failure.get().or(totals.failure),
+            failure: self.failure.get().or(totals.failure).or(self.watch.lock().failure()),
             is_usable: self.is_usable(),
             unverified_events: self.node.events.unverified_events(),
             ..totals

@@ -1,20 +1,25 @@
 //! Makes a [`Request`] of the store, within a time limit, and notes any failure for the status.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use kore_model::TierObject;
 use kore_objects::object_store::path::Path;
 use kore_objects::object_store::{self, Error, ObjectStoreExt};
-use kore_tier::{Found, NewObject, ObjectName, Request, TierLog};
+use kore_tier::{Chunk, ChunkIndex, Found, NewObject, ObjectName, Request, TierLog};
 use tokio::time::timeout;
 
 use super::Tier;
 
 pub const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub const LISTING_TIMEOUT: Duration = Duration::from_secs(300);
-/// An upload may take [`SMALL_REQUEST_TIMEOUT`] longer than it would at this rate.
-const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 128 << 10;
+/// A transfer may take [`SMALL_REQUEST_TIMEOUT`] longer than it would at this rate.
+const TRANSFER_BYTES_PER_SECOND_MIN: u64 = 128 << 10;
+/// How many chunks of an object are read back at once.
+const CHUNKS_AT_ONCE: usize = 8;
 
 impl Tier {
     pub async fn put_marker(&self, marker: Path) -> Option<()> {
@@ -26,13 +31,24 @@ impl Tier {
     pub(super) async fn send(&self, log: &TierLog, request: Request) -> Option<Found> {
         match request {
             Request::Put(new) => self.upload(log, new).await.map(|()| Found::new()),
+            Request::Delete(_) if !self.may_delete() => None,
             Request::Delete(names) => {
                 let paths = names.into_iter().map(|name| log.path(name)).collect();
                 self.delete(paths).await.map(|()| Found::new())
             }
-            Request::Head(names) => {
-                let found = self.find(log, &names).await?;
-                (found.len() == names.len() || self.probe(log.root).await).then_some(found)
+            Request::Head(names) => self.find(log, &names).await,
+            Request::ReadBack { unread, mut others } => {
+                others.extend(unread.iter().map(ObjectName::from));
+                let mut found = self.find(log, &others).await?;
+                for object in &unread {
+                    let size = ChunkIndex::position(object).end;
+                    if found.get(&object.into()) != Some(&size)
+                        || !self.is_intact(log, object).await?
+                    {
+                        found.remove(&object.into());
+                    }
+                }
+                Some(found)
             }
             Request::List => {
                 let listed = self.list(&log.directory()).await?.into_iter();
@@ -79,8 +95,7 @@ impl Tier {
 
     async fn upload(&self, log: &TierLog, NewObject { object, contents }: NewObject) -> Option<()> {
         let (path, bytes) = (log.path(&object), contents.len() as u64);
-        let limit =
-            SMALL_REQUEST_TIMEOUT + Duration::from_secs(bytes / UPLOAD_BYTES_PER_SECOND_MIN);
+        let limit = transfer_timeout(bytes);
         self.ask("upload an object", limit, self.store.put(&path, contents.into())).await?;
         self.uploaded_bytes.fetch_add(bytes, Relaxed);
         Some(())
@@ -93,11 +108,43 @@ impl Tier {
             let size = self.ask("look for an object", SMALL_REQUEST_TIMEOUT, self.size_of(&path));
             found.extend(size.await?.map(|size| (name, size)));
         }
-        Some(found)
+        (found.len() == names.len() || self.probe(log.root).await).then_some(found)
+    }
+
+    /// Reads the whole object, past the cache.
+    async fn is_intact(&self, log: &TierLog, object: &TierObject) -> Option<bool> {
+        let path = &log.path(object);
+        let index = self.read_back(path, ChunkIndex::position(object)).await?;
+        let Ok(index) = ChunkIndex::decode(object, &index) else { return Some(false) };
+        let check = move |chunk: Chunk| async move {
+            Some(chunk.verify(&self.read_back(path, chunk.bytes.clone()).await?).is_ok())
+        };
+        let chunks = stream::iter(index.chunks_from(object.first).to_vec());
+        let mut checks = chunks.map(check).buffer_unordered(CHUNKS_AT_ONCE);
+        while let Some(is_intact) = checks.next().await {
+            if !is_intact? {
+                return Some(false);
+            }
+        }
+        Some(true)
+    }
+
+    async fn read_back(&self, path: &Path, range: Range<u64>) -> Option<Bytes> {
+        let _permit = self.small_requests.acquire().await;
+        let limit = transfer_timeout(range.end - range.start);
+        // The object may just have expired, which is no failure of the store.
+        let get = async { unless_not_found(self.store.get_range(path, range).await) };
+        self.ask("read an object back", limit, get).await?
     }
 }
 
-fn unless_not_found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
+fn transfer_timeout(bytes: u64) -> Duration {
+    SMALL_REQUEST_TIMEOUT + Duration::from_secs(bytes / TRANSFER_BYTES_PER_SECOND_MIN)
+}
+
+pub(super) fn unless_not_found<T>(
+    result: object_store::Result<T>,
+) -> object_store::Result<Option<T>> {
     match result {
         Err(Error::NotFound { .. }) => Ok(None),
         result => result.map(Some),

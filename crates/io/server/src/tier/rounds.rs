@@ -38,6 +38,7 @@ impl Tier {
     /// Runs for ever. It does nothing until the map has the tier's ID.
     pub async fn run(self: Arc<Self>, gauges: Arc<ResourceGauges>) {
         tokio::spawn(self.clone().keep_probing());
+        tokio::spawn(self.clone().watch_for_copies());
         tokio::spawn(self.clone().delete_dropped_streams());
         let (mut slots, mut tasks) = (HashMap::<TierLog, Slot>::new(), JoinSet::new());
         loop {

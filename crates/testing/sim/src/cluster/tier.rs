@@ -14,7 +14,7 @@ use kore_model::{Offset, PartitionId, StreamId, Term, TierCommand};
 use kore_node::{Incarnation, Input};
 use kore_tier::{
     Chunk, ChunkIndex, Found, LogConditions, LogContext, LogKeeper, NewObject, NodeConditions,
-    Request, TierLog, TierRoot, TierSettings,
+    ObjectName, Request, TierLog, TierRoot, TierSettings,
 };
 use object_store::path::Path;
 use tracing::{debug, info};
@@ -76,6 +76,14 @@ impl SimStore {
             Request::Head(names) => {
                 let find = |name| Some((name, size(self.objects.get(&log.path(name))?)));
                 names.into_iter().filter_map(find).collect()
+            }
+            Request::ReadBack { unread, mut others } => {
+                let is_intact = |&&object: &&_| {
+                    let stored = self.objects.get(&log.path(&object)).cloned();
+                    stored.is_some_and(|contents| NewObject { object, contents }.is_intact())
+                };
+                others.extend(unread.iter().filter(is_intact).map(ObjectName::from));
+                self.serve(log, Request::Head(others))
             }
             Request::List => {
                 let directory = log.directory();

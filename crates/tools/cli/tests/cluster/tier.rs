@@ -3,7 +3,8 @@
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -13,8 +14,8 @@ use kore_client::{Client, Fetch, Page, Record, Start};
 use kore_control::StreamChange;
 use kore_local::{Cluster, Options};
 use kore_model::{
-    Append, Batch, Compaction, Event, NotAttempted, Offset, Outcome, Retention, StreamPartition,
-    Timestamp,
+    Append, Batch, Compaction, Event, NotAttempted, Offset, Outcome, PartitionId, Retention,
+    StreamPartition, Timestamp,
 };
 use kore_s3::{S3Server, StoreCondition};
 use kore_wire::{TierStatus, pb};
@@ -36,6 +37,7 @@ fn options(location: &str, s3: Option<&S3Server>) -> Options {
     Options {
         flags,
         env: s3.into_iter().flat_map(S3Server::variables).collect(),
+        raft_groups: Some(3),
         ..Kore::options(3)
     }
 }
@@ -73,6 +75,9 @@ fn objects(dir: &Path) -> Vec<PathBuf> {
     files(dir)
         .into_iter()
         .filter(|path| !path.ends_with("marker") && !path.ends_with("in-use"))
+        .filter(|path| {
+            !path.parent().is_some_and(|it| it.ends_with("running") || it.ends_with("restored"))
+        })
         .collect()
 }
 
@@ -365,8 +370,8 @@ async fn a_damaged_or_lost_object_is_reported_and_never_served_and_stops_no_uplo
 async fn nodes_start_and_take_writes_while_the_tiers_directory_is_missing() {
     let (mut kore, shared, records) = start_with_history().await;
     let elsewhere = TempDir::new().unwrap();
-    fs::rename(shared.path(), elsewhere.path().join("tier")).unwrap();
     kore.nodes.kill_all();
+    fs::rename(shared.path(), elsewhere.path().join("tier")).unwrap();
     (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
     until_status_says(&kore, "is not the cluster's store").await;
     write(&kore, STREAM, EVENTS..EVENTS + 50).await;
@@ -445,6 +450,12 @@ async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objec
         line += &if has_tier { format!(" --tier {url}") } else { String::new() };
         finish(command(&line).envs(s3.variables())).text();
         assert_eq!(has_segments(&cluster, 0), !has_tier);
+        if has_tier {
+            let twin = TempDir::new().unwrap();
+            let [from, to] = [cluster.dir(), twin.path()].map(|it| it.to_str().unwrap());
+            let refusal = finish(command(&line.replace(from, to)).envs(s3.variables())).stderr;
+            assert!(refusal.contains("give another --label"), "a twin was restored: {refusal}");
+        }
         backup::start(&mut cluster);
         let client = backup::connect(&cluster).await;
         assert!(bytes_from(&client, Offset(0), end).await == bytes);
@@ -459,4 +470,120 @@ async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objec
     }
     assert_eq!(objects(&directory(&kore.client)), originals);
     assert!(bytes_from(&kore.client, Offset(0), end).await == bytes);
+}
+
+#[tokio::test]
+async fn an_object_that_is_damaged_while_the_disks_have_its_events_is_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let usual = options(dir.path().to_str().unwrap(), None);
+    let flags = usual.flags.clone();
+    let patient = flags.iter().map(|it| it.replace("after=1s", "after=1h")).collect();
+    let mut kore = Kore::start_with(Options { flags: patient, ..usual }).await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let records = kore.replay(0).await;
+    until("the full objects are listed", async || total(&kore, |it| it.objects).await >= 9).await;
+    kore.nodes.kill_all();
+    let object = objects(dir.path()).remove(0);
+    let intact = fs::read(&object).unwrap();
+    fs::write(&object, [&intact[..5000], b"?", &intact[5001..]].concat()).unwrap();
+
+    kore.nodes.options_mut().flags = flags;
+    restart_all(&mut kore).await;
+    until("it is whole again", async || fs::read(&object).unwrap() == intact).await;
+    until_only_in_tier(&kore).await;
+    restart_all(&mut kore).await;
+    assert!(kore.replay(0).await == records);
+}
+
+#[tokio::test]
+async fn a_trim_leaves_the_objects_of_the_groups_other_partitions() {
+    let (mut kore, shared, records) = start_with_history().await;
+    let group_of = |it| kore.client.map().group_of(PartitionId(it));
+    let neighbour = (1..Kore::PARTITIONS).find(|&it| group_of(it) == group_of(0)).unwrap();
+    let events = (0..50).map(|_| kore.event_on(neighbour, "x".repeat(EVENT_BYTES)));
+    let batch = events.fold(Batch::new(), |batch, event| batch.append(STREAM, event));
+    committed(kore.client.commit_outcome(batch).await);
+    let is_neighbours = |it: &PathBuf| it.parent().unwrap().ends_with(neighbour.to_string());
+    until("it has an object", async || objects(shared.path()).iter().any(is_neighbours)).await;
+    until_only_in_tier(&kore).await;
+    kore.run(&format!("stream trim {STREAM} --partition {neighbour} --before 50 --yes")).text();
+    until("that goes", async || !objects(shared.path()).iter().any(is_neighbours)).await;
+    restart_all(&mut kore).await;
+    assert!(kore.replay(0).await == records);
+}
+
+/// A cluster of one node with events that are only in its tier, and a copy of its disk. Neither runs.
+async fn original_and_copy(dir: &Path) -> (Kore, Cluster, Vec<Record>) {
+    let options = || Options { nodes: 1, ..options(dir.to_str().unwrap(), None) };
+    let mut kore = Kore::start_with(options()).await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let records = kore.replay(0).await;
+    until("every event is in the tier alone", async || {
+        total(&kore, |it| it.stored_bytes).await > EVENTS * EVENT_BYTES as u64
+            && !has_segments(&kore.nodes, 0)
+    })
+    .await;
+    kore.nodes.stop(0);
+    let copy = Cluster::prepare(options()).unwrap();
+    finish(Command::new("cp").arg("-aT").args([kore.nodes.data_dir(0), copy.data_dir(0)])).text();
+    (kore, copy, records)
+}
+
+#[tokio::test]
+async fn a_copy_of_a_running_cluster_deletes_none_of_its_objects() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut kore, mut copy, records) = original_and_copy(dir.path()).await;
+    let stored = objects(dir.path());
+    // The copy would refuse to start if it could reach the original.
+    kore.nodes.change_address(0).unwrap();
+    backup::start(&mut kore.nodes);
+    kore.client = kore.stranger().await;
+    backup::start(&mut copy);
+    backup::connect(&copy).await.drop_stream(STREAM).await.unwrap();
+    // That is longer than a node waits after its start before it deletes.
+    let dropped = Instant::now();
+    until("the original has long known of its copy", async || {
+        assert_eq!(objects(dir.path()), stored);
+        dropped.elapsed() > Duration::from_secs(20) && status_says(&kore, "a copy of").await
+    })
+    .await;
+    assert!(kore.replay(0).await == records);
+
+    copy.kill_all();
+    kore.client.drop_stream(STREAM).await.unwrap();
+    until("the original deletes again", async || objects(dir.path()).is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_map_that_is_recovered_from_before_the_tier_finds_its_objects() {
+    let dir = tempfile::tempdir().unwrap();
+    let usual = options(dir.path().to_str().unwrap(), None);
+    let flags = usual.flags.clone();
+    let options = Options { nodes: 5, raft_groups: None, flags: flags[..1].into(), ..usual };
+    let mut kore = Kore::start_with(options).await;
+    kore.settle().await;
+    // Node 2 is the only one that holds both the map and partition 2.
+    kore.nodes.options_mut().flags = flags;
+    kore.nodes.kill_all();
+    [0, 1, 3, 4].into_iter().for_each(|node| kore.nodes.restart(node).unwrap());
+    for _ in 0..EVENTS / 10 {
+        let events = (0..10).map(|_| kore.event_on(2, "x".repeat(EVENT_BYTES)));
+        let batch = events.fold(Batch::new(), |batch, event| batch.append(STREAM, event));
+        committed(kore.client.commit_outcome(batch).await);
+    }
+    let records = kore.replay(2).await;
+    until("every event is in the tier alone", async || {
+        total(&kore, |it| it.stored_bytes).await > EVENTS * EVENT_BYTES as u64
+            && (3..5).all(|node| !has_segments(&kore.nodes, node))
+    })
+    .await;
+    let tier = kore.client.status().await.map.tier;
+
+    kore.nodes.kill_all();
+    (2..5).for_each(|node| kore.nodes.restart(node).unwrap());
+    let recover = "cluster recover 1,2 --yes --timeout 5s";
+    until("it has recovered", async || kore.run(recover).code == 0).await;
+    until("it has a tier", async || kore.client.status().await.map.tier.is_some()).await;
+    assert_eq!(kore.client.status().await.map.tier, tier);
+    assert!(kore.replay(2).await == records);
 }
