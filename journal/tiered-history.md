@@ -87,6 +87,9 @@ So a backup copies the events, and its hold keeps expired objects until it has. 
 | A copy of the disks runs out of the original's reach, and drops a stream. | It deleted the original's objects. | [Signs of life](../crates/io/server/src/tier/copies.rs) stop all deleting while both run. A token of ownership was rejected, since the copy may take it first. |
 | One backup is restored twice with the same arguments, before either cluster starts. | Both got one directory. | The second restore of a node is refused. |
 | `recover` goes on from a control replica that never heard of the tier. | No loss. The newest map of any survivor is put back, and a node that has deleted a segment has a map with the tier. | A test. |
+| A node is killed during an upload to a directory. | Its temporary file outlived retention and a drop, because the store's library hides it. | It goes with the objects around it. |
+| A trim during a backup's slow read of the tier, with and without a node killed. | All four backups restored every event. | |
+| Twelve clusters run a test on one core. | One waited a minute in vain for its uploads. Slow writes make an object of each batch, and a backlog takes a commit for each object. | Unchanged. |
 | A trim of one partition of a shared Raft group. | No loss. | A test. |
 
 ## Not done

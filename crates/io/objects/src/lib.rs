@@ -14,6 +14,7 @@
 mod missing_keys;
 mod profile;
 mod transport;
+mod unfinished;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,7 @@ use url::Url;
 use self::missing_keys::ListsMissingKeys;
 use self::profile::AwsProfile;
 use self::transport::S3Connector;
+pub use self::unfinished::UnfinishedWrites;
 
 /// Credentials are not among these, because a URL ends up in logs and in the list of processes.
 const S3_SETTINGS: [&str; 3] = ["endpoint", "region", "virtual_hosted_style_request"];

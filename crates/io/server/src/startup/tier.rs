@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use kore_control::{MetadataChange, MetadataProposal, TierId};
 use kore_model::limits;
-use kore_objects::IfMissing;
 use kore_objects::object_store::ObjectStore;
+use kore_objects::{IfMissing, UnfinishedWrites};
 use kore_tier::{TierRoot, TierSettings};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
@@ -75,7 +75,14 @@ impl TierConfig {
         memory_limit: u64,
     ) -> Result<Arc<Tier>, Error> {
         let store = self.open(IfMissing::Ignore)?;
-        let tier = Tier::new(node.clone(), store, self.settings, runtime.clone(), memory_limit);
+        let tier = Tier::new(
+            node.clone(),
+            store,
+            UnfinishedWrites::at(&self.location),
+            self.settings,
+            runtime.clone(),
+            memory_limit,
+        );
         runtime.spawn(tier.clone().run(gauges.clone()));
         runtime.spawn(self.clone().enable(node.clone(), tier.clone()));
         Ok(tier)

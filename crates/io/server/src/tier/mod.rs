@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use kore_objects::UnfinishedWrites;
 use kore_objects::object_store::ObjectStore;
 use kore_tier::{TierReader, TierSettings};
 use kore_wire::TierStatus;
@@ -41,6 +42,7 @@ const SMALL_REQUESTS_MAX: usize = 16;
 pub struct Tier {
     node: Arc<Node>,
     store: Arc<dyn ObjectStore>,
+    unfinished: UnfinishedWrites,
     settings: TierSettings,
     pub reader: TierReader,
     pub pacer: ReadPacer,
@@ -59,6 +61,7 @@ impl Tier {
     pub fn new(
         node: Arc<Node>,
         store: Arc<dyn ObjectStore>,
+        unfinished: UnfinishedWrites,
         settings: TierSettings,
         runtime: Handle,
         memory_limit: u64,
@@ -69,6 +72,7 @@ impl Tier {
             node,
             reader: TierReader::new(store.clone(), runtime, memory.min(CACHE_BYTES_MAX)),
             store,
+            unfinished,
             settings,
             failure: RecentFailure::default(),
             pacer: ReadPacer::new(),

@@ -10,6 +10,7 @@ use kore_model::TierObject;
 use kore_objects::object_store::path::Path;
 use kore_objects::object_store::{self, Error, ObjectStoreExt};
 use kore_tier::{Chunk, ChunkIndex, Found, NewObject, ObjectName, Request, TierLog};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Tier;
@@ -33,6 +34,13 @@ impl Tier {
             Request::Put(new) => self.upload(log, new).await.map(|()| Found::new()),
             Request::Delete(_) if !self.may_delete() => None,
             Request::Delete(names) => {
+                let (&ours, start) = (
+                    log,
+                    self.node.events.with_objects(log.stream, log.partition, |it| it.start()),
+                );
+                let has_expired =
+                    move |it: &Path| ours.parse(it).is_some_and(|it| it.first < start);
+                self.remove_unfinished(log.directory(), has_expired).await;
                 let paths = names.into_iter().map(|name| log.path(name)).collect();
                 self.delete(paths).await.map(|()| Found::new())
             }
@@ -70,6 +78,15 @@ impl Tier {
         let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         let all = results.map(unless_not_found).try_for_each(async |_| Ok(()));
         self.ask("delete objects", LISTING_TIMEOUT, all).await
+    }
+
+    pub(super) async fn remove_unfinished(
+        &self,
+        directory: Path,
+        is_unwanted: impl Fn(&Path) -> bool + Send + 'static,
+    ) {
+        let unfinished = self.unfinished.clone();
+        _ = spawn_blocking(move || unfinished.remove(&directory, &is_unwanted)).await;
     }
 
     /// Returns `None` if the store has no such object.

@@ -264,6 +264,12 @@ async fn delete_records_retention_and_a_drop_each_delete_objects() {
     assert!((160..=201).contains(&first_kept(&kore).await));
     let compacted = Retention { compaction: Some(Compaction::default()), ..Retention::FOR_EVER };
     assert!(alter(compacted).await.unwrap_err().to_string().contains("tiered history"));
+    // A node that is killed during an upload leaves such a file.
+    let leave_unfinished = || {
+        let object = objects(dir.path()).pop().unwrap().display().to_string();
+        fs::write(format!("{}#9", object.split('#').next().unwrap()), "events").unwrap();
+    };
+    leave_unfinished();
     kore.run(&format!("stream alter {STREAM} --retention 2s")).text();
     until("all go", async || stored() == 0 && first_kept(&kore).await == EVENTS).await;
 
@@ -288,6 +294,7 @@ async fn delete_records_retention_and_a_drop_each_delete_objects() {
         let page = kore.client.fetch(Fetch::new("audit", partition, Start::OLDEST)).await.unwrap();
         assert!(page.records().map(|it| it.unwrap().event).eq([event(partition)]));
     }
+    leave_unfinished();
     kore.client.drop_stream("audit").await.unwrap();
     until("they go with it", async || stored() == 0).await;
 }
@@ -539,7 +546,9 @@ async fn a_copy_of_a_running_cluster_deletes_none_of_its_objects() {
     backup::start(&mut kore.nodes);
     kore.client = kore.stranger().await;
     backup::start(&mut copy);
-    backup::connect(&copy).await.drop_stream(STREAM).await.unwrap();
+    // One process's clients share the maps of clusters that have the same ID.
+    let drop = format!("stream drop {STREAM} --yes");
+    finish(kore.command(&drop).env("KORE_SERVERS", copy.address(0))).text();
     // That is longer than a node waits after its start before it deletes.
     let dropped = Instant::now();
     until("the original has long known of its copy", async || {
