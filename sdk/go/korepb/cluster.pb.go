@@ -2193,10 +2193,10 @@ func (x *ResourceUsage) GetIsNear() bool {
 	return false
 }
 
-// The state of one replica of a Raft group.
+// The state of one replica of a partition, which is that of the partition's Raft group.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The group's number, which is also that of its first partition. Unset for the control group.
+	// Unset for the control group.
 	Partition    *uint32  `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	Leader       *uint32  `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	Term         uint64   `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
@@ -2245,8 +2245,10 @@ type ReplicaStatus struct {
 	RefusedNumbers []uint32 `protobuf:"varint,26,rep,packed,name=refused_numbers,json=refusedNumbers,proto3" json:"refused_numbers,omitempty"`
 	// The learners that it may yet make voters, even if their processes have ended.
 	PromotableLearners []uint32 `protobuf:"varint,27,rep,packed,name=promotable_learners,json=promotableLearners,proto3" json:"promotable_learners,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// It repeats the entry of its Raft group's first partition, which alone has the group's counts.
+	IsRepeat      bool `protobuf:"varint,28,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2473,6 +2475,13 @@ func (x *ReplicaStatus) GetPromotableLearners() []uint32 {
 		return x.PromotableLearners
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
 }
 
 type AlterClusterRequest_SetNodeState struct {
@@ -3187,7 +3196,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xdf\a\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xfc\a\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -3221,7 +3230,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\flacks_memory\x18\x18 \x01(\bR\vlacksMemory\x12)\n" +
 	"\x11has_keys_in_doubt\x18\x19 \x01(\bR\x0ehasKeysInDoubt\x12'\n" +
 	"\x0frefused_numbers\x18\x1a \x03(\rR\x0erefusedNumbers\x12/\n" +
-	"\x13promotable_learners\x18\x1b \x03(\rR\x12promotableLearnersB\f\n" +
+	"\x13promotable_learners\x18\x1b \x03(\rR\x12promotableLearners\x12\x1b\n" +
+	"\tis_repeat\x18\x1c \x01(\bR\bisRepeatB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
 	"\a_leaderB\x13\n" +
