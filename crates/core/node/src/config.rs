@@ -112,13 +112,12 @@ impl WorkerId {
     /// with as many shards, so that a shard's Raft messages are all for its counterparts.
     ///
     /// Leaders are dealt to nodes in turn. So on three nodes, each lap of `3 * shards` groups gives
-    /// every shard one leader. Laps start at hashed shards, which spreads those of any other cluster.
+    /// every shard one leader. Laps start ever further apart, which spreads those of any other cluster.
     pub fn of(group: GroupId, shards: usize) -> Self {
         let Some(group) = group.data_group() else { return Self::SYSTEM };
         let (turn, node) = (group.0 as usize / 3, group.0 as usize % 3);
-        let fraction = ((turn / shards) as u32).wrapping_mul(0x9e37_79b9);
-        let start = ((u64::from(fraction) * shards as u64) >> 32) as usize;
-        Self(1 + (start + turn + node * shards.div_ceil(3)) % shards)
+        let lap = turn / shards;
+        Self(1 + (lap * (lap + 1) / 2 + turn + node) % shards)
     }
 }
 
