@@ -63,7 +63,7 @@ async fn the_console_shows_a_killed_node_a_lost_majority_and_the_recovery() {
         browser.wait_for("#hot-keys", "merchant/7").await;
         browser.wait_for("#groups", "ledger").await;
         browser.wait_for("#latency", "s").await;
-        assert_eq!(browser.count("#heat-map i").await, 128);
+        assert_eq!(browser.count("#heat-map i").await, 48, "a tile for each Raft group");
         let is_busy =
             async || browser.text("#throughput").await.starts_with(|c| ('1'..='9').contains(&c));
         until("it shows batches", is_busy).await;
@@ -88,7 +88,7 @@ async fn the_console_shows_a_killed_node_a_lost_majority_and_the_recovery() {
         kore.nodes.restart(4).unwrap();
         browser.wait_for("#verdict", "Healthy").await;
         browser.wait_for("#summary", "5 of 5 nodes").await;
-        until("every tile is good", async || browser.count("#heat-map .good").await == 128).await;
+        until("every tile is good", async || browser.count("#heat-map .good").await == 48).await;
         browser.screenshot("recovered").await;
         assert_eq!(browser.errors().await, [""; 0]);
 
