@@ -276,10 +276,11 @@ impl PartitionReplica {
 
     /// A rebooted node may wait for the time for longer than a call lasts. That is not overload, and a
     /// client that heard "busy" would go on shedding calls after the wait has ended.
+    /// One that heard "unavailable" would spend its retry budget, and give up long before its deadline.
     fn refusal_of_held(&self, cx: &Context) -> NotAttempted {
         match cx.state.clock {
             Some(_) => BUSY,
-            None => NotAttempted::unavailable(self.id()),
+            None => NotAttempted::not_leader(self.id(), None),
         }
     }
 

@@ -367,7 +367,7 @@ fn nodes_in_doubt_do_not_push_each_others_time_ahead() -> Judgement {
 
 /// A client that was told "busy" would go on shedding calls once the cluster serves again.
 #[test]
-fn a_rebooted_leader_that_waits_for_the_time_is_unavailable_and_not_busy() -> Judgement {
+fn a_rebooted_leader_that_waits_for_the_time_refuses_as_no_leader_and_not_as_busy() -> Judgement {
     let mut world = World::new(Shape::plain(4, 1), 0)?;
     world.recover()?;
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
@@ -376,7 +376,7 @@ fn a_rebooted_leader_that_waits_for_the_time_is_unavailable_and_not_busy() -> Ju
     let leaders = |world: &World| world.cluster.leaders(RaftGroupId(0).into());
     world.run_until(2 * SECOND, |world| !leaders(world).is_empty())?;
     let response = world.ask(leaders(&world)[0], Request::Get(Key::new(TABLE, "key")), SECOND)?;
-    let unavailable = NotAttempted::Unavailable { partition: Some(PartitionId(0)) };
-    assert_eq!(response, Some(Response::NotAttempted(unavailable)));
+    let leaderless = NotAttempted::NotLeader { partition: Some(PartitionId(0)), leader: None };
+    assert_eq!(response, Some(Response::NotAttempted(leaderless)));
     Ok(())
 }
