@@ -25,3 +25,5 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [fixes-of-0.1.0](fixes-of-0.1.0.md) | What did release 0.1.0 fix, and at what cost? | Some 330 bugs, for about 13% more CPU and a round trip in each logged step. | A record. |
 | [figures-before-0.1.0](figures-before-0.1.0.md) | What was measured before release 0.1.0? | One machine, forty machines, three other systems, healing and backups. | Measurements. |
 | [timing-of-the-rule-for-time](timing-of-the-rule-for-time.md) | What does the one rule for time gain, and what do exports cost? | An update takes five round trips where it took seven. Exports leave the main job within 20 ms at half of capacity. | Measurements. |
+| [timing-of-shared-groups](timing-of-shared-groups.md) | What do shared Raft groups and the leaner path gain? | An update costs a quarter less CPU. That is far from the goal. | Measurements. |
+| [ci-after-shared-groups](ci-after-shared-groups.md) | What failed when that work was merged? | Two faults of the product, and some failures with no known cause. | A record. |
