@@ -16,7 +16,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [audit-of-promises](audit-of-promises.md) | Do the promises hold under a second, independent fault test? | It found none broken. It lists what it did not attack, and a planted bug that it misses. | Stands. |
 | [check-of-promises](check-of-promises.md) | Do the 107 promises hold after the fixes? | Most held. It gives each promise its verdict and what checked it, and lists every run. | Stands. |
 | [promises-after-the-new-rules](promises-after-the-new-rules.md) | Do the promises hold under the new rules for restarts and time? | No write was lost or doubled. Kills beside a lost disk can need an operator, and a key's shown expiry can move later after power cuts. It lists every run, and each new promise's verdict. | Stands. |
-| [promises-with-shared-groups](promises-with-shared-groups.md) | Do the promises hold with shared Raft groups, a tier and transactions? | No run lost or doubled a write. A review lost one beside a resumed machine, and a new disk could not join while the tier was away. | Both are fixed. |
+| [promises-with-shared-groups](promises-with-shared-groups.md) | Do the promises hold with shared Raft groups, a tier and transactions? | No run lost or doubled a write. A review lost one beside a resumed machine, and a new disk could not join while the tier was away. | Both are fixed. A key that was deleted 6.8 s late is open. |
 | [promise-check-port](promise-check-port.md) | How did the promise check change for those rules? | It plays the operator and trusts the clocks. A review tightened it in three ways. | A record. |
 | [runs-after-the-fixes](runs-after-the-fixes.md) | Do the long tests pass after the fixes? | No write was lost or doubled. The simulator and the fault suite found three rare bugs, which are open. | A record. |
 | [unreleased-work](unreleased-work.md) | What became of the work after `b0ff177b`? | Its fixes were taken, and its features were left out. | A record. |
