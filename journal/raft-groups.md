@@ -36,7 +36,7 @@ Each has a type, and `Layout` is the only converter. So the compiler found nearl
 ## The default
 
 It is 48, or three for each node if that is more. Then three nodes can grow to forty, and each still leads a group. The leaders are uneven there: eight
-nodes lead two. That number is argued from the runs above, and was not tuned.
+nodes lead two. That number is argued from the runs above, and was not tuned. It [saves 15% of the CPU](runs/timing-of-shared-groups.md), where 12 groups save 29%.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # The timing of shared Raft groups
 
-**At 60,000 updates a second, an update costs the nodes 240 µs of CPU, against 318 µs in `7e9ce451`.**
+**At 60,000 updates a second, an update costs the nodes 240 µs of CPU, against 318 µs in `7e9ce451`. The new capacity is not established: 80,000 a second passed one full run of three, as 60,000 did for `7e9ce451`. That is far from the goal of 2.8 times the old capacity.**
 
 Each of two sittings had a quiet 32-core VM of its own (AMD EPYC, 128 GiB), with three nodes and the generator together. The two commits ran alternately, and every run is listed.
 Times are in ms. CPU is for one update, in µs, and is that of all nodes unless it is called the generator's. The build was `cargo build --release -p kore-cli`, with `-p kore-faults` too for `09d74bc4`.
@@ -69,6 +69,38 @@ The rate rose after a pass and fell after a miss. Each setting's probes are in o
 The new commit keeps up with 120,000 a second, but its latency passes the limit long before that. With 12 groups, three of the five probes at 50,000 and 60,000 missed, though their medians were as usual and little was stolen. The cause was not looked for.
 
 The search was a poor one: one stall spoils a probe of 5 s, and steps of 40,000 then spent probes far below capacity.
+
+## Capacity
+
+This compares `7e9ce451` with `90f8ae18`, with default settings, lengths and preload. An fsync took 0.16 to 0.24 ms.
+
+```sh
+kore bench orders --local 3 --json --rate RATE
+```
+
+The plan was fixed beforehand: three runs each, at 60,000 and 80,000, and then three at 10,000 more if two had passed, or else at 10,000 less. Time ran out before the new commit's last run.
+Every run committed all that was offered and was verified, with no election.
+
+| run | commit | rate | stolen | p50 | p99 | p99.9 | consumers' p99 | CPU | generator's CPU | largest node, MB | passed |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | old | 60,000 | 1 | 12.1 | 31.8 | 46.1 | 39.1 | 323 | 70 | 3,699 | no |
+| 2 | new | 80,000 | 4 | 12.1 | 32.8 | 49.6 | 40.3 | 208 | 61 | 3,452 | no |
+| 3 | old | 60,000 | 2 | 10.6 | 16.4 | 21.5 | 26.7 | 316 | 68 | 3,605 | yes |
+| 4 | new | 80,000 | 5 | 10.0 | 29.0 | 197.4 | 37.4 | 209 | 62 | 3,413 | no |
+| 5 | old | 60,000 | 31 | 11.8 | 29.8 | 61.1 | 35.9 | 326 | 74 | 3,652 | no |
+| 6 | new | 80,000 | 3 | 9.4 | 15.6 | 22.8 | 24.5 | 206 | 60 | 3,309 | yes |
+| 7 | old | 50,000 | 2 | 9.4 | 13.6 | 19.8 | 20.3 | 353 | 74 | 3,456 | yes |
+| 8 | new | 70,000 | 2 | 9.0 | 14.4 | 19.8 | 22.8 | 225 | 59 | 3,161 | yes |
+| 9 | old | 50,000 | 6 | 10.2 | 17.2 | 23.7 | 23.8 | 366 | 79 | 3,495 | yes |
+| 10 | new | 70,000 | 11 | 12.7 | 72.5 | 173.2 | 76.8 | 232 | 65 | 3,283 | no |
+| 11 | old | 50,000 | 3 | 10.0 | 15.8 | 20.2 | 23.2 | 362 | 78 | 3,437 | yes |
+
+The highest rates that passed at all are 60,000 and 80,000, a ratio of 1.33. Only the old commit has a rate that passed three times, 50,000; the new one had no full run below 70,000.
+In [an earlier sitting](timing-of-the-rule-for-time.md) on such a VM, the old commit passed 70,000 once. So 1.33 is weak evidence.
+
+Four of the five misses have one shape. In runs 1, 2, 4 and 10, each second's p99 steps between about 15 ms and about 30 ms, and stays high for 16 to 40 s. Little CPU was stolen in those runs.
+Both commits show it, and runs 4 and 10 of the new one also have seconds of 180 to 250 ms within it. Outside those stretches, the new commit's p99 at 80,000 is about 15 ms.
+The cause is unknown. The host's disk and the nodes' own background writes are both candidates, and recording the time of each fsync during a run would be the next step.
 
 ## Import
 
