@@ -40,7 +40,7 @@ pub struct ExecutorPool {
 
 impl ExecutorPool {
     pub fn executors_for(self, per_second: u64) -> usize {
-        (per_second.div_ceil(self.per_executor) as usize).min(cores().div_ceil(2))
+        (per_second.div_ceil(self.per_executor) as usize).min((2 * cores() / 3).max(1))
     }
 
     /// Each executor keeps to the next of `own_cores`, while there are any.

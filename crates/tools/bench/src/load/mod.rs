@@ -51,7 +51,7 @@ use crate::team::Team;
 /// These keep an executor about two-thirds busy. An idler one loses its core between polls, and
 /// with it all that was cached. What an executor adds to an update's start is reported as lateness.
 const GATEWAYS: ExecutorPool =
-    ExecutorPool { name: "gateway", per_executor: 12_000, period: Duration::from_micros(450) };
+    ExecutorPool { name: "gateway", per_executor: 18_000, period: Duration::from_micros(700) };
 const CONSUMERS: ExecutorPool =
     ExecutorPool { name: "consumer", per_executor: 250_000, period: Duration::from_millis(1) };
 /// For each executor. More at once could overflow a node's queue of new connections.
