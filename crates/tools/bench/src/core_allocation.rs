@@ -39,10 +39,13 @@ impl CoreAllocation {
         Self::share(&CORES, nodes, shards, gateways).unwrap_or_default()
     }
 
-    /// Leaves the nodes to share all but the gateways' cores as they see fit.
-    pub fn without_shards(self) -> Self {
-        let others = [self.shards.concat(), self.others].concat();
-        Self { shards: Vec::new(), gateways: self.gateways, others }
+    /// Leaves the nodes to share all but the gateways' cores as they see fit. The gateways go beyond
+    /// their share if they would have under two thirds of those `wanted`, for they would then fall behind.
+    pub fn without_shards(self, wanted: usize) -> Self {
+        let count = self.gateways.len().max(wanted * 2 / 3);
+        let mut others = [self.shards.concat(), self.others, self.gateways].concat();
+        let gateways = others.split_off(others.len() - count.min(others.len() / 2));
+        Self { shards: Vec::new(), gateways, others }
     }
 
     /// For each node's `kore serve`.
@@ -95,6 +98,19 @@ pub fn keep_to(cores: &[usize]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gateways_exceed_their_share_only_at_rates_that_need_it() {
+        let cores: Vec<_> = (0..32).collect();
+        let count = |wanted| {
+            let shared = CoreAllocation::share(&cores, 3, None, wanted).unwrap();
+            let CoreAllocation { gateways, others, .. } = shared.without_shards(wanted);
+            assert_eq!([others, gateways.clone()].concat(), cores);
+            gateways.len()
+        };
+        assert_eq!([7, 14, 21, 99].map(count), [7, 10, 14, 16]);
+        assert_eq!(CoreAllocation::default().without_shards(9), CoreAllocation::default());
+    }
 
     #[test]
     fn every_core_has_one_use_or_nobody_has_a_seat() {

@@ -70,7 +70,7 @@ impl Testbed {
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
         let core_allocation = CoreAllocation::new(nodes, shards.filter(|_| local.pins), gateways);
         let core_allocation =
-            if local.pins { core_allocation } else { core_allocation.without_shards() };
+            if local.pins { core_allocation } else { core_allocation.without_shards(gateways) };
         let (shards, mut own_flags) =
             (core_allocation.shards.first().map(Vec::len).or(shards), core_allocation.flags());
         if fault == Some(Fault::SlowDisk) {
