@@ -126,7 +126,8 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         size += check_offset_commit(commit)?;
     }
     at_most("a batch's number of headers", batch.headers(), BATCH_HEADERS)?;
-    let mut written: Vec<&Key> = batch.writes.iter().map(|write| &write.key).collect();
+    let mut written: smallvec::SmallVec<[&Key; 8]> =
+        batch.writes.iter().map(|write| &write.key).collect();
     written.sort_unstable();
     if written.windows(2).any(|pair| pair[0] == pair[1]) {
         return malformed("the batch writes one key twice");

@@ -194,10 +194,6 @@ impl Update {
         in_table(self.bytes.slice(STATUS_KEY))
     }
 
-    pub fn status_key_bytes(&self) -> &[u8] {
-        &self.bytes[STATUS_KEY]
-    }
-
     pub fn status(&self) -> Bytes {
         self.bytes.slice(STATUS)
     }

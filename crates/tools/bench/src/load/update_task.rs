@@ -63,16 +63,25 @@ impl UpdateTask {
         let client = self.any_client();
         let Gateway { shared, clients, tally, .. } = &*self.gateway;
         tally.lock().started(intended, shared.clock.now());
-        let update = shared.payloads.update(&order, intended, &mut self.rng);
-        let partitions = update.label.partitions;
-        shared.pauses.iter().for_each(|pauses| pauses.began(partitions, intended));
+        let seed = self.rng.random();
+        let make = || shared.payloads.update(&order, intended, &mut SmallRng::seed_from_u64(seed));
+        let pauses = shared.pauses.as_ref().map(|pauses| (pauses, make().label.partitions));
+        pauses.inspect(|(pauses, partitions)| pauses.began(*partitions, intended));
 
-        let answer = read_and_commit(shared, &clients[client], &order, &update).await;
+        let update;
+        let answer = match read(shared, &clients[client], &order).await {
+            Ok((expect, at)) => {
+                // Bytes that were made before the read would have left the CPU's cache.
+                update = make();
+                Ok(commit_new(shared, &clients[client], &update, expect, at).await)
+            }
+            Err(unread) => Err(unread),
+        };
 
         let (committed, now) =
             (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
         tally.lock().ended(intended, order.heat, committed, now);
-        shared.pauses.iter().for_each(|pauses| pauses.ended(partitions, committed, now));
+        pauses.inspect(|(pauses, partitions)| pauses.ended(*partitions, committed, now));
         match answer {
             Ok((sent, outcome)) => self.follow_up(order, &sent, outcome).await,
             Err(Unread::NoAnswer) => self.pass_on(order),
@@ -208,21 +217,28 @@ enum Unread {
     WrongAnswer,
 }
 
-/// The part that is timed. Its blocks end what they hold, which would otherwise stay in the future.
-async fn read_and_commit<'a>(
+/// Reads and checks the order's status. Returns what a batch is to expect, and the time of the answer.
+async fn read(
     shared: &Shared,
     client: &Client,
     order: &Order,
+) -> Result<(Expect, Instant), Unread> {
+    let key = shared.payloads.status_key(order);
+    let found = client.get(key.clone()).await.map_err(|_| Unread::NoAnswer)?;
+    let at = shared.clock.now();
+    if !shared.verifier.read(&key.bytes, order.status, found.as_ref(), at) {
+        return Err(Unread::WrongAnswer);
+    }
+    Ok((found.map_or(Expect::Absent, |row| Expect::Version(row.version)), at))
+}
+
+async fn commit_new<'a>(
+    shared: &Shared,
+    client: &Client,
     update: &'a Update,
-) -> Result<(Sent<'a>, Outcome), Unread> {
-    let (expect, at) = {
-        let found = client.get(update.status_key()).await.map_err(|_| Unread::NoAnswer)?;
-        let at = shared.clock.now();
-        if !shared.verifier.read(update.status_key_bytes(), order.status, found.as_ref(), at) {
-            return Err(Unread::WrongAnswer);
-        }
-        (found.map_or(Expect::Absent, |row| Expect::Version(row.version)), at)
-    };
+    expect: Expect,
+    at: Instant,
+) -> (Sent<'a>, Outcome) {
     let id;
     let outcome = {
         let mut batch = update.batch(expect.clone());
@@ -231,7 +247,7 @@ async fn read_and_commit<'a>(
         commit(shared, client, batch.with_id(id.clone()))
     };
     let outcome = outcome.await;
-    Ok((Sent { update, expect, id, at }, outcome))
+    (Sent { update, expect, id, at }, outcome)
 }
 
 fn commit(shared: &Shared, client: &Client, batch: Batch) -> impl Future<Output = Outcome> {
