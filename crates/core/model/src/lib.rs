@@ -19,6 +19,7 @@ pub mod limits;
 mod offset_commit;
 mod outcome;
 pub mod producer_offsets;
+mod prefetch;
 mod read_quorum;
 mod recovery;
 mod request;
@@ -66,3 +67,4 @@ pub use tier::{TierChange, TierCommand, TierObject, TierUpdate};
 pub use time::{
     ClockState, ClockStatus, CopyDate, Instant, LeapSums, SkippedTime, TimeOrigin, Timestamp,
 };
+pub use prefetch::prefetch;

@@ -3,6 +3,7 @@
 //! No task owns the dispatcher. A caller or a link takes the lock, steps the dispatcher and
 //! performs its effects, none of which blocks. See `journal/client-cost.md`.
 
+#![allow(unsafe_code)]
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -108,6 +109,7 @@ impl Driver {
 
     /// Submits a task to the dispatcher, and waits for its response.
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
+        kore_model::prefetch(std::slice::from_ref(self));
         let (waiter, response) = oneshot::channel();
         self.step(
             &mut self.state.lock(),
@@ -198,6 +200,7 @@ impl Driver {
             last_link.0 += 1;
             let (id, driver) = (*last_link, self.weak_self.clone());
             let report = move |report| {
+ kore_model::prefetch(unsafe { std::slice::from_raw_parts(driver.as_ptr(), 1) });
                 if let Some(driver) = driver.upgrade() {
                     driver.report(node, id, report);
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kore_model::Response;
+use kore_model::{Response, prefetch};
 use kore_wire::{CallResponse, pb};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -73,6 +73,19 @@ impl ResponseSink {
 impl PendingResponse {
     pub fn new(correlation_id: u64, response: Response) -> Self {
         Self::Call(CallResponse { correlation_id, generated_id: None, response })
+    }
+
+    /// Begins to load the response's contents, which another core has written.
+    pub fn prefetch(&self) {
+        let Self::Call(call) = self else { return };
+        match &call.response {
+            Response::Row(Some(row)) => prefetch(&row.value[..row.value.len().min(256)]),
+            Response::Final(Ok(receipt)) => {
+                prefetch(&receipt.writes[..receipt.writes.len().min(2)]);
+                prefetch(&receipt.events[..receipt.events.len().min(1)]);
+            }
+            _ => {}
+        }
     }
 
     pub fn without_permit(self) -> Self {

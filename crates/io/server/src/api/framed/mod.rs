@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::Instant;
+use kore_model::{Instant, prefetch};
 use mio::event::Event;
 use mio::{Interest, Token};
 use slotmap::{Key, KeyData, SlotMap};
@@ -91,6 +91,7 @@ impl FramedServer {
     pub fn on_event(&mut self, event: &Event) {
         let id = KeyData::from_ffi(event.token().0 as u64).into();
         if let Some(connection) = self.connections.get_mut(id) {
+            prefetch(std::slice::from_ref(connection));
             connection.on_event(event);
             self.ready.push(id);
         }
@@ -140,6 +141,10 @@ impl FramedServer {
     /// Sends the responses, grouped so that those of one connection leave in one write.
     pub fn send_responses(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
         self.delayed.exchange(responses);
+        for (id, pending) in &*responses {
+            pending.prefetch();
+            self.connections.get(*id).map(std::slice::from_ref).inspect(|it| prefetch(it));
+        }
         responses.sort_by_cached_key(|&(id, _)| id);
         let mut responses = responses.drain(..).peekable();
         while let Some(&(id, _)) = responses.peek() {
