@@ -5,6 +5,7 @@
 //! each.
 
 use crate::group::{Group, Members};
+use crate::incremental::IncrementalMembers;
 use kore_model::group::{GroupProtocol, GroupRequest};
 
 /// What a member takes besides its opaque bytes.
@@ -17,6 +18,7 @@ pub fn of_group(group: &Group) -> usize {
     let members = match &group.members {
         Members::Native(native) => native.len() * MEMBER_BYTES + native.crashed_calls.bytes(),
         Members::Classic(classic) => classic.bytes(),
+        Members::Incremental(incremental) => incremental.bytes(),
     };
     MEMBER_BYTES + members + group.owners().count() * OWNER_BYTES
 }
@@ -29,7 +31,7 @@ pub fn of_protocols(protocols: &[GroupProtocol]) -> usize {
 pub fn growth(group: Option<&Group>, request: &GroupRequest) -> usize {
     let classic = group.and_then(|group| match &group.members {
         Members::Classic(classic) => Some(classic),
-        Members::Native(_) => None,
+        _ => None,
     });
     match request {
         GroupRequest::Join(join) => {
@@ -40,6 +42,10 @@ pub fn growth(group: Option<&Group>, request: &GroupRequest) -> usize {
             let assigned: usize = sync.assignments.iter().map(|it| it.assignment.len()).sum();
             assigned.saturating_sub(classic.map_or(0, |classic| classic.assigned_bytes()))
         }
+        GroupRequest::IncrementalHeartbeat(heartbeat) => match group.map(|it| &it.members) {
+            Some(Members::Incremental(members)) => members.growth(heartbeat),
+            _ => IncrementalMembers::default().growth(heartbeat),
+        },
         GroupRequest::Heartbeat(heartbeat) if heartbeat.known_generation == Default::default() => {
             MEMBER_BYTES
         }

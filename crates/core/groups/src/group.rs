@@ -1,4 +1,4 @@
-//! A consumer group: its members, of either protocol, and the rules for committing offsets.
+//! A consumer group: its members, of any protocol, and the rules for committing offsets.
 //!
 //! A group's members all use the same protocol. Its committed offsets stay when the protocol
 //! changes.
@@ -8,7 +8,7 @@ use std::mem::take;
 
 use kore_model::group::{
     GroupDescription, GroupError, GroupHeartbeat, GroupRequest, GroupResponse, GroupState,
-    GroupSummary, JoinGroup, MemberIdentity, StreamPartitionRef,
+    GroupSummary, IncrementalHeartbeat, JoinGroup, MemberEpoch, MemberIdentity, StreamPartitionRef,
 };
 use kore_model::limits::at_most;
 use kore_model::{CommittedOffset, Generation, Name, Timestamp};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::classic::ClassicMembers;
 use crate::context::{GroupContext, GroupMetadata};
+use crate::incremental::IncrementalMembers;
 use crate::native::NativeMembers;
 use crate::streams::StreamPartitionId;
 use crate::{GroupCaller, limits};
@@ -37,6 +38,7 @@ pub struct Group {
 pub enum Members {
     Native(NativeMembers),
     Classic(ClassicMembers),
+    Incremental(IncrementalMembers),
 }
 
 /// A member's ownership of a stream partition, which lets it commit that partition's offset.
@@ -60,8 +62,8 @@ impl Group {
                 instances if instances.is_empty() => Ok(row),
                 instances => postcard::to_extend(&instances, row),
             },
-            (Members::Classic(_), Some(since)) => postcard::to_extend(&since, row),
-            (Members::Classic(_), None) => Ok(row),
+            (_, Some(since)) => postcard::to_extend(&since, row),
+            (_, None) => Ok(row),
         };
         extended.expect("memory has no limit")
     }
@@ -78,9 +80,7 @@ impl Group {
                     native.crashed_calls = postcard::from_bytes(rest).expect(VALID);
                 }
             }
-            Members::Classic(_) => {
-                group.unused_since = Some(postcard::from_bytes(rest).expect(VALID))
-            }
+            _ => group.unused_since = Some(postcard::from_bytes(rest).expect(VALID)),
         }
         group
     }
@@ -100,6 +100,9 @@ impl Group {
             Members::Native(_) if members == 0 => (GroupState::Empty, GroupSummary::NATIVE),
             Members::Native(native) => (native.state(), GroupSummary::NATIVE),
             Members::Classic(classic) => (classic.state, classic.protocol_type.clone()),
+            Members::Incremental(incremental) => {
+                (incremental.state(self.metadata.generation), GroupSummary::INCREMENTAL)
+            }
         };
         GroupSummary { group: self.name.clone(), state, protocol_type, members }
     }
@@ -112,6 +115,9 @@ impl Group {
             }
             Members::Classic(classic) => {
                 (classic.protocol.clone(), classic.describe_members(streams))
+            }
+            Members::Incremental(incremental) => {
+                (incremental.assignor().name().into(), incremental.describe_members(streams))
             }
         };
         GroupDescription { summary: self.summary(), generation: *generation, protocol, members }
@@ -140,6 +146,11 @@ impl Members {
                 cx.reply(caller, Ok(GroupResponse::Crashes(crashes)));
                 return Ok(());
             }
+            GroupRequest::IncrementalHeartbeat(heartbeat) => {
+                let response = self.incremental_heartbeat(&heartbeat, cx)?;
+                cx.reply(caller, Ok(response));
+                return Ok(());
+            }
             GroupRequest::Join(join) => return self.join(caller, join, cx),
             GroupRequest::Sync(sync) => return self.classic_mut()?.sync(caller, sync, cx),
             GroupRequest::ClassicHeartbeat(identity) => {
@@ -148,11 +159,15 @@ impl Members {
             GroupRequest::Leave { member, instance } => match self {
                 Self::Native(native) => native.leave(&member, cx)?,
                 Self::Classic(classic) => classic.leave(&member, instance.as_ref(), cx)?,
+                Self::Incremental(members) => members.leave(&member, instance.as_ref(), cx)?,
             },
             GroupRequest::CommitOffsets { identity, offsets } => {
                 let refused = self.commit_offsets(identity, offsets, cx)?;
                 if !refused.is_empty() {
-                    cx.reply(caller, Ok(GroupResponse::CommittedExcept(refused)));
+                    cx.reply(
+                        caller,
+                        Ok(GroupResponse::CommittedExcept(refused, self.not_the_owner())),
+                    );
                     return Ok(());
                 }
             }
@@ -183,6 +198,7 @@ impl Members {
         match self {
             Self::Native(native) => native.tick(cx),
             Self::Classic(classic) => classic.tick(cx),
+            Self::Incremental(incremental) => incremental.tick(cx),
         }
     }
 
@@ -198,16 +214,14 @@ impl Members {
         match identity {
             Some(identity) => {
                 let named = Vec::from_iter(offsets.iter().map(|(it, _)| it.clone()));
-                let stream_partitions = cx.metadata.streams.find(&named);
-                let foreign =
-                    self.classic_mut()?.check_offset_commit(&identity, stream_partitions, cx)?;
+                let foreign = self.check_offset_commit(&identity, &named, cx)?;
                 refused.extend(foreign.into_iter().filter_map(|it| cx.metadata.streams.name(it)));
             }
             None => self.require_empty()?,
         }
         offsets.retain(|(it, _)| !refused.contains(it));
         if offsets.is_empty() && !refused.is_empty() {
-            return Err(GroupError::Rebalancing);
+            return Err(self.not_the_owner());
         }
         let bytes = offsets.iter().map(|(_, offset)| offset.metadata.len()).sum();
         at_most("the size in bytes of one commit's offset metadata", bytes, limits::OPAQUE_BYTES)?;
@@ -230,6 +244,30 @@ impl Members {
         Ok(refused.into_iter().collect())
     }
 
+    /// Checks that a Kafka member may commit offsets. Returns those of the partitions that are another's.
+    fn check_offset_commit(
+        &mut self,
+        identity: &MemberIdentity,
+        partitions: &[StreamPartitionRef],
+        cx: &mut GroupContext,
+    ) -> Result<BTreeSet<StreamPartitionId>, GroupError> {
+        let streams = &cx.metadata.streams;
+        match self {
+            Self::Incremental(members) => {
+                members.check_offset_commit(identity, partitions, streams)
+            }
+            _ => self.classic_mut()?.check_offset_commit(identity, streams.find(partitions), cx),
+        }
+    }
+
+    /// The error that tells a Kafka member that a partition is another's.
+    fn not_the_owner(&self) -> GroupError {
+        match self {
+            Self::Incremental(_) => GroupError::StaleMemberEpoch,
+            _ => GroupError::Rebalancing,
+        }
+    }
+
     fn delete_offsets(
         &self,
         stream_partitions: &[StreamPartitionRef],
@@ -249,6 +287,7 @@ impl Members {
         match self {
             Self::Native(native) => Box::new(native.owners()),
             Self::Classic(classic) => Box::new(classic.owners()),
+            Self::Incremental(incremental) => Box::new(incremental.owners()),
         }
     }
 
@@ -256,6 +295,7 @@ impl Members {
         match self {
             Self::Native(native) => native.len(),
             Self::Classic(classic) => classic.len(),
+            Self::Incremental(incremental) => incremental.len(),
         }
     }
 
@@ -276,12 +316,29 @@ impl Members {
     ) -> Result<(), GroupError> {
         match self {
             Self::Native(native) => return native.heartbeat(caller, heartbeat, cx),
-            Self::Classic(_) => self.require_empty().or(Err(GroupError::Incompatible))?,
+            _ => self.require_empty().or(Err(GroupError::Incompatible))?,
         }
         let mut native = NativeMembers::default();
         native.heartbeat(caller, heartbeat, cx)?;
         *self = Self::Native(native);
         Ok(())
+    }
+
+    /// Handles a ConsumerGroupHeartbeat. An empty group switches protocol only if it admits the member.
+    fn incremental_heartbeat(
+        &mut self,
+        heartbeat: &IncrementalHeartbeat,
+        cx: &mut GroupContext,
+    ) -> Result<GroupResponse, GroupError> {
+        match self {
+            Self::Incremental(members) => return members.heartbeat(heartbeat, cx),
+            _ if heartbeat.epoch != MemberEpoch::Join => return Err(GroupError::UnknownMember),
+            _ => self.require_empty().or(Err(GroupError::Incompatible))?,
+        }
+        let mut members = IncrementalMembers::default();
+        let response = members.heartbeat(heartbeat, cx)?;
+        *self = Self::Incremental(members);
+        Ok(response)
     }
 
     /// Handles a JoinGroup. An empty group switches protocol only if it admits the member, because
@@ -294,7 +351,7 @@ impl Members {
     ) -> Result<(), GroupError> {
         match self {
             Self::Classic(classic) => return classic.join(caller, &join, cx),
-            Self::Native(_) => self.require_empty().or(Err(GroupError::Incompatible))?,
+            _ => self.require_empty().or(Err(GroupError::Incompatible))?,
         }
         let mut classic = ClassicMembers::default();
         classic.join(caller, &JoinGroup { needs_id: false, ..join }, cx)?;

@@ -1,4 +1,4 @@
-//! The coordinator of consumer groups, for Kore's native protocol and Kafka's classic one. See
+//! The coordinator of consumer groups, for Kore's native protocol and Kafka's two. See
 //! `docs/groups.md` and `journal/groups.md`.
 //!
 //! A group's coordinator is the leader of the partition that has the group's rows. Everything that
@@ -9,7 +9,7 @@
 //! GroupCoordinator        one on each node
 //!   PartitionCoordinator  one for each partition that the node leads, for one term
 //!     GroupStore          one for each group: saves its changes, and holds replies until then
-//!       Group             its metadata, and its members: native or classic
+//!       Group             its metadata, and its members: native, classic or incremental
 //! ```
 //!
 //! - Each stream partition has at most one owner in a group, who is named in an *owner row*. A
@@ -24,6 +24,7 @@ mod coordinator;
 mod crashes;
 mod footprint;
 mod group;
+mod incremental;
 mod io;
 mod limits;
 mod native;

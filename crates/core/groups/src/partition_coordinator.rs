@@ -171,9 +171,13 @@ impl PartitionCoordinator {
         user: Option<Name>,
         cx: &mut CoordinatorContext,
     ) {
-        use GroupRequest::{CommitOffsets, Heartbeat, Join};
-        let user =
-            user.filter(|_| matches!(request, Join(_) | Heartbeat(_) | CommitOffsets { .. }));
+        use GroupRequest::{CommitOffsets, Heartbeat, IncrementalHeartbeat, Join};
+        let user = user.filter(|_| {
+            matches!(
+                request,
+                Join(_) | Heartbeat(_) | IncrementalHeartbeat(_) | CommitOffsets { .. }
+            )
+        });
         match request {
             // Run a batch even if there is nothing to read. Only its condition on the epoch row
             // shows that no other coordinator has committed an offset.

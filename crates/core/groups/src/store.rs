@@ -246,7 +246,7 @@ impl GroupStore {
     /// consumers may commit offsets with their effects, and would repeat those.
     pub fn check_expiry(&mut self, expiry: OffsetExpiry) -> Option<UnusedGroup> {
         let idle =
-            self.idle_time().filter(|_| matches!(self.group.members, Members::Classic(_)))?;
+            self.idle_time().filter(|_| !matches!(self.group.members, Members::Native(_)))?;
         match self.group.unused_since {
             None if idle >= UNUSED_AFTER.min(expiry.retention) => {
                 self.group.unused_since = Some(expiry.now);

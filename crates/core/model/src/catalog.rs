@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::forgetting::{FORGETTING, FORGETTING_ID};
+use crate::group::{GROUP_SETTINGS, GROUP_SETTINGS_ID};
 use crate::start_offsets::{START_OFFSETS, START_OFFSETS_ID};
 use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId, limits};
 
@@ -107,6 +108,7 @@ impl Catalog {
 
     pub fn table(&self, name: &Name) -> Result<TableId, Invalid> {
         let built_in = || match name.as_str() {
+            GROUP_SETTINGS => Some(GROUP_SETTINGS_ID),
             PRODUCERS => Some(PRODUCERS_ID),
             START_OFFSETS => Some(START_OFFSETS_ID),
             FORGETTING => Some(FORGETTING_ID),

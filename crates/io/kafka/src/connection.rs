@@ -10,7 +10,9 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::{ProduceRequest, SaslAuthenticateResponse, SaslHandshakeResponse};
+use kafka_protocol::messages::{
+    ConsumerGroupHeartbeatRequest, ProduceRequest, SaslAuthenticateResponse, SaslHandshakeResponse,
+};
 use kore_budget::{Evictor, LogLimit, MemoryClaim};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
@@ -197,6 +199,13 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::LeaveGroup(it) => {
                 EncodedResponse::new(head, &broker.leave_group(head, it).await)
             }
+            RequestBody::ConsumerGroupHeartbeat(it) => {
+                let response = broker.consumer_group_heartbeat(head, self.caller, it).await;
+                EncodedResponse::new(head, &response)
+            }
+            RequestBody::ConsumerGroupDescribe(it) => {
+                EncodedResponse::new(head, &broker.consumer_group_describe(it).await)
+            }
             RequestBody::OffsetCommit(it) => {
                 EncodedResponse::new(head, &broker.offset_commit(it).await)
             }
@@ -291,6 +300,8 @@ fn is_harmful_if_late(body: &RequestBody) -> bool {
             | DeleteRecords(_)
             | AlterConfigs(_)
             | IncrementalAlterConfigs(_)
+            // A late list of owned partitions could pass for a release. A late leave does no harm.
+            | ConsumerGroupHeartbeat(ConsumerGroupHeartbeatRequest { member_epoch: 0.., .. })
     )
 }
 

@@ -91,6 +91,8 @@ served! {
     SyncGroup(SyncGroupRequest) 0..=5,
     Heartbeat(HeartbeatRequest) 0..=4,
     LeaveGroup(LeaveGroupRequest) 0..=5,
+    ConsumerGroupHeartbeat(ConsumerGroupHeartbeatRequest) 0..=1,
+    ConsumerGroupDescribe(ConsumerGroupDescribeRequest) 0..=1,
     OffsetCommit(OffsetCommitRequest) 2..=9,
     OffsetFetch(OffsetFetchRequest) 1..=9,
     OffsetDelete(OffsetDeleteRequest) 0..=0,

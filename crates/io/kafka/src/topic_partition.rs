@@ -49,7 +49,7 @@ impl<'a> Topic<'a> {
 
     /// The topic's ID. A later stream of the same name gets a different one.
     pub fn id(&self) -> Uuid {
-        Uuid::from_u64_pair(self.map.cluster.0, self.stream.id.0.into())
+        topic_id(self.map, self.stream.id)
     }
 
     pub fn stored_configs(&self) -> Option<&'a TopicConfigs> {
@@ -71,6 +71,10 @@ impl<'a> Topic<'a> {
     pub fn topic_partitions(self) -> impl Iterator<Item = TopicPartition> {
         (0..).map_while(move |partition| self.topic_partition(partition).ok())
     }
+}
+
+pub fn topic_id(map: &ClusterMap, stream: StreamId) -> Uuid {
+    Uuid::from_u64_pair(map.cluster.0, stream.0.into())
 }
 
 impl TopicPartition {

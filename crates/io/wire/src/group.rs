@@ -243,7 +243,8 @@ impl From<GroupResult> for pb::GroupResponse {
                 GroupResponse::Joined(_)
                 | GroupResponse::Synced(_)
                 | GroupResponse::Listed(_)
-                | GroupResponse::CommittedExcept(_),
+                | GroupResponse::Reconciled(_)
+                | GroupResponse::CommittedExcept(..),
             ) => {
                 return Self::default();
             }
@@ -294,6 +295,10 @@ impl From<GroupError> for pb::GroupError {
             GroupError::InstanceReplaced => Reason::InstanceReplaced(Unit {}),
             GroupError::MemberIdRequired(_)
             | GroupError::StaleGeneration
+            | GroupError::MemberFenced
+            | GroupError::StaleMemberEpoch
+            | GroupError::InstanceInUse
+            | GroupError::InvalidPattern(_)
             | GroupError::Rebalancing => return Self::default(),
         };
         Self { reason: Some(reason) }

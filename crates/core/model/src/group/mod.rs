@@ -2,9 +2,14 @@
 //!
 //! They are here, and not in `kore-groups`, so that a client need not link the coordinator.
 
+mod incremental;
 mod request;
 mod response;
 
+pub use incremental::{
+    Assignor, HeartbeatResult, IncrementalDetails, IncrementalHeartbeat, MemberEpoch, PartitionSet,
+    SessionTiming, StreamPattern,
+};
 pub use request::{
     ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, HandlerCall,
     JoinGroup, MemberAssignment, MemberIdentity, OffsetRanges, StreamPartitionRef, SyncGroup,
@@ -13,3 +18,7 @@ pub use response::{
     Assignment, Crashes, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState,
     GroupSummary, JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
 };
+
+/// The built-in table of the settings that Kafka's tools give to groups.
+pub const GROUP_SETTINGS: &str = "$group_settings";
+pub(crate) const GROUP_SETTINGS_ID: crate::TableId = crate::TableId((1 << 30) + 16);

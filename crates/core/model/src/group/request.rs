@@ -1,7 +1,7 @@
 //! The requests that a consumer group's coordinator serves.
 //!
 //! A *native* member uses Kore's own protocol. A *classic* member uses Kafka's classic group
-//! protocol.
+//! protocol, and an *incremental* one uses that of KIP-848.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,8 @@ pub enum GroupRequest {
     /// A native member's heartbeat.
     Heartbeat(GroupHeartbeat),
     HandlerCall(HandlerCall),
+    /// Kafka's ConsumerGroupHeartbeat.
+    IncrementalHeartbeat(Box<super::IncrementalHeartbeat>),
     /// Kafka's JoinGroup. The response waits until the other members have joined too.
     Join(JoinGroup),
     /// Kafka's SyncGroup. The response waits until the group's leader has sent the assignments.

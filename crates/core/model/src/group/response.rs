@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{ClientInfo, StreamPartitionRef};
+use super::{ClientInfo, HeartbeatResult, IncrementalDetails, StreamPartitionRef};
 use crate::{CommittedOffset, Generation, Invalid, Name, NotAttempted, StreamPartition};
 
 /// The result of a [`super::GroupRequest`].
@@ -18,6 +18,8 @@ pub enum GroupResponse {
     Done,
     /// The response to a native member's heartbeat.
     Assigned(Assignment),
+    /// The response to an incremental member's heartbeat, unless it leaves.
+    Reconciled(HeartbeatResult),
     Joined(JoinGroupResult),
     Synced(SyncGroupResult),
     /// A partition that has no committed offset is left out.
@@ -26,7 +28,8 @@ pub enum GroupResponse {
     Listed(Vec<GroupSummary>),
     Crashes(Crashes),
     /// A Kafka member's offsets are committed, but for those of these partitions, which are another's.
-    CommittedExcept(Vec<StreamPartitionRef>),
+    /// The error is the one that its protocol has for them.
+    CommittedExcept(Vec<StreamPartitionRef>, GroupError),
 }
 
 /// The crashes that the events of a [`super::HandlerCall`] have been in.
@@ -68,6 +71,14 @@ pub enum GroupError {
     InvalidTimeout,
     #[error("the group has members")]
     NotEmpty,
+    #[error("the member's epoch is not current, so it must give up its partitions and join again")]
+    MemberFenced,
+    #[error("the member does not have these partitions in this epoch")]
+    StaleMemberEpoch,
+    #[error("a member that has not left has this instance ID")]
+    InstanceInUse,
+    #[error("the pattern is not valid: {0}")]
+    InvalidPattern(String),
 }
 
 /// The partitions that a native member owns.
@@ -153,11 +164,14 @@ pub struct MemberDescription {
     pub metadata: Bytes,
     /// A Kafka member's encoded assignment.
     pub assignment: Bytes,
+    pub incremental: Option<IncrementalDetails>,
 }
 
 impl GroupSummary {
     /// The protocol type of native members.
     pub const NATIVE: Name = Name::new_static("kore");
+    /// The protocol type of Kafka's members with `group.protocol=consumer`.
+    pub const INCREMENTAL: Name = Name::new_static("kip-848");
 }
 
 impl GroupError {

@@ -11,8 +11,9 @@ use kafka_protocol::messages::{
 use kore_control::{ClusterMap, Right, StreamChange};
 use kore_model::TopicConfigs;
 
+use super::group::GroupSettings;
 use super::topic::{self, Setting, invalid, items};
-use super::{BROKER, TOPIC};
+use super::{BROKER, GROUP, TOPIC};
 use crate::error::KafkaError;
 use crate::topics::deadline;
 use crate::{Broker, BrokerBackend};
@@ -56,7 +57,12 @@ impl<H: BrokerBackend> Broker<H> {
                 resource.configs.iter().try_fold(configs, |configs, it| edit(map, configs, it))
             };
             let (kind, name) = (resource.resource_type, resource.resource_name.clone());
-            let altered = self.alter_resource(kind, &name, request.validate_only, edit).await;
+            let altered = if kind == GROUP {
+                let edit = |it: &mut _| resource.configs.iter().try_for_each(|e| edit_group(it, e));
+                self.alter_group_settings(&name, request.validate_only, edit).await
+            } else {
+                self.alter_resource(kind, &name, request.validate_only, edit).await
+            };
             let (code, why) = KafkaError::code_and_message(&altered);
             let result =
                 incremental_alter_configs_response::AlterConfigsResourceResponse::default();
@@ -79,7 +85,7 @@ impl<H: BrokerBackend> Broker<H> {
         } else if kind != TOPIC {
             return Err(KafkaError::new(
                 Code::InvalidRequest,
-                "only a topic has settings to alter",
+                "this request cannot alter such a resource",
             ));
         }
         self.alter_topic(name, validate_only, deadline(TIMEOUT_MS), |map, topic| {
@@ -88,6 +94,14 @@ impl<H: BrokerBackend> Broker<H> {
             Ok(StreamChange { retention, configs: Some(configs), ..StreamChange::default() })
         })
         .await
+    }
+}
+
+fn edit_group(settings: &mut GroupSettings, edit: &AlterableConfig) -> Result<(), KafkaError> {
+    match (edit.config_operation, edit.value.as_deref()) {
+        (DELETE, _) => settings.set(&edit.name, None),
+        (SET, value @ Some(_)) => settings.set(&edit.name, value),
+        _ => Err(invalid("a group's setting can only be set to a value, or deleted")),
     }
 }
 

@@ -1,13 +1,13 @@
-//! DescribeConfigs, for topics and brokers. A broker's settings are flags of `kore serve`, so they
+//! DescribeConfigs, for topics, groups and brokers. A broker's settings are flags of `kore serve`, so they
 //! are read-only.
 
 mod alter;
+pub mod group;
 pub mod topic;
 
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::DescribeConfigsRequest;
-use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::*;
 use kore_control::{ClusterMap, Right};
 use kore_model::{Name, TopicConfigs};
@@ -21,6 +21,7 @@ use crate::{Broker, BrokerBackend};
 /// Kafka's codes for the types of resource.
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
+const GROUP: i8 = 32;
 /// Kafka's codes for where a setting's value came from.
 const SET_FOR_TOPIC: i8 = 1;
 const SET_AT_START: i8 = 4;
@@ -35,10 +36,15 @@ impl<H: BrokerBackend> Broker<H> {
         // A tool that has just altered a topic through another broker must read its own write.
         let has_topic = request.resources.iter().any(|it| it.resource_type == TOPIC);
         let map = self.map_satisfying(|_| !has_topic).await;
-        let result = |resource: &DescribeConfigsResource| {
+        let mut response = DescribeConfigsResponse::default();
+        let resources = request.resources.iter();
+        for resource in
+            resources.unique_by(|it| (it.resource_type, &it.resource_name)).collect_vec()
+        {
             let configs = match resource.resource_type {
                 TOPIC => self.describe_topic(&map, &resource.resource_name),
                 BROKER => self.describe_broker(&map, &resource.resource_name),
+                GROUP => self.describe_group_settings(&resource.resource_name).await,
                 _ => Ok(Vec::new()),
             };
             let (code, why) = KafkaError::code_and_message(&configs);
@@ -52,16 +58,15 @@ impl<H: BrokerBackend> Broker<H> {
             if !request.include_documentation {
                 configs.iter_mut().for_each(|config| config.documentation = None);
             }
-            DescribeConfigsResult::default()
+            let result = DescribeConfigsResult::default()
                 .with_resource_type(resource.resource_type)
                 .with_resource_name(resource.resource_name.clone())
                 .with_error_code(code)
                 .with_error_message(why)
-                .with_configs(configs)
-        };
-        let resources =
-            request.resources.iter().unique_by(|it| (it.resource_type, &it.resource_name));
-        DescribeConfigsResponse::default().with_results(resources.map(result).collect())
+                .with_configs(configs);
+            response.results.push(result);
+        }
+        response
     }
 
     fn describe_topic(&self, map: &ClusterMap, name: &str) -> Result<Described, KafkaError> {

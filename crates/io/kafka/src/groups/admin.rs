@@ -7,6 +7,7 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
+use kore_model::Name;
 use kore_model::group::{
     GroupDescription, GroupError, GroupRequest, GroupResponse, GroupState, GroupSummary,
     MemberDescription,
@@ -18,7 +19,8 @@ use crate::request::RequestHead;
 use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend};
 
-const CLASSIC: &str = "Classic";
+/// The protocol types whose assignments the coordinator makes. Kafka calls each `consumer`.
+static ASSIGNED_HERE: [Name; 2] = [GroupSummary::NATIVE, GroupSummary::INCREMENTAL];
 /// Before this version, a group that does not exist is described as dead, and that is no error.
 const GROUP_NOT_FOUND_SINCE: i16 = 6;
 
@@ -29,8 +31,8 @@ impl<H: BrokerBackend> Broker<H> {
             filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(word))
         };
         let is_wanted = |it: &GroupSummary| {
-            passes(&request.states_filter, state(it.state))
-                && passes(&request.types_filter, CLASSIC)
+            passes(&request.states_filter, state_of(it))
+                && passes(&request.types_filter, group_type(it))
         };
         let Some(groups) = self.backend.groups().await else {
             let loading = Code::CoordinatorLoadInProgress.code();
@@ -39,9 +41,9 @@ impl<H: BrokerBackend> Broker<H> {
         let groups = groups.into_iter().filter(is_wanted).map(|it| {
             ListedGroup::default()
                 .with_protocol_type(protocol_type(&it))
+                .with_group_state(text(state_of(&it)))
+                .with_group_type(text(group_type(&it)))
                 .with_group_id(text(it.group))
-                .with_group_state(text(state(it.state)))
-                .with_group_type(text(CLASSIC))
         });
         ListGroupsResponse::default().with_groups(groups.collect())
     }
@@ -81,13 +83,13 @@ impl<H: BrokerBackend> Broker<H> {
 fn describe(
     GroupDescription { summary, protocol, members, .. }: GroupDescription,
 ) -> DescribedGroup {
-    let is_native = summary.protocol_type == GroupSummary::NATIVE;
+    let is_classic = !ASSIGNED_HERE.contains(&summary.protocol_type);
     let member = |it: MemberDescription| {
         DescribedGroupMember::default()
-            .with_member_assignment(if is_native {
-                assignment::encode(&it.partitions)
-            } else {
+            .with_member_assignment(if is_classic {
                 it.assignment
+            } else {
+                assignment::encode(&it.partitions)
             })
             .with_member_metadata(it.metadata)
             .with_member_id(text(it.member))
@@ -103,7 +105,21 @@ fn describe(
 }
 
 fn protocol_type(GroupSummary { protocol_type, .. }: &GroupSummary) -> StrBytes {
-    text(if *protocol_type == GroupSummary::NATIVE { CONSUMER } else { protocol_type })
+    text(if ASSIGNED_HERE.contains(protocol_type) { CONSUMER } else { protocol_type })
+}
+
+fn group_type(summary: &GroupSummary) -> &'static str {
+    if summary.protocol_type == GroupSummary::INCREMENTAL { "Consumer" } else { "Classic" }
+}
+
+/// The name of the group's state, in its own protocol.
+pub fn state_of(summary: &GroupSummary) -> &'static str {
+    let is_incremental = summary.protocol_type == GroupSummary::INCREMENTAL;
+    if is_incremental && summary.state == GroupState::Assigning {
+        "Reconciling"
+    } else {
+        state(summary.state)
+    }
 }
 
 fn state(state: GroupState) -> &'static str {

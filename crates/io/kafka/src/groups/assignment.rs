@@ -24,7 +24,7 @@ pub fn decode(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef>
     topics.flat_map(|it| super::partition_refs(&it.topic, it.partitions))
 }
 
-/// Encodes a native member's partitions as an assignment, for Kafka's tools to show.
+/// Encodes the partitions of a member that is not classic as an assignment, for Kafka's tools to show.
 pub fn encode(assigned: &[StreamPartitionRef]) -> Bytes {
     let topics = assigned.chunk_by(|a, b| a.stream == b.stream).map(|assigned| {
         let partitions = assigned.iter().map(|it| it.partition.0 as i32).collect();

@@ -1,8 +1,9 @@
-//! Kafka's classic consumer groups, translated into requests to the coordinator that native
+//! Kafka's consumer groups, translated into requests to the coordinator that native
 //! consumers use too.
 
 mod admin;
 mod assignment;
+mod incremental;
 mod membership;
 mod offsets;
 
@@ -88,6 +89,10 @@ fn code_of<T>(result: &Result<T, GroupError>) -> i16 {
     result.as_ref().err().map_or(0, |error| code(error).code())
 }
 
+fn error(reason: GroupError) -> KafkaError {
+    KafkaError::new(code(&reason), reason)
+}
+
 fn code(error: &GroupError) -> Code {
     match error {
         GroupError::NotAttempted(NotAttempted::NotLeader { .. }) => Code::NotCoordinator,
@@ -118,5 +123,9 @@ fn code(error: &GroupError) -> Code {
         GroupError::Incompatible => Code::InconsistentGroupProtocol,
         GroupError::InvalidTimeout => Code::InvalidSessionTimeout,
         GroupError::NotEmpty => Code::NonEmptyGroup,
+        GroupError::MemberFenced => Code::FencedMemberEpoch,
+        GroupError::StaleMemberEpoch => Code::StaleMemberEpoch,
+        GroupError::InstanceInUse => Code::UnreleasedInstanceId,
+        GroupError::InvalidPattern(_) => Code::InvalidRegularExpression,
     }
 }

@@ -40,16 +40,19 @@ impl<H: BrokerBackend> Broker<H> {
             member_identity(&request.member_id, request.group_instance_id.as_deref(), generation);
         let identity = (generation >= 0 || !identity.member.is_empty()).then_some(identity);
         let commit = GroupRequest::CommitOffsets { identity, offsets };
+        // The error is for the refused partitions, or for all if there is no list of them.
         let (error, refused) =
             match self.backend.call_coordinator(name(&request.group_id), commit).await {
-                Ok(GroupResponse::CommittedExcept(refused)) => (0, BTreeSet::from_iter(refused)),
-                Err(GroupError::NotEmpty) => (Code::UnknownMemberId.code(), BTreeSet::new()),
-                result => (code_of(&result), BTreeSet::new()),
+                Ok(GroupResponse::CommittedExcept(refused, why)) => {
+                    (code(&why).code(), Some(BTreeSet::from_iter(refused)))
+                }
+                Err(GroupError::NotEmpty) => (Code::UnknownMemberId.code(), None),
+                result => (code_of(&result), None),
             };
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|it| {
                 let error = match committed_offset(&map, &topic.name, it) {
-                    Ok((it, _)) if refused.contains(&it) => Code::RebalanceInProgress.code(),
+                    Ok((it, _)) if refused.as_ref().is_some_and(|all| !all.contains(&it)) => 0,
                     Ok(_) => error,
                     Err(code) => code.code(),
                 };

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 
-use kore_model::group::GroupRequest;
+use kore_model::group::{GroupRequest, MemberEpoch};
 use kore_model::{Catalog, Name, StreamPartition};
 
 /// What a row takes besides its names and its metadata, with its entry here.
@@ -49,6 +49,9 @@ impl OffsetAllowance {
             // A group that has no offset still has a row, which stays if the group becomes dormant.
             GroupRequest::Join(join) if join.member.is_empty() => {
                 vec![row(&Name::default(), None, 1, group.len() + join.protocol_type.len())]
+            }
+            GroupRequest::IncrementalHeartbeat(beat) if beat.epoch == MemberEpoch::Join => {
+                vec![row(&Name::default(), None, 1, group.len())]
             }
             _ => return true,
         };

@@ -175,6 +175,7 @@ impl Authorizer {
         use GroupRequest::*;
         let (right, streams): (_, Vec<&Name>) = match request {
             Heartbeat(beat) => (Right::Write, vec![&beat.subscription.stream]),
+            IncrementalHeartbeat(beat) => (Right::Write, beat.streams.iter().flatten().collect()),
             Join(_) | Sync(_) | ClassicHeartbeat(_) | HandlerCall(_) | Leave { .. } => {
                 (Right::Write, Vec::new())
             }

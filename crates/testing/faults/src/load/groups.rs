@@ -1,4 +1,5 @@
-//! Two consumer groups on `payments`, one native and one of Kafka's, whose members come and go.
+//! Three consumer groups on `payments`, whose members come and go: a native one, and one for each
+//! of Kafka's protocols.
 //!
 //! They do so all the time, whatever is being done to the nodes, until the load is ending. Each
 //! group must then catch up, and its positions are read for the last time.
@@ -68,12 +69,14 @@ impl Groups {
             tasks.spawn(fold(clients.clone(), names[0].clone(), fate));
         }
         if let Some(drivers) = drivers {
-            names.push(name("kafka"));
-            let latest = watch::Sender::new(0);
-            for fate in fates(&phase) {
-                let (clients, drivers, group) =
-                    (clients.clone(), drivers.clone(), names[1].clone());
-                tasks.spawn(consume(clients, drivers, group, latest.clone(), fate));
+            for (kind, client) in [("kafka", Client::FranzGo), ("kip848", Client::FranzGoKip848)] {
+                let (group, latest) = (name(kind), watch::Sender::new(0));
+                for fate in fates(&phase) {
+                    let (clients, drivers, group) =
+                        (clients.clone(), drivers.clone(), group.clone());
+                    tasks.spawn(consume(clients, drivers, client, group, latest.clone(), fate));
+                }
+                names.push(group);
             }
             for client in [Client::Java, Client::Python, Client::FranzGo] {
                 let (clients, drivers) = (clients.clone(), drivers.clone());
@@ -138,12 +141,13 @@ async fn fold(clients: Arc<Clients>, group: Name, fate: Fate) -> Result<()> {
 async fn consume(
     clients: Arc<Clients>,
     drivers: Drivers,
+    client: Client,
     group: Name,
     latest: watch::Sender<u64>,
     fate: Fate,
 ) -> Result<()> {
     while *fate.phase.borrow() < Phase::Over {
-        let member = kafka::Member::start(&clients, &drivers, &group, latest.clone())?;
+        let member = kafka::Member::start(&clients, &drivers, client, &group, latest.clone())?;
         member.live(fate.clone().come()).await?;
     }
     Ok(())

@@ -98,11 +98,12 @@ impl Member {
     pub fn start(
         clients: &Arc<Clients>,
         drivers: &Drivers,
+        client: Client,
         group: &Name,
         latest: watch::Sender<u64>,
     ) -> Result<Self> {
         let (name, obeyed) = (clients.label(), clients.recorder.now());
-        let child = drivers.start_saver("member", &clients.names.payments, group)?;
+        let child = drivers.start_saver("member", client, &clients.names.payments, group)?;
         let (clients, group, starting) = (clients.clone(), group.clone(), HashMap::new());
         Ok(Self {
             clients,

@@ -69,7 +69,10 @@ fn conversations(age: usize) -> [Vec<u8>; 3] {
     ];
     let share = new!(sync_group_request::SyncGroupRequestAssignment, assignment: b"\0\0\0\0\0\x01\0\x01s\0\0\0\x01\0\0\0\0\0\0\0\0"[..].into());
     let forgotten = new!(offset_delete_request::OffsetDeleteRequestTopic, name: topic(), partitions: vec![Default::default()]);
+    let beat = new!(ConsumerGroupHeartbeatRequest, group_id: text("h"), member_id: text("m"), rebalance_timeout_ms: 9999, subscribed_topic_names: Some(vec![topic()]), subscribed_topic_regex: (age > 0).then(|| text("s.*")), topic_partitions: Some(Vec::new()));
     let groups = [
+        frame([0, 1][age], beat),
+        frame([0, 1][age], new!(ConsumerGroupDescribeRequest, group_ids: vec![text("h")])),
         frame([0, 4][age], FindCoordinatorRequest::default()),
         frame([2, 8][age], new!(OffsetCommitRequest, group_id: group(), topics: topics)),
         frame([3, 9][age], join),

@@ -110,7 +110,9 @@ impl Story {
         for event in samples(self.client, &self.topic, "native") {
             match self.client {
                 // Their default hash is another, and they wrote first.
-                Client::Python | Client::Kcat => self.topic.append_after_producers(event).await?,
+                Client::Python | Client::PythonKip848 | Client::Kcat => {
+                    self.topic.append_after_producers(event).await?
+                }
                 _ => self.topic.append(event).await?,
             }
         }
@@ -118,6 +120,9 @@ impl Story {
         let mut strict = self.consumer("strict", Isolation::ReadCommitted)?;
         self.join()?;
         let log = self.await_delivery().await?;
+        // franz-go falls back to the classic protocol without a word.
+        let uses_kip848 = self.topic.group_uses_kip848().await?;
+        ensure!(uses_kip848 == self.client.uses_kip848(), "its group has the wrong protocol");
         wait::until(async || {
             let got = without_repeats(strict.got()).len();
             ensure!(got >= log.len(), "read_committed stalls: {:?}", strict.check());

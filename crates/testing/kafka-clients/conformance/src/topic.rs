@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use kore_client::{Client, Fetch, Start};
 use kore_drivers::lines::Record;
+use kore_model::group::GroupSummary;
 use kore_model::{
     Batch, Event, Expect, Header, Key, Name, Offset, Outcome, Retention, StreamPartition,
 };
@@ -50,6 +51,12 @@ impl Topic {
 
     pub async fn generation(&self, group: &str) -> Result<u32> {
         Ok(self.kore.describe_group(group).await?.description.generation.0)
+    }
+
+    /// Whether the group that has the topic's name does.
+    pub async fn group_uses_kip848(&self) -> Result<bool> {
+        let group = self.kore.describe_group(self.name.clone()).await?.description;
+        Ok(group.summary.protocol_type == GroupSummary::INCREMENTAL)
     }
 
     pub async fn append(&self, event: Event) -> Result<()> {

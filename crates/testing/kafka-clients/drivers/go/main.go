@@ -10,6 +10,7 @@ import (
 	"log"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,7 +31,8 @@ var (
 		"read_uncommitted": kgo.ReadUncommitted(),
 		"read_committed":   kgo.ReadCommitted(),
 	}
-	forever = context.Background()
+	forever    = context.Background()
+	usesKip848 = os.Getenv("DRIVER_KIP848") != ""
 )
 
 func main() {
@@ -101,15 +103,23 @@ func transact(brokers, topic string) {
 }
 
 func connect(brokers string, options ...kgo.Opt) *kgo.Client {
+	if usesKip848 && slices.Contains([]string{"consume", "save"}, os.Args[1]) {
+		options = append(options, kgo.ServerSideBalancer())
+	}
+	return must(kgo.NewClient(append(options, connection(brokers)...)...))
+}
+
+func connection(brokers string) []kgo.Opt {
 	now := func() string { return time.Now().Format(time.TimeOnly + ".000 ") }
 	logger := kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, now))
+	options := []kgo.Opt{logger, kgo.SeedBrokers(strings.Split(brokers, ",")...)}
 	if ca := os.Getenv("DRIVER_CA"); ca != "" {
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM(must(os.ReadFile(ca)))
 		login := plain.Auth{User: os.Getenv("DRIVER_USER"), Pass: os.Getenv("DRIVER_TOKEN")}
 		options = append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}), kgo.SASL(login.AsMechanism()))
 	}
-	return must(kgo.NewClient(append(options, logger, kgo.SeedBrokers(strings.Split(brokers, ",")...))...))
+	return options
 }
 
 // lines gives the fields of each line of input.

@@ -53,11 +53,14 @@ public class Driver {
     }
 
     private static void consume(String brokers, String topic, String group, String isolation) {
-        Map<String, Object> settings = Map.of(
+        var settings = new HashMap<String, Object>(Map.of(
                 "bootstrap.servers", brokers,
                 "group.id", group,
                 "isolation.level", isolation,
-                "auto.offset.reset", "earliest");
+                "auto.offset.reset", "earliest"));
+        if (System.getenv("DRIVER_KIP848") != null) {
+            settings.put("group.protocol", "consumer");
+        }
         var end = CompletableFuture.supplyAsync(() -> INPUT.lines().count());
         var bytes = new ByteArrayDeserializer();
         try (var consumer = new KafkaConsumer<>(withLogin(settings), bytes, bytes)) {

@@ -47,6 +47,7 @@ def consume(brokers, topic, group, isolation):
             "group.id": group,
             "isolation.level": isolation,
             "auto.offset.reset": "earliest",
+            **({"group.protocol": "consumer"} if "DRIVER_KIP848" in os.environ else {}),
             **login(),
         }
     )

@@ -24,6 +24,15 @@ pub enum Client {
     Kcat,
     FranzGo,
     Kafkajs,
+    /// Java's, with `group.protocol=consumer`
+    #[display("java-kip848")]
+    JavaKip848,
+    /// confluent-kafka, likewise
+    #[display("python-kip848")]
+    PythonKip848,
+    /// franz-go, likewise
+    #[display("franz-go-kip848")]
+    FranzGoKip848,
 }
 
 #[derive(Clone, Copy, Debug, Display)]
@@ -84,19 +93,28 @@ impl Client {
         matches!(self, Self::Console | Self::Kcat)
     }
 
-    /// The console tools could too, but they are the Java client.
+    /// Whether it is one of the others, with only its group protocol changed.
+    pub fn uses_kip848(self) -> bool {
+        matches!(self, Self::JavaKip848 | Self::PythonKip848 | Self::FranzGoKip848)
+    }
+
+    /// The rest could too, but they are the same libraries.
     pub fn can_log_in(self) -> bool {
-        self != Self::Console
+        self != Self::Console && !self.uses_kip848()
     }
 
     /// Whether, by default, it numbers its records so that a retry is known for one.
     pub fn is_idempotent(self) -> bool {
-        !matches!(self, Self::Python | Self::Kcat | Self::Kafkajs)
+        !matches!(self, Self::Python | Self::PythonKip848 | Self::Kcat | Self::Kafkajs)
     }
 
     /// KafkaJS needs a plug-in for each codec but gzip.
     pub fn codecs(self) -> &'static [Codec] {
-        if self == Self::Kafkajs { &[Codec::None, Codec::Gzip] } else { &Codec::ALL }
+        match self {
+            Self::Kafkajs => &[Codec::None, Codec::Gzip],
+            _ if self.uses_kip848() => &[Codec::None],
+            _ => &Codec::ALL,
+        }
     }
 }
 
@@ -128,23 +146,31 @@ impl Drivers {
 
     /// `name` is for its log.
     pub fn start(&self, name: &str, client: Client, topic: &str, role: Role) -> Result<Child> {
-        let command = match client {
-            Client::Java => self.driver(self.java("Driver"), topic, role),
-            Client::Python => self.driver(self.python(), topic, role),
-            Client::FranzGo => self.driver(self.franz_go(), topic, role),
+        let mut command = match client {
+            Client::Java | Client::JavaKip848 => self.driver(self.java("Driver"), topic, role),
+            Client::Python | Client::PythonKip848 => self.driver(self.python(), topic, role),
+            Client::FranzGo | Client::FranzGoKip848 => self.driver(self.franz_go(), topic, role),
             Client::Kafkajs => self.driver(self.kafkajs(), topic, role),
             Client::Console => self.console(topic, role),
             Client::Kcat => self.kcat(topic, role),
         };
+        choose_protocol(&mut command, client);
         Child::spawn(command, &self.logs.join(format!("{client}-{name}.log")))
     }
 
     /// A consumer of franz-go's that commits and polls once for each line that it is told, and says
     /// what it is granted and what it saves. Its session is 3 s.
-    pub fn start_saver(&self, name: &str, topic: &str, group: &str) -> Result<Child> {
+    pub fn start_saver(
+        &self,
+        name: &str,
+        client: Client,
+        topic: &str,
+        group: &str,
+    ) -> Result<Child> {
         let mut command = self.franz_go();
         command.args(["save", &self.brokers, topic, group]);
-        Child::spawn(command, &self.logs.join(format!("{}-{name}.log", Client::FranzGo)))
+        choose_protocol(&mut command, client);
+        Child::spawn(command, &self.logs.join(format!("{client}-{name}.log")))
     }
 
     /// The Kafka Streams application in `java/Invoices.java`, with its stores in `state`.
@@ -292,4 +318,8 @@ impl Drivers {
         command.arg(self.home.join("python/driver.py"));
         command
     }
+}
+
+fn choose_protocol(command: &mut Command, client: Client) {
+    command.envs(client.uses_kip848().then_some(("DRIVER_KIP848", "true")));
 }

@@ -1,11 +1,12 @@
-//! Two consumer groups whose members join, leave, pause and die while the cluster has its own
+//! Three consumer groups whose members join, leave, pause and die while the cluster has its own
 //! faults.
 //!
-//! One group is native, and publishes an event for whatever it consumes, exactly once. The other
-//! speaks Kafka's protocol. Both send to any host that believes it leads, including paused and
+//! One group is native, and publishes an event for whatever it consumes, exactly once. The others
+//! speak Kafka's two protocols. All send to any host that believes it leads, including paused and
 //! isolated ones.
 
 mod classic;
+mod incremental;
 mod native;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use kore_model::group::{GroupRequest, GroupResult, StreamPartitionRef};
 use kore_model::{Name, StreamPartition};
 
 use self::classic::ClassicMember;
+use self::incremental::IncrementalMember;
 use self::native::NativeMember;
 use crate::oracle::{Judgement, require};
 use crate::rng::SimRng;
@@ -30,6 +32,7 @@ pub struct Consumers {
     faults: MemberFaults,
     natives: Vec<NativeMember>,
     classics: Vec<ClassicMember>,
+    incrementals: Vec<IncrementalMember>,
 }
 
 /// Decides when members pause or die.
@@ -57,15 +60,18 @@ impl Consumers {
         if let Some(second) = natives.get_mut(1) {
             second.instance.clone_from(&instances[0]);
         }
-        let classics = instances.into_iter().map(ClassicMember::new).collect();
+        let classics = instances.iter().cloned().map(ClassicMember::new).collect();
         let fault_percent = rng.pick(&[0, 3, 10, 25]);
-        Self { faults: MemberFaults { rng, fault_percent }, natives, classics }
+        let incrementals =
+            instances.into_iter().map(|it| IncrementalMember::new(it, &mut rng)).collect();
+        Self { faults: MemberFaults { rng, fault_percent }, natives, classics, incrementals }
     }
 
     /// Follows every step of the world.
     pub fn act(&mut self, world: &mut World) {
         self.natives.iter_mut().for_each(|member| member.act(&mut self.faults, world));
         self.classics.iter_mut().for_each(|member| member.act(&mut self.faults, world));
+        self.incrementals.iter_mut().for_each(|member| member.act(&mut self.faults, world));
     }
 
     /// Heals the cluster, and requires that each group commits the end offset of every partition.
@@ -77,6 +83,7 @@ impl Consumers {
             let end = world.end_of(partition);
             while !self.natives.iter().any(|member| member.has_reached(partition, end))
                 || !self.classics.iter().any(|member| member.has_reached(partition, end))
+                || !self.incrementals.iter().any(|member| member.has_reached(partition, end))
             {
                 require!(
                     world.now() < began + RECOVERY_TIMEOUT,

@@ -36,6 +36,8 @@ struct OffsetHistory<'a> {
     moves: Vec<OffsetMove>,
     reads: Vec<Read>,
     consumed: Vec<Range<u64>>,
+    /// Whether an owner may commit in an earlier generation of its own, as KIP-848's members may.
+    keeps_old_epochs: bool,
 }
 
 #[derive(Debug)]
@@ -115,6 +117,18 @@ impl Exchange {
                     });
                 }
             }
+            (GroupRequest::IncrementalHeartbeat(beat), Ok(GroupResponse::Reconciled(result))) => {
+                for &(_, partition) in result.assignment.iter().flatten() {
+                    add(partition, &|it| {
+                        it.keeps_old_epochs = true;
+                        it.grants.push(Grant {
+                            owner: &beat.member,
+                            generation: result.epoch,
+                            told,
+                        })
+                    });
+                }
+            }
             // The members write a partition as one byte.
             (GroupRequest::Sync(sync), Ok(GroupResponse::Synced(synced))) => {
                 let (owner, generation) = (
@@ -133,7 +147,13 @@ impl Exchange {
             ) => {
                 let (generation, began, acknowledged) =
                     (by.generation, self.arrived, reply.is_ok().then_some(told));
-                for (stream_partition, committed) in offsets {
+                let refused = match reply {
+                    Ok(GroupResponse::CommittedExcept(refused, _)) => &refused[..],
+                    _ => &[],
+                };
+                for (stream_partition, committed) in
+                    offsets.iter().filter(|it| !refused.contains(&it.0))
+                {
                     add(stream_partition.partition, &|it| {
                         it.moves.push(OffsetMove {
                             generation,
@@ -199,6 +219,9 @@ impl OffsetHistory<'_> {
         self.grants.dedup_by_key(|grant| (grant.generation, grant.owner));
         let shared = self.grants.windows(2).find(|pair| pair[0].generation == pair[1].generation);
         require!(shared.is_none(), "two held it in one generation: {shared:?}");
+        if self.keeps_old_epochs {
+            self.grants.dedup_by_key(|grant| grant.owner);
+        }
         self.reads.iter().try_for_each(|read| self.check_read(read))?;
         for moved in self.moves.iter().filter(|moved| moved.acknowledged.is_some()) {
             let new_owner = self

@@ -410,7 +410,7 @@ fn a_kafka_member_commits_its_own_partition_beside_one_that_is_refused() -> Judg
     let offsets = vec![(partition_ref(), at(9)), (own.clone(), at(5))];
     assert_eq!(
         story.ask(GroupRequest::CommitOffsets { identity: Some(other), offsets })?,
-        Ok(GroupResponse::CommittedExcept(vec![partition_ref()]))
+        Ok(GroupResponse::CommittedExcept(vec![partition_ref()], GroupError::Rebalancing))
     );
     assert_eq!(
         story.ask(GroupRequest::FetchOffsets(None))?,

@@ -5,6 +5,7 @@ mod fetching;
 mod groups;
 mod hostility;
 mod key_placement;
+mod kip848;
 mod producing;
 mod security;
 mod starts;

@@ -342,3 +342,24 @@ async fn many_small_groups_of_one_user_leave_room_for_the_group_of_another() {
         assert_eq!(join(&modest, names.next().unwrap()).await, 0, "a new group was kept out");
     }
 }
+
+#[tokio::test]
+async fn a_member_of_the_new_protocol_is_assigned_only_what_it_may_read() {
+    use super::kip848::{configure, join};
+    let kore = Kore::secured(1).await;
+    kore.client.create_stream("own", Some(1), Default::default()).await.unwrap();
+    let token = kore.create_user("app", "read:stream:own read,write:group:own").await;
+    let mut wire = SecureWire::log_in(&kore, &token).await;
+    assert_eq!(wire.call(1, &join("ledger", "a")).await.error_code, GROUP);
+    assert_eq!(wire.call(1, &join("own", "a")).await.error_code, TOPIC);
+    let describe = ConsumerGroupDescribeRequest::default().with_group_ids(vec![text("ledger")]);
+    assert_eq!(wire.call(1, &describe).await.groups[0].error_code, GROUP);
+    let settings = configure("own", &[("consumer.session.timeout.ms", "9000")]);
+    assert_eq!(wire.call(1, &settings).await.responses[0].error_code, GROUP);
+
+    let all = join("own", "a").with_subscribed_topic_names(None);
+    let all = all.with_subscribed_topic_regex(Some(text(".*")));
+    until("it has joined", async || wire.call(1, &all).await.error_code == 0).await;
+    let assigned = wire.call(1, &all).await.assignment.unwrap().topic_partitions;
+    assert_eq!(assigned.iter().map(|it| it.partitions.len()).collect::<Vec<_>>(), [1]);
+}

@@ -1,0 +1,191 @@
+//! The distinct subscriptions of a group's members, and the streams that each amounts to.
+//!
+//! Members nearly always subscribe alike, so a subscription is stored and resolved once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kore_control::{ClusterMap, Permission, Right};
+use kore_model::group::{GroupError, IncrementalHeartbeat, MemberEpoch, StreamPattern};
+use kore_model::limits::at_most;
+use kore_model::{Invalid, Name, StreamId, StreamInfo, StreamPartition};
+use regex::bytes::{Regex, RegexBuilder};
+use serde::{Deserialize, Serialize};
+
+use crate::context::GroupContext;
+use crate::{footprint, limits};
+
+/// Patterns are compiled and matched on the coordinator's thread whenever the map changes.
+const PATTERNS_MAX: usize = 16;
+const PATTERN_BYTES_MAX: usize = 4096;
+const COMPILED_BYTES_MAX: usize = 256 << 10;
+
+/// What a member has asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub names: BTreeSet<Name>,
+    pub pattern: Option<StreamPattern>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SubscriptionId(u32);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Subscriptions {
+    by_id: BTreeMap<SubscriptionId, Resolved>,
+    /// The version of the map in which they were resolved. A new coordinator may have an older map,
+    /// and must not take a stream that it has yet to hear of for a dropped one.
+    map_version: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Resolved {
+    subscription: Subscription,
+    /// The number of partitions of each of its streams.
+    partitions: BTreeMap<StreamId, u32>,
+}
+
+impl Subscriptions {
+    pub fn get(&self, id: SubscriptionId) -> &Subscription {
+        &self.by_id[&id].subscription
+    }
+
+    /// The streams of each subscription.
+    pub fn streams(&self) -> BTreeMap<SubscriptionId, BTreeSet<StreamId>> {
+        self.by_id.iter().map(|(&id, it)| (id, it.partitions.keys().copied().collect())).collect()
+    }
+
+    /// The number of partitions of every subscribed stream.
+    pub fn partitions(&self) -> BTreeMap<StreamId, u32> {
+        self.by_id.values().flat_map(|it| it.partitions.clone()).collect()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let streams = |it: &Resolved| it.partitions.len() * size_of::<(StreamId, u32)>();
+        self.by_id.values().map(|it| it.subscription.bytes() + streams(it)).sum()
+    }
+
+    /// How many bytes a heartbeat could add, from a member that has this subscription or is new.
+    pub fn growth(&self, of: Option<SubscriptionId>, heartbeat: &IncrementalHeartbeat) -> usize {
+        let new = |old: &Subscription| old.after(heartbeat).bytes().saturating_sub(old.bytes());
+        match of {
+            Some(_) if heartbeat.streams.is_none() && heartbeat.pattern.is_none() => 0,
+            Some(id) => new(self.get(id)),
+            None if heartbeat.epoch != MemberEpoch::Join => 0,
+            None => footprint::MEMBER_BYTES + new(&Subscription::default()),
+        }
+    }
+
+    /// Returns the subscription of a member that had `id`, after this heartbeat.
+    pub fn update(
+        &mut self,
+        id: SubscriptionId,
+        heartbeat: &IncrementalHeartbeat,
+        cx: &mut GroupContext,
+    ) -> Result<SubscriptionId, GroupError> {
+        if heartbeat.streams.is_none() && heartbeat.pattern.is_none() {
+            return Ok(id);
+        }
+        self.add(self.get(id).after(heartbeat), cx)
+    }
+
+    /// Returns the ID of an equal subscription, or else adds this one.
+    pub fn add(
+        &mut self,
+        subscription: Subscription,
+        cx: &mut GroupContext,
+    ) -> Result<SubscriptionId, GroupError> {
+        if let Some((&id, _)) = self.by_id.iter().find(|(_, it)| it.subscription == subscription) {
+            return Ok(id);
+        } else if cx.map.version < self.map_version {
+            return Err(limits::BUSY);
+        }
+        let bytes = self.bytes() + subscription.bytes();
+        at_most("the size in bytes of a group's subscriptions", bytes, limits::OPAQUE_BYTES)?;
+        let all = self.by_id.values().map(|it| &it.subscription).chain([&subscription]);
+        let patterns = all.filter(|it| it.pattern.is_some()).count();
+        at_most("a group's number of different patterns", patterns, PATTERNS_MAX)?;
+        let names = subscription.matches(cx.map)?;
+        let partitions = names.map(|name| track(name, cx)).collect::<Result<_, _>>()?;
+        let id = (0..).map(SubscriptionId).find(|id| !self.by_id.contains_key(id));
+        let id = id.expect("there are few");
+        self.by_id.insert(id, Resolved { subscription, partitions });
+        Ok(id)
+    }
+
+    pub fn keep_only(&mut self, used: &BTreeSet<SubscriptionId>) {
+        self.by_id.retain(|id, _| used.contains(id));
+    }
+
+    /// Resolves them again if the map is newer. Returns whether any stream came, went or grew.
+    pub fn refresh(&mut self, cx: &mut GroupContext) -> bool {
+        if cx.map.version <= self.map_version {
+            return false;
+        }
+        self.map_version = cx.map.version;
+        let mut has_changed = false;
+        for Resolved { subscription, partitions } in self.by_id.values_mut() {
+            // No member is asking, so none can be told of a stream that passes the group's limit.
+            let names = subscription.matches(cx.map).into_iter().flatten();
+            let tracked = names.filter_map(|name| {
+                let id = cx.map.catalog.streams[name].id;
+                track(name, cx).ok().or_else(|| Some((id, *partitions.get(&id)?)))
+            });
+            let now = tracked.collect();
+            has_changed |= std::mem::replace(partitions, now) != *partitions;
+        }
+        has_changed
+    }
+}
+
+impl Subscription {
+    /// Returns it with the parts that the heartbeat changes.
+    pub fn after(&self, heartbeat: &IncrementalHeartbeat) -> Self {
+        let pattern = heartbeat.pattern.as_ref().or(self.pattern.as_ref());
+        Self {
+            names: heartbeat.streams.as_ref().unwrap_or(&self.names).clone(),
+            pattern: pattern.filter(|it| !it.regex.is_empty()).cloned(),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let regex = self.pattern.iter().map(|it| &it.regex);
+        self.names.iter().chain(regex).map(|it| size_of::<Name>() + it.len()).sum()
+    }
+
+    /// The names of the streams in the map that it asks for.
+    fn matches<'a>(
+        &self,
+        map: &'a ClusterMap,
+    ) -> Result<impl Iterator<Item = &'a Name> + use<'a>, GroupError> {
+        let streams = &map.catalog.streams;
+        let named = self.names.iter().filter_map(|name| Some(streams.get_key_value(name)?.0));
+        let mut names: BTreeSet<_> = named.collect();
+        if let Some(StreamPattern { regex, user }) = &self.pattern {
+            let regex = compile(regex)?;
+            let may_read = |name: &Name| {
+                let needed = Permission::stream(Right::Read, name);
+                user.as_ref().is_none_or(|it| map.users.get(it).is_some_and(|it| it.allows(needed)))
+            };
+            names.extend(streams.keys().filter(|it| regex.is_match(it.as_bytes()) && may_read(it)));
+        }
+        Ok(names.into_iter())
+    }
+}
+
+fn track(name: &Name, cx: &mut GroupContext) -> Result<(StreamId, u32), Invalid> {
+    let StreamInfo { id, partitions, .. } = *cx.map.catalog.stream(name)?;
+    cx.track(name, StreamPartition(partitions - 1))?;
+    Ok((id, cx.metadata.streams.partitions_of(id)))
+}
+
+/// Compiles a pattern that must match a whole name. Names are ASCII.
+fn compile(regex: &str) -> Result<Regex, GroupError> {
+    at_most("a pattern's size in bytes", regex.len(), PATTERN_BYTES_MAX)?;
+    let build = |regex: &str| {
+        let built = RegexBuilder::new(regex).unicode(false).size_limit(COMPILED_BYTES_MAX).build();
+        built.map_err(|error| GroupError::InvalidPattern(error.to_string()))
+    };
+    // Check it alone first, or `a)|(b` would pass by closing the group that is put around it.
+    build(regex)?;
+    build(&format!("^(?:{regex})$"))
+}
