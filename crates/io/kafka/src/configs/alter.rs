@@ -54,7 +54,9 @@ impl<H: BrokerBackend> Broker<H> {
                 if !resource.configs.iter().map(|it| &it.name).all_unique() {
                     return Err(KafkaError::new(Code::InvalidRequest, "a setting is named twice"));
                 }
-                resource.configs.iter().try_fold(configs, |configs, it| edit(map, configs, it))
+                let edited =
+                    resource.configs.iter().try_fold(configs, |all, it| edit(map, all, it));
+                edited.map(|configs| topic::abridge(map, configs))
             };
             let (kind, name) = (resource.resource_type, resource.resource_name.clone());
             let altered = if kind == GROUP {
@@ -110,7 +112,11 @@ fn edit(
     mut configs: TopicConfigs,
     AlterableConfig { name, config_operation, value, .. }: &AlterableConfig,
 ) -> Result<TopicConfigs, KafkaError> {
-    let setting = Setting::named(name)?;
+    let setting = match Setting::named(name) {
+        // MirrorMaker deletes every setting that its source has left alone, and a later Kafka has more.
+        Err(_) if *config_operation == DELETE => return Ok(configs),
+        setting => setting?,
+    };
     let old = configs.remove(setting.name).unwrap_or_else(|| setting.default(map));
     let new = match (*config_operation, value.as_deref()) {
         (DELETE, _) => return Ok(configs),

@@ -108,7 +108,8 @@ impl<H: BrokerBackend> Broker<H> {
                 .with_config_type(it.type_code())
                 .with_documentation(Some(text(it.documentation(map))))
         };
-        Ok(own.chain(SETTINGS.iter().map(default)).map(|it| it.with_read_only(true)).collect())
+        let defaults = SETTINGS.iter().filter(|it| !it.broker_name.is_empty()).map(default);
+        Ok(own.chain(defaults).map(|it| it.with_read_only(true)).collect())
     }
 }
 
@@ -118,7 +119,9 @@ type Described = Vec<DescribeConfigsResourceResult>;
 pub fn describe_topic(map: &ClusterMap, configs: &TopicConfigs) -> Described {
     let describe = |setting: &Setting| {
         let set = configs.get(setting.name).map(|it| (setting.name, it.clone(), SET_FOR_TOPIC));
-        let default = (setting.broker_name, setting.default(map), DEFAULT);
+        let default_name =
+            if setting.broker_name.is_empty() { setting.name } else { setting.broker_name };
+        let default = (default_name, setting.default(map), DEFAULT);
         let config = config(&set.into_iter().chain([default]).collect_vec());
         let config = config.with_documentation(Some(text(setting.documentation(map))));
         config.with_name(text(setting.name)).with_config_type(setting.type_code())

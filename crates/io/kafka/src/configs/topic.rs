@@ -1,13 +1,15 @@
 //! The settings that a topic can have, and the [`Retention`] that they amount to.
 //!
-//! A setting is accepted only if Kore acts on it, or already does as much as it asks. The map keeps
-//! the accepted ones as they were written, so that a tool reads back what it set.
+//! These are all that Kafka 4.4 has, and three that a topic of Kafka 3 may bring along. A value is
+//! accepted if Kore acts on it, or if no client could tell that it does not. The map keeps the accepted
+//! ones as they were written, so that a tool reads back what it set.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
-use kore_model::{Compaction, Name, Retention, TopicConfigs, limits};
+use kore_model::{Append, Compaction, Name, Retention, Timestamp, TopicConfigs, limits};
 
 use crate::error::KafkaError;
 use crate::topic_partition::Topic;
@@ -18,20 +20,26 @@ pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 pub const MIN_INSYNC_REPLICAS: &str = "min.insync.replicas";
 const DELETE_RETENTION_MS: &str = "delete.retention.ms";
 const MAX_COMPACTION_LAG_MS: &str = "max.compaction.lag.ms";
+const MAX_RECORD_BYTES: &str = "max.decompressed.message.bytes";
 const MIN_COMPACTION_LAG_MS: &str = "min.compaction.lag.ms";
 const RETENTION_BYTES: &str = "retention.bytes";
 const RETENTION_MS: &str = "retention.ms";
 const SEGMENT_MS: &str = "segment.ms";
+const TIMESTAMP_AFTER_MS: &str = "message.timestamp.after.max.ms";
+const TIMESTAMP_BEFORE_MS: &str = "message.timestamp.before.max.ms";
+const TIMESTAMP_DIFFERENCE_MS: &str = "message.timestamp.difference.max.ms";
 
 const NEVER: &str = "9223372036854775807";
 const WEEK_MS: &str = "604800000";
 /// Kafka's default. Kore could not store a record that is much larger.
-const MESSAGE_BYTES_MAX: u64 = limits::EVENT_BYTES as u64 + 12;
+const MESSAGE_BYTES_MAX: i32 = limits::EVENT_BYTES as i32 + 12;
+/// This many settings of the usual sizes fit in what the map allows a topic.
+const VERBATIM_SETTINGS_MAX: usize = 26;
 
 /// One setting of a topic.
 pub struct Setting {
     pub name: &'static str,
-    /// The broker's setting that gives its default in Kafka.
+    /// The broker's setting that gives its default in Kafka. It is empty if there is none.
     pub broker_name: &'static str,
     default: &'static str,
     values: Values,
@@ -40,11 +48,14 @@ pub struct Setting {
 /// The values that a setting may have.
 enum Values {
     OneOf(&'static [&'static str]),
+    Flag,
     AtLeast(i64),
+    Between(i32, i32),
+    Text,
+    List,
     Ratio,
     Policies,
     UpToMajority,
-    MessageBytes,
 }
 
 const fn setting(
@@ -61,20 +72,39 @@ pub const SETTINGS: &[Setting] = {
     use Values::*;
     &[
         setting(CLEANUP_POLICY, "log.cleanup.policy", "delete", Policies),
-        setting("compression.type", "compression.type", "producer", OneOf(&["producer", "uncompressed"])),
+        setting("compression.gzip.level", "compression.gzip.level", "-1", Between(-1, 9)),
+        setting("compression.lz4.level", "compression.lz4.level", "9", Between(1, 17)),
+        setting("compression.type", "compression.type", "producer", OneOf(&["producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"])),
+        setting("compression.zstd.level", "compression.zstd.level", "3", Between(-131_072, 22)),
         setting(DELETE_RETENTION_MS, "log.cleaner.delete.retention.ms", "86400000", AtLeast(0)),
+        setting("errors.deadletterqueue.group.enable", "", "false", Flag),
         setting("file.delete.delay.ms", "log.segment.delete.delay.ms", "60000", AtLeast(0)),
         setting("flush.messages", "log.flush.interval.messages", "1", AtLeast(0)),
         setting("flush.ms", "log.flush.interval.ms", "0", AtLeast(0)),
+        setting("follower.replication.throttled.replicas", "", "", List),
         setting("index.interval.bytes", "log.index.interval.bytes", "65536", AtLeast(0)),
+        setting("leader.replication.throttled.replicas", "", "", List),
+        setting("local.retention.bytes", "log.local.retention.bytes", "-2", AtLeast(-2)),
+        setting("local.retention.ms", "log.local.retention.ms", "-2", AtLeast(-2)),
         setting(MAX_COMPACTION_LAG_MS, "log.cleaner.max.compaction.lag.ms", NEVER, AtLeast(1)),
-        setting(MAX_MESSAGE_BYTES, "message.max.bytes", "1048588", MessageBytes),
+        setting(MAX_RECORD_BYTES, MAX_RECORD_BYTES, "2147483639", Between(1, i32::MAX)),
+        setting(MAX_MESSAGE_BYTES, "message.max.bytes", "1048588", Between(0, MESSAGE_BYTES_MAX)),
+        setting("message.downconversion.enable", "", "true", Flag),
+        setting("message.format.version", "", "3.0-IV1", Text),
+        setting(TIMESTAMP_AFTER_MS, "log.message.timestamp.after.max.ms", NEVER, AtLeast(0)),
+        setting(TIMESTAMP_BEFORE_MS, "log.message.timestamp.before.max.ms", NEVER, AtLeast(0)),
+        setting(TIMESTAMP_DIFFERENCE_MS, "", NEVER, AtLeast(0)),
         setting("message.timestamp.type", "log.message.timestamp.type", "CreateTime", OneOf(&["CreateTime"])),
         setting("min.cleanable.dirty.ratio", "log.cleaner.min.cleanable.ratio", "0.5", Ratio),
         setting(MIN_COMPACTION_LAG_MS, "log.cleaner.min.compaction.lag.ms", "0", AtLeast(0)),
         setting(MIN_INSYNC_REPLICAS, "min.insync.replicas", "", UpToMajority),
-        setting("preallocate", "log.preallocate", "false", OneOf(&["true", "false"])),
-        setting(RETENTION_BYTES, "log.retention.bytes", "-1", AtLeast(-1)),
+        setting("preallocate", "log.preallocate", "false", Flag),
+        setting("remote.copy.lag.bytes", "log.remote.copy.lag.bytes", "-1", AtLeast(-1)),
+        setting("remote.copy.lag.ms", "log.remote.copy.lag.ms", "0", AtLeast(-1)),
+        setting("remote.log.copy.disable", "", "false", Flag),
+        setting("remote.log.delete.on.disable", "", "false", Flag),
+        setting("remote.storage.enable", "", "false", Flag),
+        setting(RETENTION_BYTES, "log.retention.bytes", "-1", AtLeast(i64::MIN)),
         setting(RETENTION_MS, "log.retention.ms", WEEK_MS, AtLeast(-1)),
         setting("segment.bytes", "log.segment.bytes", "67108864", AtLeast(0)),
         setting("segment.index.bytes", "log.index.size.max.bytes", "40960", AtLeast(0)),
@@ -98,32 +128,36 @@ impl Setting {
     }
 
     pub fn is_list(&self) -> bool {
-        matches!(self.values, Values::Policies)
+        matches!(self.values, Values::Policies | Values::List)
     }
 
     /// Returns Kafka's code for the type of its values.
     pub fn type_code(&self) -> i8 {
         match self.values {
             Values::OneOf(values) if values.contains(&"false") => 1,
-            Values::OneOf(_) => 2,
-            Values::UpToMajority | Values::MessageBytes => 3,
+            Values::Flag => 1,
+            Values::OneOf(_) | Values::Text => 2,
+            Values::UpToMajority | Values::Between(..) => 3,
             Values::AtLeast(_) => 5,
             Values::Ratio => 6,
-            Values::Policies => 7,
+            Values::Policies | Values::List => 7,
         }
     }
 
     /// Returns the value as the map keeps it, if the setting may have it.
     pub fn check(&self, map: &ClusterMap, value: &str) -> Result<Name, KafkaError> {
         let value = value.trim();
-        let is_within = |most| value.parse().is_ok_and(|number: u64| (1..=most).contains(&number));
         let is_allowed = match self.values {
-            Values::OneOf(values) => values.contains(&value),
+            Values::OneOf(values) => values.iter().any(|it| it.eq_ignore_ascii_case(value)),
             Values::AtLeast(least) => value.parse().is_ok_and(|it: i64| it >= least),
             Values::Ratio => value.parse().is_ok_and(|it: f64| (0.0..=1.0).contains(&it)),
             Values::Policies => items(value).all(|policy| matches!(policy, "compact" | "delete")),
-            Values::UpToMajority => is_within(majority(map)),
-            Values::MessageBytes => is_within(MESSAGE_BYTES_MAX),
+            Values::UpToMajority => value.parse().is_ok_and(|it| (1..=majority(map)).contains(&it)),
+            Values::Between(least, most) => {
+                value.parse().is_ok_and(|it| (least..=most).contains(&it))
+            }
+            Values::Flag => value.to_ascii_lowercase().parse::<bool>().is_ok(),
+            Values::Text | Values::List => true,
         };
         let refusal = || invalid(format!("{}, and not {value:.100}", self.documentation(map)));
         is_allowed.then(|| value.into()).ok_or_else(refusal)
@@ -133,11 +167,14 @@ impl Setting {
     pub fn documentation(&self, map: &ClusterMap) -> String {
         let allowed = match self.values {
             Values::OneOf(values) => values.join(" or "),
+            Values::AtLeast(i64::MIN) => "any whole number".into(),
             Values::AtLeast(least) => format!("{least} or more"),
             Values::Ratio => "0 to 1".into(),
             Values::Policies => "compact, delete or both".into(),
             Values::UpToMajority => format!("up to {}, which is a majority", majority(map)),
-            Values::MessageBytes => format!("up to {MESSAGE_BYTES_MAX}"),
+            Values::Between(least, most) => format!("{least} to {most}"),
+            Values::Flag => "true or false".into(),
+            Values::Text | Values::List => "anything".into(),
         };
         format!("in Kore, {} may be {allowed}", self.name)
     }
@@ -152,7 +189,17 @@ pub fn check_all<'a>(
         let value = value.ok_or_else(|| invalid(format!("{name:.100} has no value")))?;
         Ok((name.into(), Setting::named(name)?.check(map, value)?))
     };
-    asked.into_iter().map(check).collect()
+    asked.into_iter().map(check).collect::<Result<_, _>>().map(|configs| abridge(map, configs))
+}
+
+/// Leaves out the settings that repeat their defaults, if there are very many. A tool that copies a
+/// topic names every setting, and the map has no room for that.
+pub fn abridge(map: &ClusterMap, mut configs: TopicConfigs) -> TopicConfigs {
+    if configs.len() > VERBATIM_SETTINGS_MAX {
+        configs
+            .retain(|name, value| !Setting::named(name).is_ok_and(|it| it.default(map) == *value));
+    }
+    configs
 }
 
 /// The items of a setting that is a list.
@@ -207,7 +254,31 @@ impl Topic<'_> {
 
     /// The topic's own limit on the size of a produced record batch.
     pub fn message_bytes_max(&self) -> Option<usize> {
-        self.stored_configs()?.get(MAX_MESSAGE_BYTES)?.parse().ok()
+        self.number(MAX_MESSAGE_BYTES)
+    }
+
+    /// Checks produced records against the topic's own limits on their timestamps and sizes.
+    pub fn check_records(&self, records: &[Append], now: Timestamp) -> Result<(), KafkaError> {
+        let bound = |name| {
+            self.number(name).or_else(|| self.number(TIMESTAMP_DIFFERENCE_MS)).unwrap_or(u64::MAX)
+        };
+        let times = now.0.saturating_sub(bound(TIMESTAMP_BEFORE_MS))
+            ..=now.0.saturating_add(bound(TIMESTAMP_AFTER_MS));
+        let bytes_max = self.number(MAX_RECORD_BYTES);
+        for Append { event, .. } in records {
+            if let Some(Timestamp(time)) = event.created.filter(|it| !times.contains(&it.0)) {
+                let why = format!("the timestamp {time} is outside the topic's range, {times:?}");
+                return Err(KafkaError::new(Code::InvalidTimestamp, why));
+            } else if bytes_max.is_some_and(|most: usize| event.size() > most) {
+                let why = format!("a record is over the topic's {MAX_RECORD_BYTES}");
+                return Err(KafkaError::new(Code::InvalidRecord, why));
+            }
+        }
+        Ok(())
+    }
+
+    fn number<T: FromStr>(&self, setting: &str) -> Option<T> {
+        self.stored_configs()?.get(setting)?.parse().ok()
     }
 }
 

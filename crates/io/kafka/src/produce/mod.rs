@@ -265,13 +265,24 @@ impl<H: BrokerBackend> Broker<H> {
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
         let Some(sequence) = produced.sequence else {
-            self.check_placement(topic_partition, &batch).await?;
+            self.check_new_records(topic_partition, &batch).await?;
             return first_offset(self.backend.call(Request::Batch(batch), timeout).await).map(Some);
         };
         let (committed, first) =
             self.commit_in_sequence(attempt, sequence, batch, previous).await?;
         *prior = committed;
         Ok(first)
+    }
+
+    /// Checks records against their topic's settings. It is not for a retry of records that are stored.
+    async fn check_new_records(
+        &self,
+        to: &TopicPartition,
+        batch: &Batch,
+    ) -> Result<(), KafkaError> {
+        Topic::named(&self.backend.map(), &to.name)?
+            .check_records(&batch.events, self.backend.now())?;
+        self.check_placement(to, batch).await
     }
 
     /// Decompresses and decodes the events. It first reserves the most memory that they could need,

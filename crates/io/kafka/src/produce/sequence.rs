@@ -307,7 +307,7 @@ impl<H: BrokerBackend> Broker<H> {
         let check = sequence.check(state.map(|it| it.next_sequence))?;
         // A retry of records that are stored must not be told that they were refused.
         if check != SequenceCheck::Duplicate {
-            self.check_placement(topic_partition, &batch).await?;
+            self.check_new_records(topic_partition, &batch).await?;
         }
         if check == SequenceCheck::Early {
             let may_have_had_row = state.is_none()

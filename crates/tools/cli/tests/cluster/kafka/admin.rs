@@ -10,6 +10,7 @@ use kafka_protocol::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
 };
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::DescribeConfigsResourceResult;
 use kafka_protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
@@ -60,12 +61,16 @@ impl Wire {
         result(self.call(1, &edit(STREAM, edits)).await.responses[0].error_code)
     }
 
-    /// The settings of a resource that are not defaults.
-    async fn settings(&mut self, kind: i8, name: &str) -> Vec<String> {
+    async fn describe(&mut self, kind: i8, name: &str) -> Vec<DescribeConfigsResourceResult> {
         let resource = DescribeConfigsResource::default().with_resource_type(kind);
         let resource = resource.with_resource_name(text(name)).with_configuration_keys(None);
         let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
-        let configs = self.call(4, &request).await.results.remove(0).configs;
+        self.call(4, &request).await.results.remove(0).configs
+    }
+
+    /// The settings of a resource that are not defaults.
+    async fn settings(&mut self, kind: i8, name: &str) -> Vec<String> {
+        let configs = self.describe(kind, name).await;
         let set = configs.into_iter().filter(|it| it.config_source != 5);
         set.map(|it| format!("{}={}", it.name, it.value.unwrap())).collect()
     }
@@ -151,6 +156,51 @@ async fn settings_change_on_a_live_topic_and_concurrent_edits_all_count() {
     let resources = vec![resource.with_resource_name(text(STREAM))];
     wire.call(2, &AlterConfigsRequest::default().with_resources(resources)).await;
     assert_eq!(wire.settings(2, STREAM).await, [""; 0]);
+}
+
+/// MirrorMaker sends such requests.
+#[tokio::test]
+async fn an_edit_may_delete_any_setting_and_a_copy_may_name_them_all() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let edits = [
+        (DELETE, "remote.storage.enable", ""),
+        (DELETE, "of.a.later.kafka", ""),
+        (SET, "retention.ms", "5000"),
+    ];
+    assert_eq!(wire.alter(&edits).await, Ok(()));
+    assert_eq!(wire.settings(2, STREAM).await, ["retention.ms=5000"]);
+
+    let all = wire.describe(2, STREAM).await;
+    let edits = Vec::from_iter(all.iter().map(|it| (SET, &*it.name, it.value.as_deref().unwrap())));
+    assert_eq!(wire.alter(&edits).await, Ok(()));
+    assert_eq!(wire.describe(2, STREAM).await, all);
+}
+
+#[tokio::test]
+async fn a_topics_limits_on_timestamps_and_sizes_refuse_new_records_but_no_retry() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let hours_ahead = |hours: i64| {
+        let created = Some(kore_model::Timestamp(now.saturating_add_signed(hours * 3_600_000)));
+        [Event { created, value: Some("paid".into()), ..Event::default() }]
+    };
+    let old = stamped(7, 0, 0, &hours_ahead(-5));
+    until("it is stored", async || wire.produce(0, old.clone()).await == Ok(0)).await;
+    let bounds = [
+        (SET, "message.timestamp.after.max.ms", "3600000"),
+        (SET, "message.timestamp.difference.max.ms", "10800000"),
+    ];
+    assert_eq!(wire.alter(&bounds).await, Ok(()));
+    for (hours, answer) in
+        [(2, Err(Code::InvalidTimestamp)), (-4, Err(Code::InvalidTimestamp)), (-2, Ok(1))]
+    {
+        assert_eq!(wire.produce(0, batch(&hours_ahead(hours))).await, answer, "{hours}");
+    }
+    assert_eq!(wire.produce(0, old).await, Ok(0));
+    assert_eq!(wire.alter(&[(SET, "max.decompressed.message.bytes", "3")]).await, Ok(()));
+    assert_eq!(wire.produce(0, zstd(batch(&hours_ahead(0)))).await, Err(Code::InvalidRecord));
 }
 
 #[tokio::test]

@@ -137,8 +137,13 @@ async fn a_setting_is_accepted_only_if_kore_does_as_much_as_it_asks() {
     let mut wire = Wire::to(&kore, 0).await;
     for (name, accepted, refused) in [
         ("min.insync.replicas", &["1", "2"][..], &["3", "0", "many"][..]),
-        ("max.message.bytes", &["1000", "1048588"], &["0", "10485760"]),
-        ("compression.type", &["producer", "uncompressed"], &["zstd"]),
+        ("max.message.bytes", &["0", "1000", "1048588"], &["-1", "10485760"]),
+        ("compression.type", &["producer", "uncompressed", "zstd"], &["brotli"]),
+        ("compression.zstd.level", &["-5", "22"], &["23"]),
+        ("remote.storage.enable", &["true", "False"], &["yes"]),
+        ("message.timestamp.type", &["CreateTime"], &["LogAppendTime"]),
+        ("retention.bytes", &["-2"], &["1.5"]),
+        ("retention.hours", &[], &["1"]),
         ("unclean.leader.election.enable", &["false"], &["true"]),
         ("flush.ms", &["0", "1000"], &["soon"]),
         ("segment.bytes", &["52428800"], &["large"]),
