@@ -1,8 +1,10 @@
-//! The ListOffsets request: the earliest offset, the latest, or the first at or after a timestamp.
+//! The ListOffsets request: the earliest offset, the latest, the first at or after a timestamp, or the
+//! first with the greatest timestamp.
 //!
 //! Each answer is exact, or else an error on which the client retries. Producers' timestamps may be
 //! in any order, so a search skips only what the index shows to be older, and reads the rest.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -20,6 +22,7 @@ use crate::{Broker, BrokerBackend, TopicPartition};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
+const GREATEST_TIMESTAMP: i64 = -3;
 const END_OFFSET_TIMEOUT: Duration = Duration::from_secs(2);
 const CONCURRENT_LOOKUPS: usize = 64;
 const PAGE_BYTES: usize = 256 << 10;
@@ -98,6 +101,7 @@ impl<H: BrokerBackend> Broker<H> {
                 Err(Code::NotLeaderOrFollower)
             }
             LATEST => Ok(Some((self.end_offset(&topic_partition).await?, None))),
+            GREATEST_TIMESTAMP => self.search_greatest(&topic_partition).await,
             0.. => self.search(&topic_partition, Timestamp(time as u64)).await,
             _ => Err(Code::UnsupportedVersion),
         }
@@ -122,18 +126,80 @@ impl<H: BrokerBackend> Broker<H> {
             if from >= end {
                 return Ok(None);
             }
-            let page = self.backend.read(topic_partition, Start::Offset(from), PAGE_BYTES).await;
-            let page = page.ok().filter(|it| !it.is_empty()).ok_or(Code::NotLeaderOrFollower)?;
-            let mut records = kore_records::decode(page.batches);
-            while let Some(record) = records.next_ref_from(from) {
-                let record = record.map_err(|_| Code::KafkaStorageError)?;
-                let created = record.created.unwrap_or(record.time);
-                if created >= time {
-                    return Ok(Some((record.offset, Some(created))));
-                }
+            let (times, next) = self.read_times(topic_partition, from..end).await?;
+            if let Some((offset, created)) = times.into_iter().find(|(_, it)| *it >= time) {
+                return Ok(Some((offset, Some(created))));
             }
-            from = page.next;
+            from = next;
         }
         Err(Code::LeaderNotAvailable)
+    }
+
+    /// Finds the first event with the greatest timestamp.
+    ///
+    /// Timestamps mostly rise, so each page would beat the last, and all would be read. The search
+    /// therefore looks ahead at the index's peak, and skips whatever is older than an event there. It
+    /// does so after the first page, because the index still counts deleted events just before that.
+    async fn search_greatest(&self, of: &TopicPartition) -> Result<FoundOffset, Code> {
+        let end = self.end_offset(of).await?;
+        let mut from = self.earliest(of).await?;
+        let (mut found, mut least) = (None, Timestamp(0));
+        for page in 0..PAGES_MAX {
+            if from >= end {
+                return Ok(found);
+            }
+            let (times, next) = self.read_times(of, from..end).await?;
+            for (offset, time) in times {
+                if time >= least {
+                    (found, least) =
+                        (Some((offset, Some(time))), Timestamp(time.0.saturating_add(1)));
+                }
+            }
+            if page == 0
+                && let Some(peak) = self.index_peak(of, next..end).await
+            {
+                let (times, _) = self.read_times(of, peak..end).await?;
+                let latest = times.into_iter().max_by_key(|&(_, time)| time);
+                // An earlier event with the same timestamp can still replace it.
+                if let Some((offset, time)) = latest.filter(|&(_, time)| time >= least) {
+                    (found, least) = (Some((offset, Some(time))), time);
+                }
+            }
+            from = self.backend.skip_older(of, next, least).await;
+        }
+        Err(Code::LeaderNotAvailable)
+    }
+
+    /// Bisects time to find where the index has its greatest timestamp, if it covers any of `offsets`.
+    async fn index_peak(&self, of: &TopicPartition, offsets: Range<Offset>) -> Option<Offset> {
+        let skip = |time| self.backend.skip_older(of, offsets.start, Timestamp(time));
+        let end = skip(u64::MAX).await.min(offsets.end);
+        let (mut peak, mut times) = (offsets.start, 0..u64::MAX);
+        while peak < end && times.end - times.start > 1 {
+            let middle = times.start.midpoint(times.end);
+            match skip(middle).await {
+                found if found < end => (peak, times.start) = (found, middle),
+                _ => times.end = middle,
+            }
+        }
+        (peak < end).then_some(peak)
+    }
+
+    /// Returns the offsets and timestamps in the first page of `offsets`, and where the next begins.
+    async fn read_times(
+        &self,
+        of: &TopicPartition,
+        offsets: Range<Offset>,
+    ) -> Result<(Vec<(Offset, Timestamp)>, Offset), Code> {
+        let page = self.backend.read(of, Start::Offset(offsets.start), PAGE_BYTES).await;
+        let page = page.ok().filter(|it| !it.is_empty()).ok_or(Code::NotLeaderOrFollower)?;
+        let (mut records, mut times) = (kore_records::decode(page.batches), Vec::new());
+        while let Some(record) = records.next_ref_from(offsets.start) {
+            let record = record.map_err(|_| Code::KafkaStorageError)?;
+            if record.offset < offsets.end {
+                times.push((record.offset, record.created.unwrap_or(record.time)));
+            }
+        }
+        Ok((times, page.next))
     }
 }

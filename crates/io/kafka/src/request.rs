@@ -73,7 +73,7 @@ served! {
     Produce(ProduceRequest) 0..=12,
     InitProducerId(InitProducerIdRequest) 0..=5,
     Fetch(FetchRequest) 4..=13,
-    ListOffsets(ListOffsetsRequest) 1..=6,
+    ListOffsets(ListOffsetsRequest) 1..=7,
     Metadata(MetadataRequest) 0..=12,
     CreateTopics(CreateTopicsRequest) 2..=7,
     DeleteTopics(DeleteTopicsRequest) 1..=6,

@@ -248,6 +248,28 @@ async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
 }
 
 #[tokio::test]
+async fn the_first_record_with_the_greatest_timestamp_is_found_among_those_that_are_kept() {
+    const GREATEST: i64 = -3;
+    let flags = vec!["--log-size=1MiB".into()];
+    let kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    until("it is empty", async || ask(&mut wire, 7, GREATEST).await == Ok((-1, -1))).await;
+    let time = |n: u64| match n {
+        3 => 9000,
+        1500 | 1501 | 3000 => 8000,
+        _ => n,
+    };
+    let event = |n| Event { created: Some(Timestamp(time(n))), ..Event::new("k", vec![7; 500]) };
+    for first in (0..6000).step_by(100) {
+        wire.produce(0, batch(&Vec::from_iter((first..first + 100).map(event)))).await.unwrap();
+    }
+    for (start, found) in [(0, 3), (4, 1500), (1502, 3000), (3001, 5999)] {
+        wire.call(2, &super::admin::delete_before(start)).await;
+        assert_eq!(list(&mut wire, 7, GREATEST).await, (found as i64, time(found) as i64));
+    }
+}
+
+#[tokio::test]
 async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_history() {
     let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=256KiB".into()];
     let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
