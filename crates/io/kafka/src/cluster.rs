@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
     DescribeAclsRequest, DescribeAclsResponse, DescribeClusterRequest, DescribeClusterResponse,
     DescribeLogDirsRequest, ListPartitionReassignmentsRequest, TopicName,
 };
-use kore_control::{ClusterMap, Right};
+use kore_control::{ClusterMap, Right, Scope};
 use tokio::io::AsyncWrite;
 
 use crate::error::CloseReason;
@@ -42,7 +42,10 @@ impl<H: BrokerBackend> Broker<H> {
             let broker = DescribeClusterBroker::default().with_broker_id(node_id);
             broker.with_host(host).with_port(port).with_rack(rack)
         };
+        let operations =
+            self.operations(request.include_cluster_authorized_operations, Scope::Cluster, "");
         response
+            .with_cluster_authorized_operations(operations)
             .with_cluster_id(text(map.cluster))
             .with_controller_id(broker_id(self.backend.id()))
             .with_brokers(self.brokers(&map, &Leaders::new()).into_iter().map(broker).collect())

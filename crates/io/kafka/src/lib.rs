@@ -26,6 +26,7 @@ mod leaders;
 mod list_offsets;
 mod listing;
 mod metadata;
+mod operations;
 mod produce;
 mod request;
 mod response;

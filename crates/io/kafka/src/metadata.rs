@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::*;
 use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
-use kore_control::{ClusterMap, ClusterMember, Permission, Right};
+use kore_control::{ClusterMap, ClusterMember, Permission, Right, Scope};
 use kore_model::NodeId;
 use tokio::io::AsyncWrite;
 
@@ -65,9 +65,16 @@ impl<H: BrokerBackend> Broker<H> {
             }
         }
         let leaders = self.leaders(&map, raft_partitions).await;
-        let described = (0..known.len()).map(|at| describe(&map, known[at], &leaders));
+        let described = (0..known.len()).map(|at| {
+            let is_asked = request.include_topic_authorized_operations;
+            let operations = self.operations(is_asked, Scope::Stream, known[at].name);
+            describe(&map, known[at], &leaders).with_topic_authorized_operations(operations)
+        });
+        let operations =
+            self.operations(request.include_cluster_authorized_operations, Scope::Cluster, "");
 
         let response = MetadataResponse::default()
+            .with_cluster_authorized_operations(operations)
             .with_brokers(self.brokers(&map, &leaders))
             .with_cluster_id(Some(text(map.cluster)))
             .with_controller_id(broker_id(self.backend.id()));

@@ -7,6 +7,7 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
+use kore_control::Scope;
 use kore_model::Name;
 use kore_model::group::{
     GroupDescription, GroupError, GroupRequest, GroupResponse, GroupState, GroupSummary,
@@ -62,7 +63,9 @@ impl<H: BrokerBackend> Broker<H> {
                 Err(GroupError::UnknownGroup) if head.version < GROUP_NOT_FOUND_SINCE => dead,
                 result => dead.with_error_code(code_of(&result)),
             };
-            response.groups.push(group.with_group_id(id));
+            let operations =
+                self.operations(request.include_authorized_operations, Scope::Group, &id);
+            response.groups.push(group.with_group_id(id).with_authorized_operations(operations));
         }
         response
     }

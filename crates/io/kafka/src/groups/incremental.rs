@@ -9,7 +9,7 @@ use kafka_protocol::messages::{
     ConsumerGroupHeartbeatResponse, consumer_group_describe_response as described,
     consumer_group_heartbeat_response as answered,
 };
-use kore_control::{ClusterMap, ROOT};
+use kore_control::{ClusterMap, ROOT, Scope};
 use kore_model::group::{
     Assignor, ClientInfo, GroupDescription, GroupError, GroupRequest, GroupResponse, GroupSummary,
     IncrementalHeartbeat, MemberDescription, MemberEpoch, PartitionSet, StreamPartitionRef,
@@ -85,7 +85,10 @@ impl<H: BrokerBackend> Broker<H> {
             let group = self.describe_incremental(name(&id)).await;
             let group = group.map(|it| describe(&self.backend.map(), it));
             let (code, why) = KafkaError::code_and_message(&group);
-            let group = group.unwrap_or_default().with_group_id(id);
+            let operations =
+                self.operations(request.include_authorized_operations, Scope::Group, &id);
+            let group =
+                group.unwrap_or_default().with_group_id(id).with_authorized_operations(operations);
             response.groups.push(group.with_error_code(code).with_error_message(why));
         }
         response

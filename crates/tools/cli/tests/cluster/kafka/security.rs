@@ -363,3 +363,22 @@ async fn a_member_of_the_new_protocol_is_assigned_only_what_it_may_read() {
     let assigned = wire.call(1, &all).await.assignment.unwrap().topic_partitions;
     assert_eq!(assigned.iter().map(|it| it.partitions.len()).collect::<Vec<_>>(), [1]);
 }
+
+#[tokio::test]
+async fn a_console_is_told_which_operations_its_user_may_perform() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", &format!("write:stream:{STREAM} admin:group:own")).await;
+    let mut wire = SecureWire::log_in(&kore, &token).await;
+    let codes = |bits: i32| Vec::from_iter((0..32).filter(|code| bits & (1 << code) != 0));
+    let topic = about(&[STREAM]).with_include_topic_authorized_operations(true);
+    assert_eq!(
+        codes(wire.call(12, &topic).await.topics[0].topic_authorized_operations),
+        [4, 8, 10]
+    );
+    let cluster =
+        DescribeClusterRequest::default().with_include_cluster_authorized_operations(true);
+    assert_eq!(codes(wire.call(1, &cluster).await.cluster_authorized_operations), [8, 12]);
+    let group = DescribeGroupsRequest::default().with_include_authorized_operations(true);
+    let groups = wire.call(5, &group.with_groups(vec![text("own")])).await.groups;
+    assert_eq!(codes(groups[0].authorized_operations), [3, 6, 8, 10, 11]);
+}
