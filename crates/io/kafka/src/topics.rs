@@ -32,6 +32,7 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 /// How many of one request's topics are created at once.
 const CONCURRENT_CHANGES: usize = 16;
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
+const NAMED_TWICE: &str = "the topic is named twice";
 const PLACES_REPLICAS: &str = "the cluster chooses where replicas go";
 
 /// A tool that reads one of these would take an ordinary, empty topic for a cluster with no groups.
@@ -41,8 +42,12 @@ const KAFKAS_OWN_TOPICS: [&str; 3] =
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
         let (deadline, validate_only) = (deadline(request.timeout_ms), request.validate_only);
+        let counts = &request.topics.iter().map(|topic| topic.name.clone()).counts();
         let create = |topic: CreatableTopic| async move {
-            let created = self.create_topic(&topic, validate_only, deadline).await;
+            let created = match counts[&topic.name] {
+                1 => self.create_topic(&topic, validate_only, deadline).await,
+                _ => Err(KafkaError::new(Code::InvalidRequest, NAMED_TWICE)),
+            };
             let ((code, why), map) = (KafkaError::code_and_message(&created), self.backend.map());
             let mut result = CreatableTopicResult::default().with_error_code(code);
             if let Ok((partitions, configs)) = created {
@@ -54,7 +59,8 @@ impl<H: BrokerBackend> Broker<H> {
             }
             result.with_name(topic.name).with_error_message(why)
         };
-        let results = stream::iter(request.topics).map(create).buffered(CONCURRENT_CHANGES);
+        let topics = request.topics.into_iter().unique_by(|topic| topic.name.clone()).collect_vec();
+        let results = stream::iter(topics).map(create).buffered(CONCURRENT_CHANGES);
         CreateTopicsResponse::default().with_topics(results.collect().await)
     }
 
@@ -133,7 +139,7 @@ impl<H: BrokerBackend> Broker<H> {
         for asked in request.topics.iter().unique_by(|topic| &topic.name) {
             let grow = |map: &ClusterMap, topic: Topic| match counts[&asked.name] {
                 1 => growth(map, topic, asked),
-                _ => Err(KafkaError::new(Code::InvalidRequest, "the topic is named twice")),
+                _ => Err(KafkaError::new(Code::InvalidRequest, NAMED_TWICE)),
             };
             let grown = self.alter_topic(&asked.name, request.validate_only, deadline, grow).await;
             let (code, why) = KafkaError::code_and_message(&grown);

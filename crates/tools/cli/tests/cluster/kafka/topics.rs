@@ -126,6 +126,10 @@ async fn a_topic_that_a_stream_cannot_be_is_refused() {
     let answer = wire.call(7, &CreateTopicsRequest::default().with_topics(topics)).await;
     assert!(answer.topics.iter().map(|it| it.error_code).eq(codes.iter().map(Code::code)));
 
+    let twice = CreateTopicsRequest::default().with_topics(vec![topic("twice", 1, usual); 2]);
+    let answers = wire.call(7, &twice).await.topics;
+    assert!(answers.iter().map(|it| result(it.error_code)).eq([Err(Code::InvalidRequest)]));
+
     let trial = CreateTopicsRequest::default().with_topics(vec![topic("trial", -1, usual)]);
     assert_eq!(wire.call(7, &trial.with_validate_only(true)).await.topics[0].error_code, 0);
     assert_eq!(kore.client.streams().await.unwrap().len(), 1);
