@@ -1,6 +1,6 @@
 # The first writer settles how a stream's keys are placed
 
-**A stream's keys are placed either by Kore's hash or by Kafka's producers. The first writer to choose settles which, in the map, and a writer that disagrees is refused.**
+**A stream's keys are placed either by Kore's hash or by Kafka's producers. The first writer to choose settles which, in the map, and a writer that disagrees is refused. Ten misplaced records are not yet a choice.**
 
 ## The problem
 
@@ -32,5 +32,16 @@ These were argued, and only the last was built.
 
 A stream's first keyed write needs one entry of the control group. After that each keyed event costs three look-ups in the map. That was not measured.
 
-A stray record can still settle a new stream before its first native keyed event. That event is then refused, with the command that mends it. Remembering the few keys that a producer has misplaced, and
-refusing only those, was argued: it moves the refusal from the first batch of a deployment to one merchant's payment at any later time.
+## Stray records
+
+At first one misplaced record settled a stream. So `echo k:v | kcat -P -K:` on a new payments stream made every native keyed batch invalid, until an operator altered it.
+No rule can accept that record, accept the native event of its key, and keep the two in order. These were argued:
+
+| option | what it gives up |
+|---|---|
+| A stream that is created natively starts as `hashed` | Default librdkafka, Sarama and kafka-go producers are refused on any stream from `kore stream create`, though no native writer may ever come. |
+| Only native batches settle such a stream | One `kore stream append --key` then stops a producer that has run for months. |
+| Remember the misplaced keys, and refuse only those | The refusal moves from the first batch of a deployment to one merchant's payment at any later time. |
+| **Count misplaced records in the map, and settle at the eleventh** | Up to ten records, all from before the stream's first native keyed event, are not ordered with native events of their keys. |
+
+Ten is a guess at what a person types. A program passes it at once, with at most ten more entries of the control group. A record batch that is tried again may be counted twice, which only settles the stream sooner.

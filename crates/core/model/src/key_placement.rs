@@ -2,7 +2,8 @@
 //!
 //! Writers that choose differently send one key to two partitions, which loses its order. So the first
 //! writer to choose settles it for the stream, and a writer that disagrees is refused. A native event
-//! that names its partition takes no part. See `journal/key-placement.md`.
+//! that names its partition takes no part, and nor do the first few *strays*: the Kafka records that are
+//! off their keys' hash. See `journal/key-placement.md`.
 
 use std::str::FromStr;
 
@@ -29,8 +30,12 @@ impl KeyPlacement {
     /// The setting that lists the stream's last few numbers of partitions, newest first.
     const FORMER_COUNTS: &str = "kore.former.partitions";
     const FORMER_COUNTS_MAX: usize = 4;
+    /// The setting that counts an open stream's strays.
+    const STRAYS: &str = "kore.strays";
+    /// So many may be typed by hand, to try a new stream. They must not lock its application out.
+    pub const STRAYS_MAX: usize = 10;
     /// The settings that stay when a change of a stream's settings leaves them out.
-    pub const LASTING_SETTINGS: [&str; 2] = [Self::SETTING, Self::FORMER_COUNTS];
+    pub const LASTING_SETTINGS: [&str; 3] = [Self::SETTING, Self::FORMER_COUNTS, Self::STRAYS];
 
     pub fn store_in(self, configs: &mut TopicConfigs) {
         let name = match self {
@@ -41,6 +46,16 @@ impl KeyPlacement {
             Self::Any => "any",
         };
         configs.insert(Self::SETTING.into(), name.into());
+    }
+
+    /// Adds to the count of an open stream's strays, unless they would be too many for it to stay open.
+    pub fn try_add_strays(more: usize, configs: &mut TopicConfigs) -> bool {
+        let before: usize = configs.get(Self::STRAYS).and_then(|it| it.parse().ok()).unwrap_or(0);
+        let stays_open = before.saturating_add(more) <= Self::STRAYS_MAX;
+        if stays_open {
+            configs.insert(Self::STRAYS.into(), (before + more).to_string().into());
+        }
+        stays_open
     }
 
     /// The refusal of a batch that would hash a key in a stream whose keys Kafka's producers place.

@@ -8,7 +8,7 @@ use kore_control::{ClusterMap, MetadataChange, Permission};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
     Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
-    StreamInfo, Timestamp,
+    Timestamp,
 };
 use kore_wire::{Leadership, Page, Start};
 
@@ -77,9 +77,9 @@ pub trait BrokerBackend: Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Response> + Send;
 
-    /// Tries to record that Kafka's producers place the keys of the stream, unless native batches do. It
-    /// waits briefly for this node's map to show which.
-    fn claim_keys(&self, name: &Name, stream: &StreamInfo) -> impl Future<Output = ()> + Send;
+    /// Records that an open stream is getting records that are off their keys' hash. Returns whether
+    /// they were counted in time, or this node's map shows the stream as settled.
+    fn add_strays(&self, to: &TopicPartition, strays: usize) -> impl Future<Output = bool> + Send;
 
     /// Sends a request to this node's group coordinator, which serves only the groups that it owns.
     fn call_coordinator(

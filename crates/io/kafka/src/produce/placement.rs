@@ -10,8 +10,8 @@ use crate::topic_partition::Topic;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 impl<H: BrokerBackend> Broker<H> {
-    /// Checks records that are about to be appended. The first that Kore's hash would put elsewhere
-    /// claims the topic for Kafka's producers, if no native batch has hashed a key in it.
+    /// Checks records that are about to be appended. More than a few that Kore's hash would put elsewhere
+    /// claim the topic for Kafka's producers, if no native batch has hashed a key in it.
     pub(super) async fn check_placement(
         &self,
         to: &TopicPartition,
@@ -20,9 +20,9 @@ impl<H: BrokerBackend> Broker<H> {
         let map = self.backend.map();
         let topic = Topic::named(&map, &to.name)?;
         let placement = map.catalog.key_placement(topic.stream.id);
-        if placement == KeyPlacement::Open && has_stray_key(&map, to, batch) {
-            self.backend.claim_keys(topic.name, topic.stream).await;
-            if self.backend.map().catalog.key_placement(to.stream) == KeyPlacement::Open {
+        let new_strays = if placement == KeyPlacement::Open { strays(&map, to, batch) } else { 0 };
+        if new_strays > 0 {
+            if !self.backend.add_strays(to, new_strays).await {
                 return Err(NotAttempted::Unavailable { partition: None }.into());
             }
         } else if !splits_a_key(&map, to, batch) {
@@ -43,11 +43,12 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 fn splits_a_key(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> bool {
-    map.catalog.key_placement(to.stream) == KeyPlacement::Hashed && has_stray_key(map, to, batch)
+    map.catalog.key_placement(to.stream) == KeyPlacement::Hashed && strays(map, to, batch) > 0
 }
 
-fn has_stray_key(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> bool {
-    let Ok(stream) = map.catalog.stream(&to.name) else { return false };
-    let mut keys = batch.events.iter().filter_map(|it| it.event.key.as_deref());
-    keys.any(|key| !map.catalog.hashes_to(stream, key, to.partition))
+/// Counts the records whose keys hash to another partition.
+fn strays(map: &ClusterMap, to: &TopicPartition, batch: &Batch) -> usize {
+    let Ok(stream) = map.catalog.stream(&to.name) else { return 0 };
+    let keys = batch.events.iter().filter_map(|it| it.event.key.as_deref());
+    keys.filter(|key| !map.catalog.hashes_to(stream, key, to.partition)).count()
 }

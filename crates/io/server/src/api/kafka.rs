@@ -10,7 +10,7 @@ use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
     Batch, Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response, StreamId,
-    StreamInfo, Timestamp,
+    Timestamp,
 };
 use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
@@ -160,8 +160,8 @@ impl BrokerBackend for KafkaBackend {
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 
-    async fn claim_keys(&self, name: &Name, stream: &StreamInfo) {
-        _ = timeout(CLAIM_WAIT, self.0.key_claims.settle_for_producers(name, stream.id)).await;
+    async fn add_strays(&self, to: &TopicPartition, strays: usize) -> bool {
+        timeout(CLAIM_WAIT, self.0.key_claims.add_strays(&to.name, to.stream, strays)).await.is_ok()
     }
 
     async fn call_coordinator(

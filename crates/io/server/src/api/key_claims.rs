@@ -3,13 +3,16 @@
 //! A claim is a change of the stream's settings, on the condition that the stream has not changed. So of
 //! two rival claims one wins, and the other's writer is refused. No writer that has to choose is served
 //! while this node's map shows the stream as open: the map may be stale, and the rival may have won.
+//!
+//! A producer's first few strays are only counted, by the same kind of change. So none is appended once
+//! native batches have won.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, StreamChange};
-use kore_model::{Invalid, KeyPlacement, Name, Request, StreamId, StreamInfo};
+use kore_model::{Invalid, KeyPlacement, Name, Request, StreamId, StreamInfo, TopicConfigs};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -27,11 +30,19 @@ pub struct KeyClaims {
     runtime: Handle,
     /// Each has a task, which ends once the stream is settled or dropped.
     pending: Mutex<HashMap<StreamId, KeyPlacement>>,
+    /// Lets one record batch count its strays at a time. Of several at once, all but one would fail.
+    counting: tokio::sync::Mutex<()>,
 }
 
 impl KeyClaims {
     pub fn new(node: Arc<Node>, forwarder: Arc<Forwarder>, runtime: Handle) -> Arc<Self> {
-        Arc::new(Self { node, forwarder, runtime, pending: Mutex::default() })
+        Arc::new(Self {
+            node,
+            forwarder,
+            runtime,
+            pending: Mutex::default(),
+            counting: Default::default(),
+        })
     }
 
     /// Whether a native request may run by this map. If not, the streams that it waits for are being
@@ -60,12 +71,31 @@ impl KeyClaims {
         }
     }
 
-    /// Claims the stream for Kafka's producers, and waits until it is settled either way.
-    pub async fn settle_for_producers(self: &Arc<Self>, name: &Name, id: StreamId) {
+    /// Counts a producer's strays. If the stream has too many, this claims it for Kafka's producers, and
+    /// waits until it is settled either way.
+    pub async fn add_strays(self: &Arc<Self>, name: &Name, id: StreamId, strays: usize) {
+        if self.count_strays(name, id, strays).await {
+            return;
+        }
         let mut map = self.node.view.map();
         while unsettled(&map, name, id).is_some() {
             self.begin(name, id, KeyPlacement::Producers);
             map = self.node.view.map_after(map.version).await;
+        }
+    }
+
+    /// Returns whether they are counted, and leave the stream open.
+    async fn count_strays(&self, name: &Name, id: StreamId, strays: usize) -> bool {
+        let _turn = self.counting.lock().await;
+        loop {
+            let map = self.node.view.map();
+            let Some(stream) = unsettled(&map, name, id) else { return false };
+            let mut configs = map.catalog.topic_configs.get(&id).cloned().unwrap_or_default();
+            if !KeyPlacement::try_add_strays(strays, &mut configs) {
+                return false;
+            } else if self.store(&map, name, stream, configs).await {
+                return true;
+            }
         }
     }
 
@@ -94,13 +124,26 @@ impl KeyClaims {
             };
             let mut configs = map.catalog.topic_configs.get(&id).cloned().unwrap_or_default();
             placement.store_in(&mut configs);
-            let (configs, if_revision) = (Some(configs), Some(stream.revision));
-            let change = StreamChange { configs, if_revision, ..StreamChange::default() };
-            if let Err(error) = self.forwarder.client().alter_stream(name.clone(), change).await {
-                debug!(%error, stream = %name, "cannot record how a stream's keys are placed");
-            }
-            _ = timeout(RETRY_PERIOD, self.node.view.map_after(map.version)).await;
+            self.store(&map, &name, stream, configs).await;
         }
+    }
+
+    /// Tries to replace the settings that the stream has in `map`, and then waits briefly for a newer map.
+    async fn store(
+        &self,
+        map: &ClusterMap,
+        name: &Name,
+        stream: StreamInfo,
+        configs: TopicConfigs,
+    ) -> bool {
+        let (configs, if_revision) = (Some(configs), Some(stream.revision));
+        let change = StreamChange { configs, if_revision, ..StreamChange::default() };
+        let stored = self.forwarder.client().alter_stream(name.clone(), change).await;
+        if let Err(error) = &stored {
+            debug!(%error, stream = %name, "cannot record how a stream's keys are placed");
+        }
+        _ = timeout(RETRY_PERIOD, self.node.view.map_after(map.version)).await;
+        stored.is_ok()
     }
 }
 

@@ -121,7 +121,9 @@ impl BrokerBackend for RigHost {
         run(change)
     }
 
-    async fn claim_keys(&self, _: &Name, _: &kore_model::StreamInfo) {}
+    async fn add_strays(&self, _: &TopicPartition, _: usize) -> bool {
+        true
+    }
 
     async fn call_coordinator(
         &self,

@@ -1,10 +1,10 @@
-//! Kafka's producers and native batches never put one key on two partitions unnoticed.
+//! Kafka's producers and native batches never go on putting one key on two partitions.
 
 use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kore_local::Options;
-use kore_model::{Event, Offset, PartitionId};
+use kore_model::{Event, KeyPlacement, Offset, PartitionId};
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -30,7 +30,9 @@ async fn a_native_batch_may_not_hash_the_keys_that_a_producer_has_placed() {
     let kore = Kore::start(1).await;
     let (mut wire, event) = (Wire::to(&kore, 0).await, [kore.event_on(1, "paid")]);
     until("it is stored", async || wire.produce(0, stamped(7, 0, 0, &event)).await == Ok(0)).await;
-    until("so is this", async || wire.produce(2, stamped(8, 0, 0, &event)).await == Ok(0)).await;
+    for offset in 0..KeyPlacement::STRAYS_MAX {
+        assert_eq!(wire.produce(2, batch(&event)).await, Ok(offset as i64));
+    }
 
     let append = format!("stream append {STREAM} paid --key merchant");
     kore.run(&append).failed(4, &["murmur2_random", "--key-placement hashed"]);
@@ -40,6 +42,17 @@ async fn a_native_batch_may_not_hash_the_keys_that_a_producer_has_placed() {
     kore.run(&append).text();
     assert_eq!(wire.produce(0, stamped(7, 0, 0, &event)).await, Ok(0), "a retry is no new record");
     assert_eq!(wire.produce(0, stamped(7, 0, 1, &event)).await, Err(Code::InvalidRecord));
+}
+
+#[tokio::test]
+async fn a_few_stray_records_on_a_new_stream_do_not_lock_out_native_batches() {
+    let kore = Kore::start(1).await;
+    let (mut wire, event) = (Wire::to(&kore, 0).await, [kore.event_on(1, "paid")]);
+    for offset in 0..KeyPlacement::STRAYS_MAX {
+        assert_eq!(wire.produce(0, batch(&event)).await, Ok(offset as i64));
+    }
+    kore.client.append(STREAM, event[0].clone()).await.unwrap();
+    assert_eq!(wire.produce(0, batch(&event)).await, Err(Code::InvalidRecord));
 }
 
 #[tokio::test]
