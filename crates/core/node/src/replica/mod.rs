@@ -8,7 +8,7 @@
 //! - Compaction: `truncation` lets old entries go, and `snapshot` serves followers that need them.
 //! - A follower at its disk or memory limit: `room`.
 //! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`,
-//!   `trust`, `later_voters` and `divergence`.
+//!   `replacement`, `trust`, `later_voters` and `divergence`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
 //!
 //! Terms and indexes are plain integers in here, as they are in the library. Everywhere else they
@@ -36,6 +36,7 @@ mod raft_internals;
 mod read_index;
 mod rebuild;
 mod recovery_round;
+mod replacement;
 mod room;
 mod salvage;
 mod snapshot;

@@ -17,7 +17,8 @@
 //! - Those of every holder, if the map names every member of the newest membership that they report.
 //!   A member is its disk, so an empty directory at its address is silence. A retired one is passed
 //!   over, unless our disk [may be a copy](crate::DiskLocation) whose original could go on with it. If
-//!   the map names no other holder, it must be known to be current.
+//!   the map names no other holder, it must be known to be current. A [replacement](super::replacement)
+//!   that has never been a voter is passed over too.
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
 //!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
@@ -226,6 +227,7 @@ impl RaftGroup {
             could_lead: self.could_lead(cx),
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
+            logged_voters: self.logged_voters(),
             membership_since: self.raft.store().membership_since,
             met: met.copied().find(|&it| it != request.round.incarnation),
             is_stable_leader: self.is_stable_leader_without(from),
@@ -316,7 +318,7 @@ impl RaftGroup {
     fn has_enough_responses(&self, probation: &Probation, cx: &Context) -> bool {
         let recovery = &probation.recovery;
         let has_heard_all = || {
-            recovery.unanswered().next().is_none()
+            recovery.unanswered().all(|it| self.is_unpromoted_replacement(it, probation, cx))
                 && self.unplaced_members(probation, cx).is_empty()
                 && self.quorum_of_the_original(probation, cx).is_empty()
                 && !self.may_have_unknown_peers(cx)

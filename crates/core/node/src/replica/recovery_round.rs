@@ -44,6 +44,8 @@ pub(crate) struct RecoveryResponse {
     /// The last entry that the sender has applied, and its membership at that entry.
     pub(super) applied: LogId,
     pub(super) membership: Box<Membership>,
+    /// The voters of that membership, and of every later one in the sender's log.
+    pub(super) logged_voters: Box<[NodeId]>,
     /// That membership has not changed since this entry.
     pub(super) membership_since: LogId,
     /// The last of the asker's earlier incarnations that the sender's process has heard.
@@ -152,6 +154,7 @@ mod tests {
             could_lead: true,
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
+            logged_voters: VOTERS.into(),
             membership_since: LogId::default(),
             met: None,
             is_stable_leader: node == 1,

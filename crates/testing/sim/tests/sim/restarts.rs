@@ -349,6 +349,53 @@ fn b_waits_for_a(mut world: World, peer: HostId) -> Judgement {
     it_is_paid_once_all_are_back(world)
 }
 
+/// The volume that is mounted hides the new member's directory, so that member never answers.
+#[test]
+fn a_reboot_does_not_wait_for_a_replacement_that_never_became_a_voter() {
+    for_each_seed(|seed| {
+        let mut world = an_order_that_is_pending(Shape::plain(3, 1), seed)?;
+        commit(&mut world, "paid")?;
+        replace_c(&mut world)?;
+        world.cluster.mount(C);
+        world.run_for(A_WHILE)?;
+        world.cluster.cut_power(B);
+        boot(&mut world, B)?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(status(&mut world)?, "paid");
+        Ok(())
+    });
+}
+
+/// B has logged the promotion, and has not heard that it committed. So A may have voted for the new voter.
+#[test]
+fn an_old_disk_waits_for_a_replacement_whose_promotion_a_peer_has_only_logged() {
+    for_each_seed(|seed| {
+        let mut world = an_order_that_is_pending(Shape::plain(3, 1), seed)?;
+        let (copy, before) = (world.cluster.copy_disk(A), replica(&mut world, B).last_index);
+        replace_c(&mut world)?;
+        // One entry adds the learner, and the second begins joint consensus.
+        world.expect("B logs it", |world| replica(world, B).last_index.0 == before.0 + 2)?;
+        lag(&mut world, B);
+        world.run_for(A_MOMENT)?;
+        assert_eq!(replica(&mut world, B).recovery.incoming_voters, []);
+        let new = world.cluster[C].node().expect("it has joined");
+        [A, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.cluster.put_back(A, &copy);
+        world.cluster.network.heal();
+        boot(&mut world, A)?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(replica(&mut world, A).waiting_for, [new]);
+        Ok(())
+    });
+}
+
+fn replace_c(world: &mut World) -> Judgement {
+    world.cluster.unmount(C);
+    world.cluster[C].is_taken_for_lost = true;
+    world.cluster.start(C);
+    world.expect("C is replaced", |world| world.cluster.map().is_retired(node(C)))
+}
+
 /// B's disk is complete, so B and C are a majority that has forgotten nothing.
 #[test]
 fn a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has() {
