@@ -181,13 +181,13 @@ impl Envelope {
 
     /// Adds the epochs that this node has accepted, if the envelope is of a kind that passes them on.
     /// A driver calls it before it sends the envelope.
-    pub fn set_holder_epochs(&mut self, accepted: impl Fn(NodeId) -> Option<Epoch>) {
+    pub fn set_holder_epochs(&mut self, accepted: impl Fn(NodeId) -> [Option<Epoch>; 2]) {
         let holders = match &mut self.body {
             PeerMessage::Replica(replica::Message::RecoveryResponse(it)) => &mut it.holders,
             PeerMessage::Replica(replica::Message::Raft(it)) => &mut it.holders,
             _ => return,
         };
-        holders.iter_mut().for_each(|(node, epoch)| *epoch = accepted(*node));
+        holders.iter_mut().for_each(|(node, epochs)| *epochs = accepted(*node));
     }
 
     /// The epochs that the sender has accepted. A driver delivers the envelope only once it has saved
@@ -198,7 +198,7 @@ impl Envelope {
             PeerMessage::Replica(replica::Message::Raft(it)) => &it.holders[..],
             _ => &[],
         };
-        holders.iter().filter_map(|&(node, epoch)| Some((node, epoch?)))
+        holders.iter().flat_map(|&(node, epochs)| epochs.into_iter().flatten().map(move |it| (node, it)))
     }
 
     /// Appends the encoding to `out`. Framing is up to the driver.

@@ -74,6 +74,16 @@ impl Epochs {
         self.previous.get(&node).copied()
     }
 
+    /// The node's latest epoch and the one before it.
+    pub fn last_two(&self, node: NodeId) -> [Option<Epoch>; 2] {
+        [self.of(node), self.previous(node)]
+    }
+
+    /// Whether [`Self::raise`] would record the epoch.
+    pub fn is_news(&self, node: NodeId, epoch: Epoch) -> bool {
+        Some(epoch) > self.previous(node) && Some(epoch) != self.of(node)
+    }
+
     pub fn compare(&self, node: NodeId, epoch: Epoch) -> EpochOrder {
         match self.of(node) {
             Some(latest) if latest > epoch => EpochOrder::Fenced(latest),

@@ -279,13 +279,6 @@ impl Cluster {
         _ = fs::remove_dir_all(self.node_certs_dir(node));
     }
 
-    /// Whether a node whose disk was given up has yet to be ready.
-    pub fn has_unreplaced_disk(&self) -> bool {
-        self.lost_disks
-            .iter()
-            .any(|&node| !self.processes[node].as_ref().is_some_and(Process::is_ready))
-    }
-
     /// Like [`Self::give_up_disk`], and deletes the node's data.
     pub fn wipe(&mut self, node: usize) -> Result<(), Error> {
         self.give_up_disk(node);

@@ -2,17 +2,18 @@
 //! Raft is safe on such a disk, so responses from a quorum are enough.
 //!
 //! The machine can show that the disk holds all that the previous incarnation acted on. It cannot
-//! show that no later one has run from a copy, elsewhere. A later one had to hear its peers, and they
-//! saved its epoch. But it did not hear a peer whose volume was late, that was leaving the group, or
-//! that joined it afterwards. So a peer counts only if it could not have been passed over: see
-//! [`Probation::would_know`].
+//! show that no later one has run from a copy, elsewhere. A later one had to hear every voter, and they
+//! saved its epoch. A node that has joined since, or whose own disk was old, was given those
+//! [epochs](crate::Epochs) before it could vote. Each response names the last two that its sender has of
+//! our node, so any voter exposes a copy that has taken part.
 //!
 //! See `journal/flush-record.md`.
 
+use kore_model::NodeId;
+
 use super::RaftGroup;
 use super::probation::Probation;
-use super::recovery_round::RecoveryResponse;
-use crate::DiskState;
+use crate::{DiskState, Epoch};
 use crate::context::Context;
 
 impl RaftGroup {
@@ -29,25 +30,29 @@ impl RaftGroup {
             let whole = responses.iter().filter(|(_, it)| !it.incomplete).map(|(node, _)| *node);
             return membership.has_quorum(&Vec::from_iter(whole.chain([cx.id()])));
         }
-        let voters = || {
-            responses.iter().filter(|(node, it)| it.membership.has_voter(**node) && !it.incomplete)
-        };
-        let peers: Vec<_> = voters().map(|(node, _)| *node).collect();
-        let knowing = voters().filter(|(_, it)| probation.would_know(it, cx));
-        let knowing: Vec<_> = knowing.map(|(node, _)| *node).chain([cx.id()]).collect();
-        cx.state.disk.complete.contains(&self.group)
-            && !cx.state.may_have_missed_an_incarnation()
-            // An incarnation passes over a minority at most, so it met one peer of any quorum.
-            && (membership.has_quorum(&knowing) || membership.has_quorum(&peers))
+        let voters =
+            responses.iter().filter(|(node, it)| it.membership.has_voter(**node) && !it.incomplete);
+        let voters: Vec<_> = voters.map(|(node, _)| *node).chain([cx.id()]).collect();
+        self.has_complete_disk(cx) && membership.has_quorum(&voters)
     }
-}
 
-impl Probation {
-    /// Whether this peer would have met any incarnation that came after our predecessor. That is so
-    /// if it has run since then, in one membership. It is also enough that it has applied nothing
-    /// beyond our log: had it been passed over, it would not have caught up since.
-    fn would_know(&self, peer: &RecoveryResponse, cx: &Context) -> bool {
-        peer.applied <= self.found
-            || (peer.met == cx.state.disk.predecessor && peer.membership_since <= self.found)
+    /// Whether the replica is on probation only because it lags. Its peers have shown that no copy has
+    /// run, so the next incarnation has a complete disk too.
+    pub(super) fn only_lags(&self, cx: &Context) -> bool {
+        self.probation.as_ref().is_some_and(|it| it.floor.is_some() && !it.is_newcomer)
+            && self.has_complete_disk(cx)
+            && !(self.raft.store().has_lost_entries() || self.has_diverged() || self.is_rebuilding())
+    }
+
+    /// The other holders, for the driver to [add their epochs](crate::Envelope::set_holder_epochs). Our
+    /// own earlier epoch may be of a process that met nobody, and would push a clone's out.
+    pub(super) fn blank_holder_epochs(&self, cx: &Context) -> Box<[(NodeId, [Option<Epoch>; 2])]> {
+        cx.holders(self.group).filter(|&it| it != cx.id()).map(|it| (it, [None; 2])).collect()
+    }
+
+    fn has_complete_disk(&self, cx: &Context) -> bool {
+        cx.state.disk.complete.contains(&self.group)
+            && !cx.state.is_disk_old()
+            && !cx.state.may_have_missed_an_incarnation()
     }
 }

@@ -81,7 +81,7 @@ pub(crate) struct RaftMessage {
     pub(super) term_history: TermHistory,
     /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is a vote, or has
     /// a snapshot or a change of membership.
-    pub holders: Box<[(NodeId, Option<Epoch>)]>,
+    pub holders: Box<[(NodeId, [Option<Epoch>; 2])]>,
 }
 
 /// The kinds of message that cross the network. Proposals are never forwarded, because a forwarded

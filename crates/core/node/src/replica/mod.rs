@@ -617,7 +617,7 @@ impl RaftGroup {
                 || message.entries.iter().any(|it| it.entry_type == EntryType::EntryConfChangeV2);
             let mut message = RaftMessage::new(message, self.eligibility(cx), term_history);
             if names_holders {
-                message.holders = cx.holders(self.group).map(|node| (node, None)).collect();
+                message.holders = self.blank_holder_epochs(cx);
             }
             message.moves = self.moves(cx);
             message.snapshot_bytes = if is_snapshot { self.state_bytes } else { 0 };

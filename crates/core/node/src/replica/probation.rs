@@ -59,9 +59,7 @@ pub(crate) struct RecoveryRequest {
 #[derive(Debug)]
 pub(super) struct Probation {
     pub recovery: RecoveryRound,
-    /// The end of the log that the replica was opened with.
-    pub found: LogId,
-    /// The index that it had applied then, and its voters at that index.
+    /// The index that the replica had applied when it was opened, and its voters at that index.
     pub found_voters: (u64, BTreeSet<NodeId>),
     /// The entry that our log must reach. It is `None` in the first stage.
     pub floor: Option<LogId>,
@@ -102,7 +100,6 @@ impl Probation {
             && has_unknown_majority(membership, placement);
         Self {
             recovery: RecoveryRound::new(cx.state.config.incarnation),
-            found: log.log_id_at(log.last()).expect("a log has its last entry"),
             found_voters: (log.applied, membership.voters.clone()),
             floor: None,
             heard_at: BTreeMap::new(),
@@ -125,10 +122,11 @@ impl RaftGroup {
         self.probation.is_none() && !self.has_diverged() && !self.is_rebuilding()
     }
 
-    /// The group and its count of moves, if the replica is proven and has yet to report that.
+    /// The group and its count of moves, if the replica is known to have forgotten nothing, and has yet
+    /// to report that.
     pub fn take_proven(&mut self, cx: &Context) -> Option<(GroupId, u32)> {
         let moves = cx.state.map.placement(self.group)?.moves;
-        let is_news = self.is_proven() && self.reported_proven.replace(moves) != Some(moves);
+        let is_news = (self.is_proven() || self.only_lags(cx)) && self.reported_proven.replace(moves) != Some(moves);
         is_news.then_some((self.group, moves))
     }
 
@@ -213,9 +211,8 @@ impl RaftGroup {
         let shared =
             self.raft.raft_log.match_term(request.last_log_id.index, request.last_log_id.term);
         self.rewind_if_forgotten(from, if shared { request.last_log_id.index } else { 0 });
-        let met = cx.state.met.get(&from).into_iter().flatten();
         let response = RecoveryResponse {
-            holders: cx.holders(self.group).map(|node| (node, None)).collect(),
+            holders: self.blank_holder_epochs(cx),
             round: request.round,
             incarnation: cx.state.config.incarnation,
             term: self.raft.term,
@@ -228,8 +225,6 @@ impl RaftGroup {
             applied: self.committed_log_id(self.applied_index()),
             membership: self.membership().clone().into(),
             logged_voters: self.logged_voters(),
-            membership_since: self.raft.store().membership_since,
-            met: met.copied().find(|&it| it != request.round.incarnation),
             is_stable_leader: self.is_stable_leader_without(from),
             arrival: self.arrival,
         };
@@ -240,9 +235,14 @@ impl RaftGroup {
         &mut self,
         from: NodeId,
         response: RecoveryResponse,
-        cx: &Context,
+        cx: &mut Context,
     ) {
         self.note_arrival(response.arrival);
+        // The peer may have learned of a copy since it accepted this process.
+        let (id, incarnation) = (cx.id(), cx.state.config.incarnation);
+        let ours = response.holders.iter().filter(|(node, _)| *node == id);
+        let epochs = ours.flat_map(|(_, epochs)| epochs.iter().flatten());
+        cx.state.accepted_before.extend(epochs.filter(|it| it.incarnation != incarnation));
         // A peer that has yet to hear of us would not pass our epoch on with its votes.
         let knows_us = !cx.state.config.may_have_original
             || response.holders.iter().any(|&(node, _)| node == cx.id());

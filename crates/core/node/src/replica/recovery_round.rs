@@ -46,19 +46,15 @@ pub(crate) struct RecoveryResponse {
     pub(super) membership: Box<Membership>,
     /// The voters of that membership, and of every later one in the sender's log.
     pub(super) logged_voters: Box<[NodeId]>,
-    /// That membership has not changed since this entry.
-    pub(super) membership_since: LogId,
-    /// The last of the asker's earlier incarnations that the sender's process has heard.
-    pub(super) met: Option<Incarnation>,
     /// Whether the sender leads, no change of membership is under way, and no removed voter could
     /// still be elected.
     pub(super) is_stable_leader: bool,
     /// The number of the group's last move that the sender knows to be finished, whatever its map
     /// says.
     pub(super) arrival: Option<u32>,
-    /// The holders by the sender's map. The sender's driver adds the epoch that it has accepted of
+    /// The holders by the sender's map. The sender's driver adds the last two epochs that it has of
     /// each, and the asker's saves those before it passes the response on.
-    pub holders: Box<[(NodeId, Option<Epoch>)]>,
+    pub holders: Box<[(NodeId, [Option<Epoch>; 2])]>,
 }
 
 /// The current round: which peers were asked, and what they have answered.
@@ -155,8 +151,6 @@ mod tests {
             applied: LogId::default(),
             membership: Membership::of(&VOTERS).into(),
             logged_voters: VOTERS.into(),
-            membership_since: LogId::default(),
-            met: None,
             is_stable_leader: node == 1,
             arrival: None,
             holders: Box::default(),

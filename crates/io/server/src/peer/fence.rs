@@ -95,6 +95,15 @@ impl Fence {
         self.saved.load().previous(node)
     }
 
+    pub fn last_two(&self, node: NodeId) -> [Option<Epoch>; 2] {
+        self.saved.load().last_two(node)
+    }
+
+    /// Whether [`Self::accept`] would save the epoch.
+    pub fn is_news(&self, node: NodeId, epoch: Epoch) -> bool {
+        self.saved.load().is_news(node, epoch)
+    }
+
     pub fn compare(&self, peer: NodeId, epoch: Epoch) -> EpochOrder {
         self.saved.load().compare(peer, epoch)
     }
@@ -116,7 +125,7 @@ impl Fence {
 
     /// Fences every earlier process of the peer. Fails if this one has been fenced itself.
     pub async fn accept(&self, peer: NodeId, epoch: Epoch) -> io::Result<()> {
-        if self.compare(peer, epoch) == EpochOrder::Newer {
+        if self.is_news(peer, epoch) {
             self.unsaved.lock().raise(peer, epoch);
             // The timeout keeps callers from piling up behind a disk that hangs.
             let file = timeout(HANDSHAKE_TIMEOUT, self.file.lock()).await?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{
-    Caller, Effect, Envelope, EpochOrder, Input, JobKind, Now, WalPosition, WalSpan, Worker,
+    Caller, Effect, Envelope, Input, JobKind, Now, WalPosition, WalSpan, Worker,
     WorkerId, WorkerStatus,
 };
 use kore_storage::WalReader;
@@ -127,7 +127,7 @@ impl WorkerDriver {
     fn has_saved_epochs(&self, envelope: &Envelope) -> bool {
         let mut has_saved = true;
         for (node, epoch) in envelope.holder_epochs() {
-            if node != self.node.id && self.peers.fence.compare(node, epoch) == EpochOrder::Newer {
+            if node != self.node.id && self.peers.fence.is_news(node, epoch) {
                 has_saved = false;
                 let peers = self.peers.clone();
                 self.runtimes.peers.spawn(async move { peers.fence.accept(node, epoch).await });
@@ -205,7 +205,7 @@ impl WorkerDriver {
                 out.report(self.statuses.remove(caller.0 as usize), status);
             }
             Effect::Send { to, mut envelope } => {
-                envelope.set_holder_epochs(|node| self.peers.fence.of(node));
+                envelope.set_holder_epochs(|node| self.peers.fence.last_two(node));
                 out.send(to, envelope);
             }
             Effect::SendLocal { to, envelope } if envelope.is_routine() => {

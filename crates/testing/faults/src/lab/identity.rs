@@ -29,19 +29,6 @@ impl Lab {
         Ok(self.cluster.replace(node)?)
     }
 
-    /// A node that restarts beside a lost disk may wait for it, as for a dead machine, and the disk
-    /// cannot be replaced meanwhile. Only then does the operator trust the disks that are left.
-    pub async fn end_waits_for_a_lost_disk(&mut self) -> Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(10);
-        while self.cluster.has_unreplaced_disk() {
-            if Instant::now() > deadline {
-                return self.command("cluster trust-disk --all --yes").map(drop);
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        Ok(())
-    }
-
     pub fn mount(&mut self, node: usize) -> Result<()> {
         self.kill(node)?;
         say!(self, "  mount the volume of node{}", node + 1);

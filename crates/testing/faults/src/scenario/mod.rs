@@ -187,7 +187,6 @@ impl Scenario {
         *lab.options() = usual;
         injected?;
         lab.heal()?;
-        lab.end_waits_for_a_lost_disk().await?;
         if matches!(
             self,
             Self::DiskLimit

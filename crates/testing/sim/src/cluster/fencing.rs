@@ -24,6 +24,7 @@ impl Cluster {
     pub fn start_clone(&mut self, of: HostId) -> HostId {
         let (clone, volume) = (self.clone_host(), self.copy_volume(of));
         info!("{clone} is a clone of {of}");
+        self[of].has_only_been_killed = false;
         self.put_volume(clone, volume);
         self.put_in_service(clone);
         clone
@@ -86,15 +87,18 @@ impl Cluster {
         self.kill(host);
         self[host].flush_records = record.map(|record| (disk, record)).into_iter().collect();
         self[host].stamps.clear();
+        self[host].has_only_been_killed = false;
         self.start(host);
     }
 
     pub(super) fn save_holder_epochs(&mut self, host: HostId, envelope: &Envelope) {
         let own = self.running(host).node;
         for (node, epoch) in envelope.holder_epochs() {
-            if node != own && self[host].epochs.compare(node, epoch) == EpochOrder::Newer {
+            if node != own {
+                if self[host].epochs.compare(node, epoch) == EpochOrder::Newer {
+                    self[host].unmet.insert(epoch);
+                }
                 self[host].epochs.raise(node, epoch);
-                self[host].unmet.insert(epoch);
             }
         }
     }

@@ -49,6 +49,8 @@ pub struct Host {
     /// The hypervisor's count of resumes. One that keeps no count never changes it.
     pub generation: u64,
     pub(super) has_gone_back: bool,
+    /// Whether nothing worse than kills has befallen it since it was last past probation in every group.
+    pub has_only_been_killed: bool,
     pub(super) unmounted: Option<Volume>,
     /// Whether the operator takes that volume for lost, and runs `kore cluster replace`.
     pub is_taken_for_lost: bool,
@@ -97,6 +99,7 @@ impl Host {
             stamps: BTreeMap::new(),
             generation: 0,
             has_gone_back: false,
+            has_only_been_killed: false,
             unmounted: None,
             is_taken_for_lost: false,
             heartbeats: 0,
@@ -205,6 +208,7 @@ impl Cluster {
             self[host].power_cuts += 1;
             self.note_power(None);
             self[host].flush_records.clear();
+            self[host].has_only_been_killed = false;
             self[host].stamps.clear();
             let seed = self.rng.bits();
             self[host].disk.crash(seed);

@@ -35,6 +35,7 @@ impl Cluster {
     /// Kills the host's process, and gives it an empty disk.
     pub fn wipe_disk(&mut self, host: HostId) {
         self.take_volume(host);
+        self[host].has_only_been_killed = false;
     }
 
     /// Like [`Self::wipe_disk`], but keeps the old disk for [`Self::mount`].

@@ -305,6 +305,7 @@ impl Cluster {
             transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
             backlog_bytes: self.shape.backlog_bytes,
         };
+        self[host].has_only_been_killed &= config.disk != DiskState::Damaged;
         log.needs = vec![0; config.shards + 1];
         debug!("{host} replays {} chunks as {config:?}", chunks.len());
         let mut effects = Vec::new();
@@ -597,6 +598,7 @@ impl Cluster {
                 | Effect::SlowNodes(_)
                 | Effect::LeaderElsewhere { .. } => {}
                 Effect::Proven => {
+                    self[host].has_only_been_killed = true;
                     self[host].location = self[host].location.map(DiskLocation::once_proven)
                 }
                 Effect::Trusted => self.running(host).is_trust_unanswered = false,

@@ -63,10 +63,11 @@ impl World {
 
     fn waits_for_an_operator(&mut self, host: HostId) -> bool {
         let (lost, node) = (self.cluster.lost_disks(), self.cluster[host].node());
+        let was_only_killed = self.cluster[host].has_only_been_killed;
         let may_grow = !self.cluster.shape().is_single_node();
         let waits = |replica: &LocalReplicaStatus| {
             let is_alone = replica.group == GroupId::Control && replica.voters == node.as_slice();
-            replica.waiting_for.iter().any(|it| lost.contains(it))
+            (!was_only_killed && replica.waiting_for.iter().any(|it| lost.contains(it)))
                 || (may_grow && is_alone && replica.on_probation && replica.waiting_for.is_empty())
         };
         self.cluster.status(host).iter().any(waits)

@@ -315,9 +315,9 @@ fn a_group_that_has_made_a_lost_learner_a_voter_is_recovered_with_every_write() 
     Ok(())
 }
 
-/// A copy of B could have run and committed with A, unseen by C's present process.
+/// C has saved the epoch of every process of B that could have committed with A.
 #[test]
-fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judgement {
+fn a_complete_disk_goes_on_with_a_peer_that_has_restarted_and_got_ahead() -> Judgement {
     let mut world = an_order_that_is_pending(Shape::plain(3, 1), 0)?;
     world.cluster.kill(B);
     commit(&mut world, "paid")?;
@@ -325,28 +325,45 @@ fn a_complete_disk_waits_if_its_only_peer_has_restarted_and_got_ahead() -> Judge
     world.cluster.kill(C);
     world.cluster.start(C);
     world.run_for(A_WHILE)?;
-    b_waits_for_a(world, C)
+    b_goes_on_without_a(world)
 }
 
-/// D has run throughout, but a copy of B need not have met it.
+/// D was given those epochs when it joined.
 #[test]
-fn a_complete_disk_waits_if_its_only_peer_has_become_a_voter_since() -> Judgement {
+fn a_complete_disk_goes_on_with_a_peer_that_has_become_a_voter_since() -> Judgement {
     let mut world = an_order_that_is_pending(Shape::plain(5, 1), 0)?;
     world.cluster.kill(B);
     commit(&mut world, "paid")?;
     start_move(&mut world, &[A, B, D])?;
     wait_for_voters_at(&mut world, &[A, B, D], &[A, D])?;
     world.cluster.cut_power(C);
-    b_waits_for_a(world, D)
+    b_goes_on_without_a(world)
 }
 
-fn b_waits_for_a(mut world: World, peer: HostId) -> Judgement {
+fn b_goes_on_without_a(mut world: World) -> Judgement {
     world.cluster.cut_power(A);
     boot(&mut world, B)?;
     world.run_for(A_WHILE)?;
-    assert!(!replica(&mut world, peer).on_probation);
-    assert!(replica(&mut world, B).waiting_for.contains(&node(A)));
+    assert_eq!(status(&mut world)?, "paid");
     it_is_paid_once_all_are_back(world)
+}
+
+#[test]
+fn kills_in_turn_beside_a_lost_disk_need_no_trust() {
+    for_each_seed(|seed| {
+        let mut world = an_order_that_is_pending(Shape::plain(3, 1), seed)?;
+        world.cluster.kill(C);
+        for status in ["due", "paid"] {
+            commit(&mut world, status)?;
+            world.run_for(A_MOMENT)?;
+        }
+        world.cluster.kill(B);
+        world.cluster.wipe_disk(A);
+        world.cluster.hosts().for_each(|host| world.cluster.start(host));
+        world.expect("A is replaced", |world| world.cluster.map().is_retired(node(A)))?;
+        assert_eq!(status(&mut world)?, "paid");
+        Ok(())
+    });
 }
 
 /// The volume that is mounted hides the new member's directory, so that member never answers.
