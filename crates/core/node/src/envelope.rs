@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, CompactionProgress, Instant, NodeId, RaftGroupId, Term};
+use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
@@ -42,8 +42,6 @@ pub(crate) enum PeerMessage {
     Ping,
     /// The answer to a `Ping`.
     Pong,
-    /// Measures the round trip of the shards' connection. Only drivers read it.
-    RttProbe(RttProbe),
     /// Announces a busy partition's new leader to the nodes that have no replica of it.
     Elected { term: Term },
     /// The changes that make a newer cluster map of the receiver's, between system workers.
@@ -81,15 +79,6 @@ pub(crate) struct TxnMessage {
     pub message: kore_commit::Message,
 }
 
-/// Measures the round trip of a connection, like TCP's timestamps.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RttProbe {
-    /// When the probe was sent, by the sender's clock.
-    pub sent: Instant,
-    /// When the last probe that came the other way was sent, plus the time since it arrived.
-    pub echo: Option<Instant>,
-}
-
 impl Envelope {
     /// The limit on an encoded envelope. It is well above the largest batch together with all that
     /// the batch may read.
@@ -122,20 +111,17 @@ impl Envelope {
         if let PeerMessage::Stamp(both) = &self.body { Some(**both) } else { None }
     }
 
-    pub fn of_probe(probe: RttProbe) -> Self {
-        Self { group: GroupId::Control, body: PeerMessage::RttProbe(probe) }
-    }
-
-    pub fn probe(&self) -> Option<RttProbe> {
-        if let PeerMessage::RttProbe(probe) = self.body { Some(probe) } else { None }
-    }
-
     pub fn group(&self) -> GroupId {
         self.group
     }
 
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, PeerMessage::Heartbeat(_))
+    }
+
+    /// Whether it is a Raft group's heartbeat, or the answer to one.
+    pub fn is_raft_heartbeat(&self) -> bool {
+        matches!(&self.body, PeerMessage::Replica(message) if message.is_heartbeat())
     }
 
     /// Whether it belongs to a round of ReadIndex. A leader that gets only these logs entries, but commits none.
