@@ -432,6 +432,7 @@ impl Cluster {
     pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
         let (now, mut effects) = (self.clocks(host), Vec::new());
         let (time, ticks_last) = (self.now(), self.shape.ticks_last);
+        let is_mid_round = worker != WorkerId::SYSTEM && self.rng.percent(25);
         let process = self.running(host);
         let thread = &mut process.threads[worker.0];
         if time < thread.stalled_until {
@@ -450,7 +451,11 @@ impl Cluster {
             for input in thread.inbox.drain(..) {
                 thread.worker.step(now, input, &mut effects);
             }
-            thread.worker.finish(now, &mut effects);
+            let finish = if is_mid_round { Worker::relay } else { Worker::finish };
+            finish(&mut thread.worker, now, &mut effects);
+            if is_mid_round {
+                self.schedule_wake(host, worker);
+            }
             let heartbeats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());
             self[host].heartbeats += u64::from(effects.iter().any(heartbeats));
             self.run_effects(host, worker, effects);
