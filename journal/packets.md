@@ -4,9 +4,10 @@
 
 The shards of two nodes share one two-way connection, or several where there are few peers
 (`server/src/peer/lane.rs`). Envelopes wait for company until their waits add up to a *hold*, which is
-the measured round trip, at most 10 ms, scaled by how busy the node is (`peer/coalescing.rs`). The node
-marks the envelopes that nobody waits for, and those ride with the next packet (`node/src/urgency.rs`).
+the measured round trip, at most 10 ms, scaled by how busy the node is. The node
+marks the envelopes that nobody waits for, and those ride with the next packet.
 On 20 four-core VMs a node's packets to and from its peers fell from about 37,000 a second to 16,000.
+The hold has since been replaced by [one pacing rule](rounds.md).
 
 ## The problem
 

@@ -33,7 +33,7 @@ holds up under overload. The gRPC one is still served, for clients in other lang
 
 **Fewer, fuller rounds** (`0087c00`), which is three changes, timed together:
 
-- A busy worker *naps* after a round, for at most 300 µs, and an idle one never (`server/src/shared/batching_delay.rs`).
+- A busy worker *naps* after a round, for at most 300 µs, and an idle one never (`server/src/shared/pacing.rs`).
 - A read is confirmed by a *roll call* of as few followers as make a majority. The library's
   ReadIndex sends a heartbeat to all of them, and each answer can set off an append.
 - A Resolve that nobody waits for *lingers* up to 10 ms, to share an entry with the next command.

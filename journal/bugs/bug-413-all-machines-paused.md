@@ -30,6 +30,6 @@ If the hypervisor stops every clock, the nodes read the same as if slow clocks h
 To wait whenever the wall clocks jump would let one bad source of time stop every key that has a TTL.
 
 **Tests.** `nor_is_one_found_late_if_the_operator_says_that_they_were_paused`, in `sim/tests/sim/clocks_outvoted.rs`, and `no_key_is_found_after_its_ttl_once_an_operator_says_that_all_were_paused` on real processes.
-`a_suspension_counts_once_and_delays_no_timer` and `a_delay_between_two_readings_is_no_suspension`, in the server's `os/clock.rs`. `a_pause_of_all_machines_prolongs_no_key` is expected to fail.
+`a_suspension_counts_once` and `a_delay_between_two_readings_is_no_suspension`, in the server's `os/clock.rs`. `a_pause_of_all_machines_prolongs_no_key` is expected to fail.
 
 This is now a stated assumption of [one rule for time](../one-rule-for-time.md).

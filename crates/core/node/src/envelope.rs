@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, CompactionProgress, Instant, NodeId, RaftGroupId, Term};
+use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
@@ -42,8 +42,6 @@ pub(crate) enum PeerMessage {
     Ping,
     /// The answer to a `Ping`.
     Pong,
-    /// Measures the round trip of the shards' connection. Only drivers read it.
-    RttProbe(RttProbe),
     /// Announces a busy partition's new leader to the nodes that have no replica of it.
     Elected { term: Term },
     /// The changes that make a newer cluster map of the receiver's, between system workers.
@@ -81,15 +79,6 @@ pub(crate) struct TxnMessage {
     pub message: kore_commit::Message,
 }
 
-/// Measures the round trip of a connection, like TCP's timestamps.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RttProbe {
-    /// When the probe was sent, by the sender's clock.
-    pub sent: Instant,
-    /// When the last probe that came the other way was sent, plus the time since it arrived.
-    pub echo: Option<Instant>,
-}
-
 impl Envelope {
     /// The limit on an encoded envelope. It is well above the largest batch together with all that
     /// the batch may read.
@@ -122,20 +111,33 @@ impl Envelope {
         if let PeerMessage::Stamp(both) = &self.body { Some(**both) } else { None }
     }
 
-    pub fn of_probe(probe: RttProbe) -> Self {
-        Self { group: GroupId::Control, body: PeerMessage::RttProbe(probe) }
-    }
-
-    pub fn probe(&self) -> Option<RttProbe> {
-        if let PeerMessage::RttProbe(probe) = self.body { Some(probe) } else { None }
-    }
-
     pub fn group(&self) -> GroupId {
         self.group
     }
 
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, PeerMessage::Heartbeat(_))
+    }
+
+    /// Whether it is a Raft group's heartbeat, or the answer to one.
+    pub fn is_raft_heartbeat(&self) -> bool {
+        matches!(&self.body, PeerMessage::Replica(message) if message.is_heartbeat())
+    }
+
+    /// Whether no client waits for it. The simulator delays these more.
+    pub fn is_unawaited(&self) -> bool {
+        use kore_commit::Message;
+        use kore_partition::{Ack, Decision};
+        match &self.body {
+            PeerMessage::Replica(it) => it.is_heartbeat() || it.is_empty_append(),
+            PeerMessage::Txn(it) => matches!(
+                it.message,
+                Message::Resolve { decision: Decision::Commit(None), .. }
+                    | Message::Ack { ack: Ack::Resolved, .. }
+                    | Message::AllResolved(_)
+            ),
+            _ => false,
+        }
     }
 
     /// Whether it belongs to a round of ReadIndex. A leader that gets only these logs entries, but commits none.

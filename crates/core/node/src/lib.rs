@@ -47,13 +47,12 @@ mod state;
 mod status;
 mod stored;
 mod system;
-mod urgency;
 mod wal;
 mod worker;
 
 pub use config::{Boot, DiskState, FlushRecord, NodeConfig, TICK, WorkerId};
 pub use corrupt::Corrupt;
-pub use envelope::{Envelope, RttProbe};
+pub use envelope::Envelope;
 pub use epochs::{Epoch, EpochOrder, Epochs, Incarnation};
 pub use io::{Caller, CheckpointTask, Effect, Input, LinkEvent, Now, RewriteRoom, SnapshotChunk};
 pub use job::{Job, JobKind};
@@ -69,7 +68,6 @@ pub use rollback::{PeerStamps, Rollback, RollbackDetector, Stamp, StampEcho, Sta
 pub use shard::Migration;
 pub use snapshot_cut::{CutProgress, SnapshotCut};
 pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
-pub use urgency::Urgency;
 pub use worker::Worker;
 
 /// The private types that this crate encodes into the log, or into a field of bytes.

@@ -11,8 +11,8 @@ use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::recovery::{RecoveryRequest, RecoveryResponse, SalvageRequest, SalvageResponse};
+use crate::Epoch;
 use crate::record::{LogEntry, LogId, SnapshotMeta, TermHistory};
-use crate::{Epoch, Urgency};
 
 /// Marks a snapshot that its receiver can do without, because the leader may still have the entries.
 pub(crate) const OFFER: &[u8] = b"offer";
@@ -199,14 +199,13 @@ impl Message {
         }
     }
 
-    pub fn urgency(&self) -> Urgency {
-        let Self::Raft(message) = self else { return Urgency::Now };
-        match message.kind {
-            MessageKind::Heartbeat | MessageKind::HeartbeatResponse => Urgency::Later,
-            // An empty append only carries the commit index, or probes a lagging follower.
-            MessageKind::Append if message.entries.is_empty() => Urgency::Soon,
-            _ => Urgency::Now,
-        }
+    pub fn is_empty_append(&self) -> bool {
+        matches!(self, Self::Raft(it) if it.kind == MessageKind::Append && it.entries.is_empty())
+    }
+
+    pub fn is_heartbeat(&self) -> bool {
+        use MessageKind::{Heartbeat, HeartbeatResponse};
+        matches!(self, Self::Raft(message) if matches!(message.kind, Heartbeat | HeartbeatResponse))
     }
 
     /// The snapshot's metadata, if this message asks us to install one.

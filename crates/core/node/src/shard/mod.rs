@@ -435,7 +435,6 @@ impl Shard {
             }
             PeerMessage::NumberingAnswer(version) => replica.confirm_numbering(version),
             PeerMessage::Heartbeat(_)
-            | PeerMessage::RttProbe(_)
             | PeerMessage::Padding(_)
             | PeerMessage::Stamp(_)
             | PeerMessage::Map(_)

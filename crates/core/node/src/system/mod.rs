@@ -452,7 +452,6 @@ impl SystemWorker {
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
             PeerMessage::Pong => self.neighbours.note_pong(from, cx.now.instant),
             PeerMessage::Map(_)
-            | PeerMessage::RttProbe(_)
             | PeerMessage::Padding(_)
             | PeerMessage::Stamp(_)
             | PeerMessage::Elected { .. }

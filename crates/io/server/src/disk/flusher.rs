@@ -22,9 +22,9 @@ use super::flush_queue::{FlushQueue, FlusherWork};
 use super::maintenance::is_disk_full_or_halt;
 use super::space::{DiskSpace, SpaceShortage};
 use crate::os::threads::spawn;
-use crate::shared::batching_delay::{HelperThread, flush_gap};
 use crate::shared::flush_record::FlushRecordFile;
 use crate::shared::node::Node;
+use crate::shared::pacing;
 use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
@@ -137,16 +137,16 @@ impl Flusher {
     /// When the next flush may begin. `None` if another must finish first.
     fn next_start(&self) -> Option<Instant> {
         match self.begun - self.finished {
-            0 => Some(self.last_began + flush_gap()),
+            0 => Some(self.last_began),
             under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
-            _ => Some(self.last_began + flush_gap().max(self.mean_sync_time / SYNCERS as u32)),
+            _ => Some(self.last_began + self.mean_sync_time / SYNCERS as u32),
         }
     }
 
     fn dispatch(&mut self, task: FlushTask) {
         if self.mean_sync_time < SLOW_SYNC && task.number == self.finished {
             self.finish_in_order(self.device.sync(task));
-            HelperThread::Flusher.sleep_when_idle();
+            pacing::sleep_after_iteration(self.last_began, 0);
         } else {
             self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
         }

@@ -15,8 +15,8 @@ use tracing::{info, warn};
 
 use super::rewrite_room::RewriteLedger;
 use crate::os::machine::{self, thread_cpu};
-use crate::shared::batching_delay;
 use crate::shared::node::Node;
+use crate::shared::pacing;
 
 /// The percentages of a limit at which a node becomes near it, and stops being near it. The gap
 /// keeps the state from flapping.
@@ -161,7 +161,7 @@ fn repeat_reading(mut prepare: impl FnMut(), mut read: impl FnMut()) {
         prepare();
         let before = thread_cpu();
         read();
-        let least = if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
+        let least = if pacing::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
         sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
 }

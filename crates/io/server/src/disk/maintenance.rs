@@ -14,7 +14,7 @@ use super::gauges::ResourceGauges;
 use super::rewrite_room::RewriteLedger;
 use super::space::{DiskSpace, SpaceShortage};
 use crate::halt;
-use crate::shared::batching_delay;
+use crate::shared::pacing;
 
 /// The pause between passes. At full load, filling a segment or an event flush takes several times
 /// as long.
@@ -96,7 +96,7 @@ pub fn flush_events(events: &EventStore, space: &DiskSpace, gauges: &ResourceGau
 }
 
 fn pause() -> Duration {
-    if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE }
+    if pacing::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE }
 }
 
 /// Returns whether the operation failed for lack of space. Any other error stops the node.

@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
 use super::cold_cache::{self, ColdCache};
-use crate::shared::batching_delay;
+use crate::shared::pacing;
 
 const READS_AT_ONCE: usize = 2;
 /// The pause after a read, as a multiple of its duration. On a busy node, cold reads therefore get
@@ -99,8 +99,7 @@ async fn run<T: Send + 'static>(
     spawn_blocking(move || {
         let began = Instant::now();
         _ = sender.send(read());
-        let pause_factor =
-            PAUSE_PER_READ_TIME * (batching_delay::load_level() / FULL_PAUSE_LOAD).min(1.0);
+        let pause_factor = PAUSE_PER_READ_TIME * (pacing::load_level() / FULL_PAUSE_LOAD).min(1.0);
         sleep(began.elapsed().mul_f64(pause_factor).min(PAUSE_MAX));
         drop(permit);
     });

@@ -58,10 +58,6 @@ impl Clock {
     fn instant(&self) -> Instant {
         Instant(0) + self.suspended() + self.origin.elapsed()
     }
-
-    fn to_std(&self, instant: Instant) -> time::Instant {
-        self.origin + (instant - Instant(0)).saturating_sub(self.suspended())
-    }
 }
 
 fn read_us(clock: ClockId) -> i64 {
@@ -78,10 +74,6 @@ pub fn instant() -> Instant {
 /// still in a suspension, as the kernel's keepalives do.
 pub fn uptime() -> Instant {
     Instant(0) + Duration::try_from(clock_gettime(ClockId::MonotonicRaw)).unwrap_or_default()
-}
-
-pub fn to_std(instant: Instant) -> time::Instant {
-    CLOCK.to_std(instant)
 }
 
 pub fn wall() -> Timestamp {
@@ -138,13 +130,12 @@ mod tests {
     }
 
     #[test]
-    fn a_suspension_counts_once_and_delays_no_timer() {
+    fn a_suspension_counts_once() {
         for lead_us in [0, 5 * HOUR_US, -5 * HOUR_US] {
             let clock = Clock::new(kernel(lead_us, 0));
             (0..2).for_each(|_| clock.note_suspension(kernel(lead_us + 2 * HOUR_US, 0)));
             let now = clock.instant();
             assert!((now - Instant(0)).abs_diff(2 * HOUR) < HOUR / 2);
-            assert!(clock.to_std(now) <= time::Instant::now());
         }
     }
 

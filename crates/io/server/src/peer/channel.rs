@@ -16,33 +16,26 @@ use std::io::{self, ErrorKind};
 use std::mem::{replace, swap, take};
 use std::net::Shutdown;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
-use kore_node::{Envelope, Epoch, RttProbe};
+use kore_node::Epoch;
 use kore_tls::MaybeTlsStream;
 use mio::net::TcpStream;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tracing::debug;
 
-use super::coalescing::{Coalescer, SendLoad, UrgencyCounts};
 use super::dial::dial;
 use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers, reset_on_close};
 use crate::metrics;
-use crate::os::clock::{self, TIMER_SLACK};
+use crate::os::clock;
 use crate::shared::inbox::InboxMessage;
 use crate::shared::peer_connection::{PeerConnection, PeerLane};
-use crate::shared::peer_frames;
 
 /// How long after a failed dial the next may begin.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
-/// This many pending bytes nearly fill the largest packet, so they are sent without lingering.
-const PACKET_BYTES: usize = 48 << 10;
-/// A write carries a probe of the round-trip time if none has for this long.
-const PROBE_PERIOD: Duration = Duration::from_millis(20);
 /// A write to a neighbour carries a stamp if none has for this long.
 const STAMP_PERIOD: Duration = Duration::from_millis(100);
 /// How often a neighbour is sent a stamp if there is nothing else to send.
@@ -51,33 +44,18 @@ const IDLE_STAMP_PERIOD: Duration = Duration::from_secs(1);
 /// In a large cluster, a socket is closed after a whole period of this length with no traffic. Load
 /// connects every node to every other, and idle ones would go on probing each other.
 const IDLE_PERIOD: Duration = Duration::from_secs(60);
-/// About how long a probe and its echo wait for the event loops of two busy nodes. It is left out of
-/// the round trip, or those waits would make a fast network look slow, and so lengthen themselves.
-const EVENT_LOOP_DELAY: Duration = Duration::from_micros(500);
 
 /// All of a node's channels.
 #[derive(Default)]
 pub struct Channels {
     all: Mutex<HashMap<(NodeId, PeerLane), Arc<Channel>>>,
-    pub(super) load: Mutex<SendLoad>,
 }
 
 /// The connection to one peer in one lane. It outlives its sockets, and dials again when needed.
 pub(super) struct Channel {
     pub peer: NodeId,
     pub lane: PeerLane,
-    /// Rises whenever the pending bytes are written or dropped. A shard can so tell, without the
-    /// lock, that its own are gone.
-    generation: AtomicU64,
     state: Mutex<State>,
-}
-
-/// A shard's reminder that it has left envelopes with a channel, which it must send when they are
-/// `due`.
-#[derive(Clone, Copy)]
-pub(super) struct Linger {
-    pub due: Instant,
-    generation: u64,
 }
 
 #[derive(Default)]
@@ -91,14 +69,8 @@ struct State {
     /// The bytes that are being written to `socket`. `written` says how many it has taken.
     outgoing: Vec<u8>,
     written: usize,
-    coalescer: Coalescer,
-    /// Whether anything has been read since the last write, which TCP has yet to acknowledge.
-    owes_ack: bool,
-    next_probe: Instant,
     is_neighbour: bool,
     next_stamp: Instant,
-    /// When the peer sent its last probe by its clock, and when that arrived by ours.
-    to_echo: Option<(Instant, Instant)>,
     /// Whether anything has been sent or read in this [`IDLE_PERIOD`].
     is_used: bool,
 }
@@ -113,9 +85,7 @@ struct WriteHalf {
 
 impl Channels {
     pub(super) fn get(&self, peer: NodeId, lane: PeerLane) -> Arc<Channel> {
-        let new = || {
-            Arc::new(Channel { peer, lane, generation: AtomicU64::new(0), state: Mutex::default() })
-        };
+        let new = || Arc::new(Channel { peer, lane, state: Mutex::default() });
         self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
     }
 
@@ -127,7 +97,7 @@ impl Channels {
             let mut state = channel.state.lock();
             let is_empty = state.pending.is_empty() && state.outgoing.is_empty();
             if !take(&mut state.is_used) && is_empty && !state.is_writing {
-                channel.disconnect(&mut state);
+                state.disconnect();
             }
         }
     }
@@ -146,12 +116,9 @@ impl Peers {
         let neighbours = self.node.view.map().neighbours(self.node.id);
         let channels: Vec<_> = self.channels.all.lock().values().cloned().collect();
         for channel in channels {
-            let (now, mut state) = (clock::instant(), channel.state.lock());
+            let mut state = channel.state.lock();
             state.is_neighbour = neighbours.contains(&channel.peer);
-            if state.is_neighbour && state.socket.is_some() && now >= state.next_stamp {
-                state.coalescer.make_due(now);
-                channel.write_due(state, self);
-            }
+            channel.write_pending(state, self);
         }
     }
 
@@ -167,17 +134,9 @@ impl Peers {
 }
 
 impl Channel {
-    /// Queues `frames`, leaving it empty, and writes all that is due. It never blocks. If it
-    /// returns a [`Linger`], the caller must call [`Self::send_due`] by that time.
-    pub fn send(
-        self: &Arc<Self>,
-        frames: &mut Vec<u8>,
-        urgencies: UrgencyCounts,
-        load: f64,
-        peers: &Arc<Peers>,
-        runtime: &Handle,
-    ) -> Option<Linger> {
-        let (now, mut state) = (clock::instant(), self.state.lock());
+    /// Queues `frames`, leaving it empty, and writes what the socket takes. It never blocks.
+    pub fn send(self: &Arc<Self>, frames: &mut Vec<u8>, peers: &Arc<Peers>, runtime: &Handle) {
+        let mut state = self.state.lock();
         state.is_used = true;
         let backlog = state.pending.len() + state.outgoing.len() - state.written;
         if state.pending.is_empty() && backlog < BACKLOG_BYTES_MAX {
@@ -186,52 +145,18 @@ impl Channel {
             state.pending.extend_from_slice(frames);
         }
         frames.clear();
-        let mut due = state.coalescer.add(urgencies, load, now);
-        if state.pending.len() >= PACKET_BYTES {
-            due = state.coalescer.make_due(now);
-        }
         if state.socket.is_none() && !replace(&mut state.is_dialing, true) {
             runtime.spawn(self.clone().connect(peers.clone()));
         }
-        if due > now + TIMER_SLACK {
-            return Some(Linger { due, generation: self.generation.load(Relaxed) });
-        }
-        self.write_due(state, peers);
-        None
+        self.write_pending(state, peers);
     }
 
-    pub fn send_due(&self, peers: &Peers) {
-        self.write_due(self.state.lock(), peers);
-    }
-
-    /// Whether the envelopes are still waiting.
-    pub fn is_lingering(&self, linger: Linger) -> bool {
-        self.generation.load(Relaxed) == linger.generation
-    }
-
-    /// The reader calls this after each event of the socket, before it reads.
-    ///
-    /// Linux sends a bare acknowledgement when a second segment is read with no reply in between.
-    /// So any pending frames are sent first, and carry the acknowledgement for free.
-    pub fn before_read(&self, is_writable: bool, peers: &Peers) {
+    /// The reader calls this after each event of the socket.
+    pub fn on_event(&self, is_writable: bool, peers: &Peers) {
         let mut state = self.state.lock();
         state.is_full &= !is_writable;
         state.is_used = true;
-        if replace(&mut state.owes_ack, true) && !state.pending.is_empty() {
-            state.coalescer.make_due(clock::instant());
-        }
-        self.write_due(state, peers);
-    }
-
-    pub fn on_probe(&self, probe: RttProbe, peers: &Peers) {
-        let (now, mut state) = (clock::instant(), self.state.lock());
-        state.to_echo = Some((probe.sent, now));
-        if let Some(echo) = probe.echo {
-            let round_trip = now - echo + peers.node.network_delay.round_trip;
-            let round_trip = round_trip.saturating_sub(EVENT_LOOP_DELAY);
-            state.coalescer.measure(round_trip);
-            crate::shared::batching_delay::record_round_trip(round_trip);
-        }
+        self.write_pending(state, peers);
     }
 
     /// Starts to use a socket whose handshake is done, and gives it to a shard to read.
@@ -256,7 +181,7 @@ impl Channel {
         }
         let connection = PeerConnection::new(self.peer, self.lane, epoch, stream);
         self.lane.reader(self.peer, &peers.node).post_message(InboxMessage::Peer(connection));
-        self.write_due(state, peers);
+        self.write_pending(state, peers);
         Ok(())
     }
 
@@ -264,7 +189,7 @@ impl Channel {
     pub fn close(&self, stream: &Arc<MaybeTlsStream<TcpStream>>) {
         let mut state = self.state.lock();
         if state.socket.as_ref().is_some_and(|it| Arc::ptr_eq(&it.stream, stream)) {
-            self.disconnect(&mut state);
+            state.disconnect();
         }
     }
 
@@ -283,32 +208,26 @@ impl Channel {
         let mut state = self.state.lock();
         state.is_dialing = false;
         if state.socket.is_none() {
-            self.disconnect(&mut state);
+            state.disconnect();
         }
     }
 
-    fn disconnect(&self, state: &mut State) {
-        state.set_socket(None);
-        state.pending = Vec::new();
-        state.coalescer = Coalescer::default();
-        self.generation.fetch_add(1, Relaxed);
-    }
-
-    /// Writes all that is due. If it cannot write now, the thread that finishes the dial, the
+    /// Writes all that is pending, with a stamp if one is due.
+    /// If it cannot write now, the thread that finishes the dial, the
     /// current write or the wait for room calls it again.
-    fn write_due(&self, mut state: MutexGuard<'_, State>, peers: &Peers) {
+    fn write_pending(&self, mut state: MutexGuard<'_, State>, peers: &Peers) {
         while !state.is_writing && !state.is_full && state.socket.is_some() {
             if state.outgoing.is_empty() {
                 let now = clock::instant();
-                if !state.coalescer.is_due(now + TIMER_SLACK) {
-                    return;
-                }
-                state.take_pending(now);
                 if state.is_neighbour && now >= state.next_stamp {
                     state.next_stamp = now + STAMP_PERIOD;
-                    peers.rollback.put_stamp(self.peer, &mut state.outgoing);
+                    peers.rollback.put_stamp(self.peer, &mut state.pending);
                 }
-                self.generation.fetch_add(1, Relaxed);
+                let State { pending, outgoing, .. } = &mut *state;
+                if pending.is_empty() {
+                    return;
+                }
+                swap(pending, outgoing);
             }
             let socket = state.socket.clone().expect("it was there above");
             let (mut bytes, from) = (take(&mut state.outgoing), take(&mut state.written));
@@ -331,7 +250,7 @@ impl Channel {
                 Err(error) => {
                     debug!(peer = %self.peer, %error, "cannot send");
                     socket.reset();
-                    self.disconnect(&mut state);
+                    state.disconnect();
                 }
             }
         }
@@ -339,22 +258,15 @@ impl Channel {
 }
 
 impl State {
-    /// Replaces the socket. A frame that was partly written to the old one is lost.
-    fn set_socket(&mut self, socket: Option<Arc<WriteHalf>>) {
-        (self.socket, self.is_full, self.to_echo) = (socket, false, None);
-        (self.outgoing, self.written) = (Vec::new(), 0);
+    fn disconnect(&mut self) {
+        self.set_socket(None);
+        self.pending = Vec::new();
     }
 
-    fn take_pending(&mut self, now: Instant) {
-        swap(&mut self.pending, &mut self.outgoing);
-        self.coalescer.written(now);
-        self.owes_ack = false;
-        if now >= self.next_probe {
-            self.next_probe = now + PROBE_PERIOD;
-            let echo = self.to_echo.take().map(|(sent, arrived)| sent + (now - arrived));
-            let probe = Envelope::of_probe(RttProbe { sent: now, echo });
-            peer_frames::put(&mut self.outgoing, |out| probe.encode(out));
-        }
+    /// Replaces the socket. A frame that was partly written to the old one is lost.
+    fn set_socket(&mut self, socket: Option<Arc<WriteHalf>>) {
+        (self.socket, self.is_full) = (socket, false);
+        (self.outgoing, self.written) = (Vec::new(), 0);
     }
 }
 

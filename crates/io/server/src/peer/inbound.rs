@@ -63,7 +63,7 @@ impl ChannelReader {
         if peers.node.view.borrow_map().is_retired(connection.peer) {
             return Err(io::Error::other("the peer has been retired"));
         }
-        channel.before_read(take(&mut connection.is_writable), peers);
+        channel.on_event(take(&mut connection.is_writable), peers);
         let mut total = 0;
         while total < ITERATION_BYTES_MAX {
             let (len, is_short) = match connection.frames.fill_now(&connection.socket) {
@@ -77,9 +77,7 @@ impl ChannelReader {
                 let group = Envelope::peek_group(body).map_err(malformed)?;
                 let control = group.data_group().is_none().then(|| Envelope::decode(body));
                 let control = control.transpose().map_err(malformed)?;
-                if let Some(probe) = control.as_ref().and_then(Envelope::probe) {
-                    channel.on_probe(probe, peers);
-                } else if let Some(stamp) = control.as_ref().and_then(Envelope::stamp) {
+                if let Some(stamp) = control.as_ref().and_then(Envelope::stamp) {
                     peers.rollback.hear(connection.peer, stamp);
                 } else {
                     by_worker[peers.node.worker_of(group).0].extend_from_slice(body);

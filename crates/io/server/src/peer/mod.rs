@@ -10,7 +10,6 @@ pub mod callers;
 mod channel;
 #[cfg(test)]
 mod channel_tests;
-mod coalescing;
 mod detour;
 mod dial;
 mod fence;

@@ -3,16 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use kore_model::{Instant, NodeId};
+use kore_model::NodeId;
 use kore_node::{Envelope, WorkerId};
 use tokio::runtime::Handle;
 
-use super::channel::{Channel, Linger};
-use super::coalescing::{LOAD_WINDOW, UrgencyCounts};
+use super::channel::Channel;
 use super::system::SystemConnection;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers};
 use crate::metrics;
-use crate::os::clock::{self, TIMER_SLACK};
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames;
 
@@ -24,8 +22,6 @@ const ITERATION_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 pub struct PeerOutbox {
     peers: Arc<Peers>,
     runtime: Handle,
-    /// The worker that the thread started with.
-    worker: WorkerId,
     /// The lane that this thread writes to. `None` for the system worker.
     lane: Option<PeerLane>,
     /// Indexes of `routes`, by peer and lane.
@@ -33,18 +29,11 @@ pub struct PeerOutbox {
     routes: Vec<Route>,
     /// The routes for which this iteration has envelopes.
     filled: Vec<usize>,
-    /// The channels in which this thread's envelopes are lingering.
-    lingering: Vec<(Arc<Channel>, Linger)>,
-    /// The node's [`SendLoad`](super::coalescing::SendLoad) as of `load_updated`.
-    load: f64,
-    load_updated: Instant,
-    urgent_since_update: u64,
 }
 
 /// This iteration's frames for one connection.
 struct Route {
     frames: Vec<u8>,
-    urgencies: UrgencyCounts,
     connection: Connection,
 }
 
@@ -59,15 +48,10 @@ impl PeerOutbox {
         Self {
             peers,
             runtime,
-            worker,
             lane,
             route_index: HashMap::new(),
             routes: Vec::new(),
             filled: Vec::new(),
-            lingering: Vec::new(),
-            load: 0.0,
-            load_updated: Instant::default(),
-            urgent_since_update: 0,
         }
     }
 
@@ -80,14 +64,10 @@ impl PeerOutbox {
                 None => Connection::System(SystemConnection::new(&self.peers, peer)),
                 Some(lane) => Connection::Shared(self.peers.channels.get(peer, lane)),
             };
-            self.routes.push(Route {
-                frames: Vec::new(),
-                urgencies: UrgencyCounts::default(),
-                connection,
-            });
+            self.routes.push(Route { frames: Vec::new(), connection });
             self.routes.len() - 1
         });
-        let Route { frames, urgencies, .. } = &mut self.routes[index];
+        let frames = &mut self.routes[index].frames;
         if frames.is_empty() {
             self.filled.push(index);
         }
@@ -96,7 +76,6 @@ impl PeerOutbox {
         }
         if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {
             metrics::local(|it| it.peer_messages_sent.add(1));
-            urgencies.add(envelope.urgency());
             peer_frames::put(frames, |out| envelope.encode(out));
         }
     }
@@ -110,47 +89,26 @@ impl PeerOutbox {
         is_shared.then_some(PeerLane::Shared(0))
     }
 
-    /// Sends what is due, from this iteration and from earlier ones. It never blocks.
-    pub fn send(&mut self) {
-        if self.filled.is_empty() && self.lingering.is_empty() {
-            return;
-        }
-        let now = clock::instant();
-        if now - self.load_updated >= LOAD_WINDOW {
-            let envelopes = std::mem::take(&mut self.urgent_since_update);
-            (self.load, self.load_updated) =
-                (self.peers.channels.load.lock().count(envelopes, now), now);
-            self.lane = self.lane.map(|_| PeerLane::of(self.worker, &self.peers.node));
-        }
+    /// Writes to the lane of this shard from now on. If the thread runs no other, its Raft messages
+    /// then arrive at the shard that they are for.
+    pub fn use_lane_of(&mut self, shard: WorkerId) {
+        self.lane = self.lane.map(|_| PeerLane::of(shard, &self.peers.node));
+    }
+
+    /// Makes one write to each connection that has envelopes, and returns how many those were. It
+    /// never blocks.
+    pub fn send(&mut self) -> usize {
+        let packets = self.filled.len();
         for index in self.filled.drain(..) {
-            let Route { frames, urgencies, connection } = &mut self.routes[index];
-            let urgencies = std::mem::take(urgencies);
+            let Route { frames, connection } = &mut self.routes[index];
             metrics::sent(metrics::SocketKind::Peer, frames.len());
             match connection {
                 Connection::System(connection) => connection.send(frames, &self.runtime),
-                Connection::Shared(channel) => {
-                    self.urgent_since_update += u64::from(urgencies.urgent);
-                    let linger =
-                        channel.send(frames, urgencies, self.load, &self.peers, &self.runtime);
-                    self.lingering.retain(|(other, _)| !Arc::ptr_eq(other, channel));
-                    self.lingering.extend(linger.map(|linger| (channel.clone(), linger)));
-                }
+                Connection::Shared(channel) => channel.send(frames, &self.peers, &self.runtime),
             }
             frames.clear();
             frames.shrink_to(BUFFER_BYTES_KEPT);
         }
-        self.lingering.retain(|(channel, linger)| {
-            let (is_lingering, is_due) =
-                (channel.is_lingering(*linger), linger.due <= now + TIMER_SLACK);
-            if is_lingering && is_due {
-                channel.send_due(&self.peers);
-            }
-            is_lingering && !is_due
-        });
-    }
-
-    /// When [`Self::send`] must be called again.
-    pub fn next_due(&self) -> Option<std::time::Instant> {
-        self.lingering.iter().map(|(_, linger)| linger.due).min().map(clock::to_std)
+        packets
     }
 }

@@ -50,11 +50,11 @@ use crate::os::{clock, generation, machine, machine_id, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss, probe};
 use crate::security::Security;
-use crate::shared::batching_delay::HelperThread;
 use crate::shared::flush_record::FlushRecordFile;
 use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
+use crate::shared::pacing;
 
 /// The cache of recent Raft entries, for all shards together: about a second at full load. It is
 /// smaller under a small memory limit.
@@ -107,8 +107,8 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let signal =
         peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
     let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
-    let clients = runtime("kore-clients", threads, || HelperThread::Clients.sleep_when_idle())?;
-    let kafka = runtime("kore-kafka", threads, || HelperThread::Clients.sleep_when_idle())?;
+    let clients = runtime("kore-clients", threads, pacing::sleep_when_idle)?;
+    let kafka = runtime("kore-kafka", threads, pacing::sleep_when_idle)?;
     let http = runtime("kore-http", threads, || {})?;
     let runtimes = Runtimes {
         http: http.handle().clone(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::shared::batching_delay;
+use crate::shared::pacing;
 
 const BYTES_PER_SECOND: f64 = (256 << 20) as f64;
 /// The load level from which that limit applies in full. An idle node has none.
@@ -38,7 +38,7 @@ impl ReadPacer {
 
     /// Charges for a read that has been served.
     pub fn charge(&self, bytes: usize) {
-        let share = (batching_delay::load_level() / FULL_LIMIT_LOAD).min(1.0);
+        let share = (pacing::load_level() / FULL_LIMIT_LOAD).min(1.0);
         let mut free_at = self.free_at.lock();
         let cost = Duration::from_secs_f64(share * bytes as f64 / BYTES_PER_SECOND);
         *free_at = (*free_at).max(Instant::now()) + cost;

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use kore_node::{Input, WorkerId};
 
-use crate::shared::batching_delay::IterationStats;
 use crate::shared::inbox::Inbox;
+use crate::shared::pacing::IterationStats;
 
 /// A thread whose messages wait less than this is never considered behind.
 const LOW_DELAY_MICROS: u32 = 30;

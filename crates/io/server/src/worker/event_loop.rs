@@ -16,7 +16,7 @@ use super::task::WorkerTask;
 use crate::os::clock;
 use crate::os::machine::{RunQueueClock, thread_cpu};
 use crate::os::poller::Poller;
-use crate::shared::batching_delay::{self, IterationStats};
+use crate::shared::pacing::{self, IterationStats};
 use crate::{Error, halt, metrics};
 
 /// A longer iteration is logged. Clients notice such a delay, and it is well on the way to an
@@ -75,7 +75,7 @@ impl EventLoop {
             kore_heap::purge_if_asked();
             let began = Instant::now();
             let is_tick = began >= self.next_tick;
-            let inputs = self.iterate(began, is_tick);
+            let (inputs, packets) = self.iterate(began, is_tick);
             if is_tick {
                 self.sync_with_pool();
             }
@@ -88,7 +88,7 @@ impl EventLoop {
             }
             self.stats.record(began);
             if !self.is_system_thread() && !self.tasks.iter().any(|task| task.can_read()) {
-                batching_delay::sleep_after_iteration(began);
+                pacing::sleep_after_iteration(began, packets);
             }
         }
     }
@@ -100,10 +100,10 @@ impl EventLoop {
             self.tasks.iter_mut().for_each(|task| task.was_active = false);
         }
         if was_active && (has_ticked || self.is_idle) {
-            batching_delay::record_activity();
+            pacing::record_activity();
         }
         if has_ticked || (was_active && self.is_idle) {
-            self.is_idle = !self.is_system_thread() && batching_delay::is_idle();
+            self.is_idle = !self.is_system_thread() && pacing::is_idle();
             self.next_tick = clock::next_tick(if self.is_idle { IDLE_TICK } else { TICK });
         }
     }
@@ -113,7 +113,7 @@ impl EventLoop {
     }
 
     fn wait(&mut self) {
-        let Self { thread, pool, tasks, out, .. } = self;
+        let Self { thread, pool, tasks, .. } = self;
         let until =
             Some(if tasks.is_empty() { Instant::now() + PARKED_TICK } else { self.next_tick });
         let has_work = || {
@@ -122,7 +122,7 @@ impl EventLoop {
                     .iter()
                     .any(|it| it.can_read() || it.inbox.has_messages() || it.inbox.has_responses())
         };
-        let due = tasks.iter().filter_map(|task| task.next_due()).chain(out.next_due()).min();
+        let due = tasks.iter().filter_map(|task| task.next_due()).min();
         let mut readable = std::mem::take(&mut self.readable);
         readable.extend(self.poller.wait(until, due, has_work));
         for task in tasks {
@@ -135,8 +135,8 @@ impl EventLoop {
         }
     }
 
-    /// Runs one iteration, and returns how many inputs it had.
-    fn iterate(&mut self, began: Instant, is_tick: bool) -> usize {
+    /// Runs one iteration, and returns how many inputs it had and how many packets it sent to peers.
+    fn iterate(&mut self, began: Instant, is_tick: bool) -> (usize, usize) {
         let Self { tasks, out, stats, .. } = self;
         let (mut inputs, mut lap, count) = (0, began, tasks.len());
         let is_due = |task: &WorkerTask| task.next_due().is_some();
@@ -159,13 +159,13 @@ impl EventLoop {
             task.finish(now, out);
             account_time(task, &mut lap);
         }
-        out.dispatch();
+        let packets = out.dispatch();
         lap = Instant::now();
         for task in tasks.iter_mut().filter(|task| task.inbox.has_responses() || is_due(task)) {
             task.send_responses();
             account_time(task, &mut lap);
         }
-        inputs
+        (inputs, packets)
     }
 
     /// Reports the thread's load to the pool, and gives up the workers that the pool has assigned
@@ -179,6 +179,10 @@ impl EventLoop {
         let cpu = cpu - std::mem::replace(&mut self.cpu, cpu);
         self.pool.report_thread(self.thread, ThreadReport { iterations, cpu, waited });
         self.pool.apply_core_claim(self.thread, &mut self.core);
+        // A change of lane reorders envelopes, so go by the shard that has been here longest.
+        if let Some(oldest) = self.tasks.first() {
+            self.out.use_lane_of(oldest.inbox.worker);
+        }
         for task in &mut self.tasks {
             self.pool.report_task(task.inbox.worker, std::mem::take(&mut task.time_spent));
         }

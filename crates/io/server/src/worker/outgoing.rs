@@ -94,12 +94,12 @@ impl OutputBuffers {
         self.published.clear();
     }
 
-    /// When [`Self::dispatch`] must next be called, for envelopes that are lingering.
-    pub fn next_due(&self) -> Option<std::time::Instant> {
-        self.outbox.next_due()
+    pub fn use_lane_of(&mut self, shard: WorkerId) {
+        self.outbox.use_lane_of(shard);
     }
 
-    pub fn dispatch(&mut self) {
+    /// Returns how many packets it sent to peers.
+    pub fn dispatch(&mut self) -> usize {
         if std::mem::take(&mut self.has_written) {
             self.flush_queue.submit();
         }
@@ -108,11 +108,12 @@ impl OutputBuffers {
                 inbox.try_post_envelopes(self.node.id, envelopes);
             }
         }
-        self.outbox.send();
+        let packets = self.outbox.send();
         self.statuses.drain(..).for_each(|(to, status)| _ = to.send(status));
         self.replies.send(&self.clients);
         self.published
             .drain(..)
             .for_each(|(stream, raft_partition)| self.notifier.notify(stream, raft_partition));
+        packets
     }
 }

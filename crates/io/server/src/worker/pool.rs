@@ -18,7 +18,7 @@ use super::scaling::{self, LoadSample, SMOOTHING, Scaler};
 use super::task::WorkerTask;
 use crate::os::machine;
 use crate::os::poller::Wakeup;
-use crate::shared::batching_delay::{self, IterationTime};
+use crate::shared::pacing::{self, IterationTime};
 
 const NO_CORE: usize = usize::MAX;
 /// The machine is short of CPU if the threads wait for a core this long for each second that they
@@ -156,7 +156,7 @@ impl ThreadPool {
         }
         let total = |part: fn(&ThreadUsage) -> f64| usage.iter().map(part).sum::<f64>();
         let is_short_of_cpu = total(|it| it.waiting) > CORE_WAIT_RATIO * total(|it| it.running);
-        batching_delay::record_load(sample.shards.iter().sum(), is_short_of_cpu);
+        pacing::record_load(sample.shards.iter().sum(), is_short_of_cpu);
 
         let Some(claims) = claims else { return };
         claims.use_spare(scaler.threads().saturating_sub(before));

@@ -13,9 +13,9 @@ use super::outgoing::OutputBuffers;
 use crate::api::{Api, FramedServer};
 use crate::os::clock;
 use crate::peer::{PeerInbound, Peers};
-use crate::shared::batching_delay::IterationStats;
 use crate::shared::client_connection::ConnectionId;
 use crate::shared::inbox::{Inbox, InboxBatch, InboxMessage};
+use crate::shared::pacing::IterationStats;
 use crate::shared::responses::PendingResponse;
 
 const EVENTS_PER_ITERATION: usize = 256;

@@ -9,7 +9,7 @@ use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{
     Batch, GeneratedId, Key, NodeId, PartitionId, RaftGroupId, Request, RequestId, Response,
 };
-use kore_node::{LocalReplicaStatus, Urgency};
+use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
 use kore_sim::{
     CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
@@ -507,7 +507,7 @@ fn a_group_recovers_from_a_power_cut_at_the_end_of_a_move() {
         // The heartbeat that commits the end of the move reaches only B and D.
         world.cluster.network.intercept(|packet| match packet.envelope.group() {
             P0 if packet.to == node(C) => Delivery::Drop,
-            P0 if packet.envelope.urgency() != Urgency::Later => Delivery::Drop,
+            P0 if !packet.envelope.is_raft_heartbeat() => Delivery::Drop,
             _ => Delivery::Pass,
         });
         for packet in std::mem::take(&mut world.cluster.network.held) {

@@ -4,7 +4,8 @@
 //! Waking a thread costs more than most of the work that it wakes for, and an iteration's packets
 //! and flushes cost the same however little they carry. A thread that handles everything at once
 //! therefore uses its whole core at a fraction of its capacity. So after each iteration it sleeps,
-//! ignoring wake-ups, until the node's *period* has passed since the iteration began.
+//! ignoring wake-ups, until the node's *period* has passed since the iteration began. The flusher
+//! does the same after each flush. Nothing else on the way between nodes waits for company.
 //!
 //! The period follows the measured CPU use of the shards, so it suits any machine. It is zero while
 //! that use is small. A longer period lowers the use, so the two reach a balance.
@@ -21,17 +22,12 @@ const PERIOD_MAX: Duration = Duration::from_micros(150);
 /// The period grows by this factor when threads wait for cores, because those waits cost more than
 /// longer sleeps.
 const STRETCH_WHEN_SHORT_OF_CPU: f64 = 2.5;
-/// On a slow network the period is this fraction of the round trip, if that is longer. The mean
-/// wait is half a period, so a dozen cost an update one and a half round trips. Flushes are spaced
-/// as far apart.
-const PERIODS_PER_ROUND_TRIP: u32 = 4;
-const ROUND_TRIP_MAX: Duration = Duration::from_millis(8);
+/// The period is at least this for each packet that the iteration sent to a peer. So on a wide
+/// cluster, where packets are the main cost, a busy thread sends at most 12,500 a second.
+const PERIOD_PER_PACKET: Duration = Duration::from_micros(80);
 /// The period begins to grow when the shards use this many cores, and is longest from `LOAD_HEAVY`.
 const LOAD_LIGHT: f64 = 0.35;
 const LOAD_HEAVY: f64 = 0.75;
-/// How long the clients' threads and the flusher sleep, as shares of the period.
-const CLIENTS_DELAY_SHARE: f64 = 0.5;
-const FLUSHER_DELAY_SHARE: f64 = 0.2;
 /// A shorter sleep is skipped, because it costs as much as the wake-up that it saves.
 const DELAY_MIN: Duration = Duration::from_micros(40);
 const IDLE_AFTER: Duration = Duration::from_secs(2);
@@ -42,7 +38,6 @@ const LONG_ITERATION: Duration = Duration::from_micros(1500);
 /// A longer iteration is an outlier, and counts only as this long in the estimate of the delay.
 const OUTLIER_ITERATION: Duration = Duration::from_millis(5);
 
-static ROUND_TRIP_NANOS: AtomicU64 = AtomicU64::new(0);
 /// When the node becomes idle unless there is more activity, as a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
 /// These three hold the bits of `f64`s: the factor for a machine that is short of CPU, the cores
@@ -117,9 +112,10 @@ impl IterationStats {
     }
 }
 
-/// Sleeps for the rest of the period of the iteration that `began` then.
-pub fn sleep_after_iteration(began: Instant) {
-    sleep_if_worthwhile(period().saturating_sub(began.elapsed()));
+/// Sleeps for the rest of the period of the iteration that `began` then, and sent peers that many
+/// packets.
+pub fn sleep_after_iteration(began: Instant, packets: usize) {
+    sleep_if_worthwhile(period(packets).saturating_sub(began.elapsed()));
 }
 
 /// Records how many cores the shards have used since the last call.
@@ -133,47 +129,15 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
     LOAD_LEVEL.store(load_level.to_bits(), Relaxed);
 }
 
-/// Records a measured round trip to a peer.
-pub fn record_round_trip(latest: Duration) {
-    let (usual, latest) = (ROUND_TRIP_NANOS.load(Relaxed), latest.min(ROUND_TRIP_MAX));
-    // A round trip too short to measure shows that the long ones were the nodes' own delays. Waiting
-    // in proportion to those would keep them long.
-    let usual = if latest.is_zero() { usual / 2 } else { usual };
-    ROUND_TRIP_NANOS.store((63 * usual + latest.as_nanos() as u64) / 64, Relaxed);
-}
-
-/// The least time from the start of one flush to the start of the next.
-pub fn flush_gap() -> Duration {
-    network_period().mul_f64(load_level())
-}
-
-fn network_period() -> Duration {
-    Duration::from_nanos(ROUND_TRIP_NANOS.load(Relaxed)) / PERIODS_PER_ROUND_TRIP
-}
-
-fn period() -> Duration {
+fn period(packets: usize) -> Duration {
     let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
-    usual.max(network_period()).mul_f64(load_level())
+    usual.max(PERIOD_PER_PACKET * packets as u32).mul_f64(load_level())
 }
 
-/// The threads that feed or serve the shards. They sleep briefly whenever they run out of work.
+/// Sleeps for half a period. The threads that serve clients do so whenever they run out of work.
 /// When they look again several things are ready, and nobody has had to wake them.
-#[derive(Clone, Copy, Debug)]
-pub enum HelperThread {
-    Clients,
-    Flusher,
-}
-
-impl HelperThread {
-    /// Sleeps for this thread's share of the period. The more often an update passes through a
-    /// thread, the smaller its share.
-    pub fn sleep_when_idle(self) {
-        let share = match self {
-            Self::Clients => CLIENTS_DELAY_SHARE,
-            Self::Flusher => FLUSHER_DELAY_SHARE,
-        };
-        sleep_if_worthwhile(period().mul_f64(share));
-    }
+pub fn sleep_when_idle() {
+    sleep_if_worthwhile(period(0) / 2);
 }
 
 /// Whether no shard has had anything to do for [`IDLE_AFTER`].
