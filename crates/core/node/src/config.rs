@@ -108,12 +108,44 @@ pub struct WorkerId(pub usize);
 impl WorkerId {
     pub const SYSTEM: Self = Self(0);
 
-    /// The worker that holds the group's replica when the node starts.
+    /// The worker that holds the group's replica when the node starts. It is the same on all nodes
+    /// with as many shards, so that a shard's Raft messages are all for its counterparts.
+    ///
+    /// Leaders are dealt to nodes in turn. So on three nodes, each lap of `3 * shards` groups gives
+    /// every shard one leader. Laps start at hashed shards, which spreads those of any other cluster.
     pub fn of(group: GroupId, shards: usize) -> Self {
-        let Some(partition) = group.data_group() else { return Self::SYSTEM };
-        // Leaders are assigned to nodes round-robin, so `partition % shards` could put all of a
-        // node's leaders on one shard. Fibonacci hashing spreads them evenly for any stride.
-        let fraction = partition.0.wrapping_mul(0x9e37_79b9);
-        Self(1 + ((u64::from(fraction) * shards as u64) >> 32) as usize)
+        let Some(group) = group.data_group() else { return Self::SYSTEM };
+        let (turn, node) = (group.0 as usize / 3, group.0 as usize % 3);
+        let fraction = ((turn / shards) as u32).wrapping_mul(0x9e37_79b9);
+        let start = ((u64::from(fraction) * shards as u64) >> 32) as usize;
+        Self(1 + (start + turn + node * shards.div_ceil(3)) % shards)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::RaftGroupId;
+
+    use super::*;
+
+    /// The most leaders that any shard of any node starts with.
+    fn most_leaders(nodes: u32, groups: u32, shards: usize) -> usize {
+        let mut leaders = std::collections::BTreeMap::<_, usize>::new();
+        for group in 0..groups {
+            let shard = WorkerId::of(RaftGroupId(group).into(), shards);
+            *leaders.entry((group % nodes, shard)).or_default() += 1;
+        }
+        leaders.into_values().max().unwrap()
+    }
+
+    #[test]
+    fn leaders_start_evenly_spread_over_the_shards() {
+        for shards in 1..=28 {
+            assert_eq!(most_leaders(3, 48, shards), 16_usize.div_ceil(shards));
+            for nodes in 1..=12 {
+                let share = 512_usize.div_ceil(nodes as usize * shards);
+                assert!(most_leaders(nodes, 512, shards) <= 2 * share + 2, "{nodes} x {shards}");
+            }
+        }
     }
 }
