@@ -97,7 +97,8 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
     /// The most threads that run partitions and serve sockets. The node uses as few as its load
-    /// allows [default: one for each of `--shard-cores`, or else for seven cores in eight]
+    /// allows [default: one for each of `--shard-cores`, or else for seven cores in eight, divided
+    /// among the seeds on this host]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// The fewest such threads [default: 1, or all of them with `--shard-cores`]
@@ -236,6 +237,8 @@ pub struct ServerConfig {
     pub data_dir: PathBuf,
     pub runtime_dir: PathBuf,
     pub shards: usize,
+    /// The cores that the node may keep busy, if no other node needs them.
+    pub cores: usize,
     pub min_threads: usize,
     /// Whether busy threads choose cores of their own.
     pub claims_cores: bool,
@@ -297,8 +300,11 @@ impl ServeArgs {
         }
         let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
         let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
+        let listen = self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into());
+        let nodes_here = nodes_on_host(advertise.as_ref().unwrap_or(&listen), &seeds);
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
-        let shards = shards.map_or(most_cores, NonZero::get);
+        let cores = shards.map_or(most_cores, NonZero::get);
+        let shards = shards.map_or((most_cores / nodes_here).max(1), NonZero::get);
         let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
         let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
@@ -324,7 +330,7 @@ impl ServeArgs {
                 .unwrap_or(usual.offsets_retention),
         };
         Ok(ServerConfig {
-            listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
+            listen,
             advertise,
             kafka_listen: self.kafka_listen.or(file.kafka_listen),
             kafka_advertise,
@@ -343,6 +349,7 @@ impl ServeArgs {
                 .or(file.runtime_dir)
                 .unwrap_or_else(|| RUNTIME_DIR.into()),
             shards,
+            cores,
             min_threads,
             claims_cores: shard_cores.is_empty() && !self.no_pinning && !file.no_pinning,
             shard_cores,
@@ -447,9 +454,27 @@ fn check_address(address: &str) -> Result<(), Error> {
     }
 }
 
+/// How many of the seeds have the host of `address`, and at least one.
+fn nodes_on_host(address: &str, seeds: &[String]) -> usize {
+    fn host(address: &str) -> &str {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let is_loopback = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
+        if is_loopback { "localhost" } else { host }
+    }
+    seeds.iter().filter(|seed| host(seed) == host(address)).count().max(1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_seeds_on_the_same_host_share_its_cores() {
+        let seeds =
+            ["127.0.0.1:1", "[::1]:2", "localhost:3", "a:1", "a:2", "b:1"].map(String::from);
+        let nodes = ["127.0.0.1:1", "a:2", "b:1", "c:1"].map(|it| nodes_on_host(it, &seeds));
+        assert_eq!(nodes, [3, 2, 1, 1]);
+    }
 
     fn resolve(flags: ServeArgs, file: &str) -> Result<ServerConfig, Error> {
         let config = tempfile::NamedTempFile::new().unwrap();

@@ -73,15 +73,15 @@ const QUEUED_BYTES_MIN: usize = 2 << 20;
 const QUEUED_BYTES_MAX: usize = 128 << 20;
 /// The blocking threads of each runtime, which read the disk. Further reads queue.
 const READERS_MAX: usize = 16;
-/// The runtimes for gRPC, Kafka, HTTP and TLS each get one thread for this many shards. Fewer
+/// The runtimes for gRPC, Kafka, HTTP and TLS each get one thread for this many cores. Fewer
 /// threads batch more, and so cost less.
-const SHARDS_PER_CLIENTS_THREAD: usize = 4;
+const CORES_PER_CLIENTS_THREAD: usize = 4;
 /// A new log's first segment is preallocated, or a full disk would stop the log there, short of the
 /// room that it owns in the next. It is small, so that it does not delay the start.
 const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
-/// The heap is prefaulted only with this many shards. A smaller node needs the memory more than the
+/// The heap is prefaulted only with this many cores. A smaller node needs the memory more than the
 /// speed.
-const PREFAULT_SHARDS_MIN: usize = 3;
+const PREFAULT_CORES_MIN: usize = 3;
 /// They sign uploads and verify downloads, at about a gigabyte a second each.
 const TIER_THREADS: usize = 2;
 const READY_POLL: Duration = Duration::from_millis(10);
@@ -100,13 +100,13 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     clock::set_sync_source(options.clock_sync.clone());
     crate::os::restart::prepare();
     machine::pin_to_cores(&options.other_cores);
-    if options.shards >= PREFAULT_SHARDS_MIN {
+    if options.cores >= PREFAULT_CORES_MIN {
         kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
     }
     let peers = runtime("kore-peers", 1, || {})?;
     let signal =
         peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
-    let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
+    let threads = options.cores.div_ceil(CORES_PER_CLIENTS_THREAD);
     let clients = runtime("kore-clients", threads, pacing::sleep_when_idle)?;
     let kafka = runtime("kore-kafka", threads, pacing::sleep_when_idle)?;
     let http = runtime("kore-http", threads, || {})?;
@@ -129,7 +129,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let directory = Arc::new(RealDisk::open(&options.data_dir)?);
     let disk: Arc<dyn Disk> = directory.clone();
     let security = Security::start(options.security(), || {
-        let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
+        let threads = options.cores.div_ceil(CORES_PER_CLIENTS_THREAD);
         Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
     })?;
     let listening = runtimes.peers.block_on(sockets::listen(&options.listen));
