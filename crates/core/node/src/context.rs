@@ -47,6 +47,8 @@ pub(crate) struct WorkerState {
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
+    /// Whether this iteration ends in [`crate::Worker::relay`].
+    pub is_mid_round: bool,
     pub health: PeerHealth,
     /// How many jobs and peer messages this worker has been given.
     pub inputs: u64,
@@ -87,6 +89,7 @@ impl WorkerState {
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
+            is_mid_round: false,
             health: PeerHealth::default(),
             inputs: 0,
             wal: WorkerWal::default(),

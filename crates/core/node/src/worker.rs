@@ -150,7 +150,15 @@ impl Worker {
         }
     }
 
-    /// Ends an iteration: proposes, replicates, applies, and asks for at most one write to the log.
+    /// Ends an iteration, but not its round. It is like [`Self::finish`], except that a shard's
+    /// leaders keep their new commands and reads until the next `finish`, which must come soon.
+    pub fn relay(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.state.is_mid_round = true;
+        self.finish(now, effects);
+        self.state.is_mid_round = false;
+    }
+
+    /// Ends an iteration and its round: proposes, replicates, applies, and asks for at most one write to the log.
     /// The more steps an iteration has, the more of them share each entry, message and flush. See
     /// `journal/rounds.md`.
     pub fn finish(&mut self, now: Now, effects: &mut Vec<Effect>) {

@@ -34,6 +34,8 @@ pub struct Shape {
     pub fast_gets: bool,
     /// Whether workers get their ticks after their other inputs, as the server's do.
     pub ticks_last: bool,
+    /// How many of a shard's iterations do not end their round, as on a busy server.
+    pub mid_round_percent: u32,
     /// Whether partitions keep migrating between shards.
     pub migrates_partitions: bool,
     /// Whether one node's wall clock may go wrong.
@@ -96,6 +98,7 @@ impl Shape {
             hot_batches_per_second: u32::MAX,
             fast_gets: false,
             ticks_last: false,
+            mid_round_percent: 0,
             migrates_partitions: false,
             wrong_clock: false,
             clock_jumps: false,
@@ -150,6 +153,7 @@ impl Shape {
             hot_batches_per_second: rng.pick(&[1, 1, 20, u32::MAX]),
             migrates_partitions: rng.percent(40),
             ticks_last: rng.percent(75),
+            mid_round_percent: rng.pick(&[0, 30, 75]),
             fast_gets: rng.percent(70),
             ..Self::plain(nodes, settings.partitions)
         };

@@ -312,10 +312,15 @@ impl LeaderState {
         self.time.advance(&mut self.reads, partition, raft, cx);
     }
 
+    /// Whether the end of the round may have an entry to propose, or a ReadIndex to begin.
+    pub fn awaits_round_end(&self) -> bool {
+        !self.entries.is_empty() || self.reads.wants_round()
+    }
+
     /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
     /// or a batch may be waiting for it.
     pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
-        if cx.now.instant < self.paused_until {
+        if cx.state.is_mid_round || cx.now.instant < self.paused_until {
             return None;
         }
         if let Some((leap, time)) = self.time.take_leap() {

@@ -346,7 +346,7 @@ impl Shard {
                 .visit_all(|replica| replica.on_leaders_changed(&new_leaders, cx.now.instant));
         }
         let mut proven = Vec::new();
-        self.replicas.process_ready(|replica| {
+        self.replicas.process_ready(cx.state.is_mid_round, |replica| {
             replica.process_ready(&mut self.routes, cx);
             proven.extend(replica.raft.take_proven(cx));
         });

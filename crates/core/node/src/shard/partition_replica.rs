@@ -209,6 +209,11 @@ impl PartitionReplica {
         }
     }
 
+    pub fn awaits_round_end(&self) -> bool {
+        self.raft.transferee().is_some()
+            || self.leader_state.as_ref().is_some_and(|it| it.awaits_round_end())
+    }
+
     pub fn is_paused(&self, now: Instant) -> bool {
         self.leader_state.as_ref().is_some_and(|it| now < it.paused_until)
     }
@@ -334,7 +339,8 @@ impl PartitionReplica {
                     assert_eq!(leader_state.term, self.raft.term(), "a command outlived its term");
                     self.raft.propose(entry, cx);
                 }
-                if is_ending {
+                // The successor must get every command, and some wait for the end of the round.
+                if is_ending && !cx.state.is_mid_round {
                     self.raft.advance_leader_transfer(leader_state.reads.are_confirmed());
                 }
             } else if self.raft.transferee().is_some() {

@@ -83,6 +83,10 @@ impl ReadQueue {
         self.wanted_round
     }
 
+    pub fn wants_round(&self) -> bool {
+        !self.next_round.is_empty() || self.wanted_round > self.rounds
+    }
+
     /// The number of the last round that a quorum has answered.
     pub fn confirmed_round(&self) -> u64 {
         self.rounds - u64::from(self.is_round_open)
@@ -108,7 +112,7 @@ impl ReadQueue {
                     self.confirmed.push_back((index, take(&mut self.current_round)));
                 }
             }
-            self.is_round_open = !self.next_round.is_empty() || self.wanted_round > self.rounds;
+            self.is_round_open = self.wants_round() && !cx.state.is_mid_round;
             if !self.is_round_open {
                 return;
             }

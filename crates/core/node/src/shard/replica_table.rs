@@ -16,6 +16,8 @@ pub(super) struct ReplicaTable {
     replicas: Vec<Box<PartitionReplica>>,
     /// The partitions that have been marked as ready in this iteration.
     ready: Vec<RaftGroupId>,
+    /// Those that must be processed again when the round ends. Some are listed more than once.
+    deferred: Vec<RaftGroupId>,
 }
 
 /// Where a partition is, as far as one shard knows.
@@ -101,14 +103,23 @@ impl ReplicaTable {
         }
     }
 
-    /// Processes each replica that is ready.
-    pub fn process_ready(&mut self, mut process_ready: impl FnMut(&mut PartitionReplica)) {
-        self.ready.retain(|id| {
-            let PartitionSlot::Present(at) = self.slots[id.0 as usize] else { return false };
+    /// Processes each replica that is ready and, at the end of a round, each that has waited for that.
+    pub fn process_ready(
+        &mut self,
+        is_mid_round: bool,
+        mut process_ready: impl FnMut(&mut PartitionReplica),
+    ) {
+        while !is_mid_round && let Some(id) = self.deferred.pop() {
+            self.mark_ready(id);
+        }
+        for id in self.ready.drain(..) {
+            let PartitionSlot::Present(at) = self.slots[id.0 as usize] else { continue };
             let replica = &mut self.replicas[at as usize];
             replica.is_ready = false;
             process_ready(replica);
-            replica.is_ready
-        });
+            if is_mid_round && replica.awaits_round_end() {
+                self.deferred.push(id);
+            }
+        }
     }
 }

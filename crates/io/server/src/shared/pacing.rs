@@ -19,6 +19,8 @@ use crate::os::clock;
 /// The period at full load. It must be short, because an update waits for about seventeen periods
 /// in all. See `journal/one-machine.md`.
 const PERIOD_MAX: Duration = Duration::from_micros(150);
+/// A round at full load. It can be longer than a period, because an update waits for only three.
+const ROUND_MAX: Duration = Duration::from_micros(800);
 /// The period grows by this factor when threads wait for cores, because those waits cost more than
 /// longer sleeps.
 const STRETCH_WHEN_SHORT_OF_CPU: f64 = 2.5;
@@ -127,6 +129,11 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
     LOAD.store(load.to_bits(), Relaxed);
     let load_level = ((load - LOAD_LIGHT) / (LOAD_HEAVY - LOAD_LIGHT)).clamp(0.0, 1.0);
     LOAD_LEVEL.store(load_level.to_bits(), Relaxed);
+}
+
+/// The least time between two entries of a group, or two of its rounds of ReadIndex.
+pub fn round() -> Duration {
+    ROUND_MAX.mul_f64(load_level())
 }
 
 fn period(packets: usize) -> Duration {

@@ -188,8 +188,9 @@ impl WorkerDriver {
         count
     }
 
-    pub fn finish(&mut self, now: Now, out: &mut OutputBuffers) {
-        self.worker.finish(now, &mut self.effects);
+    pub fn finish(&mut self, now: Now, ends_round: bool, out: &mut OutputBuffers) {
+        let finish = if ends_round { Worker::finish } else { Worker::relay };
+        finish(&mut self.worker, now, &mut self.effects);
         self.carry_out_effects(out);
     }
 

@@ -43,6 +43,7 @@ pub struct EventLoop {
     cpu: Duration,
     core: Option<usize>,
     next_tick: Instant,
+    round_began: Instant,
     is_idle: bool,
     readable: Vec<WorkerId>,
 }
@@ -63,6 +64,7 @@ impl EventLoop {
             cpu: thread_cpu(),
             core: None,
             next_tick,
+            round_began: next_tick,
             is_idle: false,
             readable: Vec::new(),
         }
@@ -118,6 +120,7 @@ impl EventLoop {
             Some(if tasks.is_empty() { Instant::now() + PARKED_TICK } else { self.next_tick });
         let has_work = || {
             pool.has_arrivals(*thread)
+                || tasks.iter().any(|it| it.is_mid_round)
                 || tasks
                     .iter()
                     .any(|it| it.can_read() || it.inbox.has_messages() || it.inbox.has_responses())
@@ -137,6 +140,7 @@ impl EventLoop {
 
     /// Runs one iteration, and returns how many inputs it had and how many packets it sent to peers.
     fn iterate(&mut self, began: Instant, is_tick: bool) -> (usize, usize) {
+        let is_round_over = self.is_system_thread() || began - self.round_began >= pacing::round();
         let Self { tasks, out, stats, .. } = self;
         let (mut inputs, mut lap, count) = (0, began, tasks.len());
         let is_due = |task: &WorkerTask| task.next_due().is_some();
@@ -148,7 +152,14 @@ impl EventLoop {
             inputs += task.read();
             account_time(task, &mut lap);
         }
-        for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_messages()) {
+        // If a whole period has brought nothing, waiting longer is unlikely to.
+        let ends_round = is_round_over || !tasks.iter().any(|task| task.inbox.has_messages());
+        if ends_round {
+            self.round_began = began;
+        }
+        let must_run =
+            |it: &WorkerTask| is_tick || it.inbox.has_messages() || (ends_round && it.is_mid_round);
+        for task in tasks.iter_mut().filter(|task| must_run(task)) {
             let (now, taken) = task.process_inbox(out);
             inputs += taken + usize::from(is_tick);
             // The tick comes after the inbox, so that a stalled thread sees its peers' messages
@@ -156,7 +167,7 @@ impl EventLoop {
             if is_tick {
                 task.tick(now, stats, count);
             }
-            task.finish(now, out);
+            task.finish(now, ends_round, out);
             account_time(task, &mut lap);
         }
         let packets = out.dispatch();

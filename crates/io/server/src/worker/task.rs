@@ -29,6 +29,8 @@ pub struct WorkerTask {
     pub is_readable: bool,
     /// It has had an input that an idle node would not.
     pub was_active: bool,
+    /// Its last iteration did not end the round, so it must run again even with no input.
+    pub is_mid_round: bool,
     driver: WorkerDriver,
     framed: FramedServer,
     inbound: PeerInbound,
@@ -51,6 +53,7 @@ impl WorkerTask {
             time_spent: Duration::ZERO,
             is_readable: true,
             was_active: true,
+            is_mid_round: false,
             driver,
             framed: FramedServer::new(api, inbox),
             inbound: PeerInbound::new(peers.clone(), inbox),
@@ -141,8 +144,9 @@ impl WorkerTask {
         }
     }
 
-    pub fn finish(&mut self, now: Now, out: &mut OutputBuffers) {
-        self.driver.finish(now, out);
+    pub fn finish(&mut self, now: Now, ends_round: bool, out: &mut OutputBuffers) {
+        self.driver.finish(now, ends_round, out);
+        self.is_mid_round = !ends_round;
     }
 
     /// Writes the responses that wait for this worker's clients.

@@ -435,6 +435,8 @@ impl Cluster {
     pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
         let (now, mut effects) = (self.clocks(host), Vec::new());
         let (time, ticks_last) = (self.now(), self.shape.ticks_last);
+        let share = if worker == WorkerId::SYSTEM { 0 } else { self.shape.mid_round_percent };
+        let is_mid_round = share > 0 && self.rng.percent(share);
         let process = self.running(host);
         let thread = &mut process.threads[worker.0];
         if time < thread.stalled_until {
@@ -453,7 +455,11 @@ impl Cluster {
             for input in thread.inbox.drain(..) {
                 thread.worker.step(now, input, &mut effects);
             }
-            thread.worker.finish(now, &mut effects);
+            let finish = if is_mid_round { Worker::relay } else { Worker::finish };
+            finish(&mut thread.worker, now, &mut effects);
+            if is_mid_round {
+                self.schedule_wake(host, worker);
+            }
             let heartbeats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());
             self[host].heartbeats += u64::from(effects.iter().any(heartbeats));
             self.run_effects(host, worker, effects);

@@ -29,8 +29,17 @@ fn a_node_whose_disk_is_full_transfers_its_leadership_until_it_has_room() -> Jud
 
 #[test]
 fn no_batch_waits_for_a_timer_during_a_leadership_transfer() -> Judgement {
+    no_batch_waits_for_a_timer(Shape::plain(3, 12))
+}
+
+#[test]
+fn a_leadership_transfer_in_mid_round_drops_no_command() -> Judgement {
+    no_batch_waits_for_a_timer(Shape { mid_round_percent: 90, ..Shape::plain(3, 12) })
+}
+
+fn no_batch_waits_for_a_timer(shape: Shape) -> Judgement {
     for seed in 0..20 {
-        let mut world = World::new(Shape { clients: 4, ..Shape::plain(3, 12) }, seed)?;
+        let mut world = World::new(Shape { clients: 4, ..shape }, seed)?;
         // A few waits for a core add up to as much as a timer.
         world.cluster.has_idle_cores = true;
         world.run_for(LONG)?;
