@@ -5,7 +5,7 @@
 //! and flushes cost the same however little they carry. A thread that handles everything at once
 //! therefore uses its whole core at a fraction of its capacity. So after each iteration it sleeps,
 //! ignoring wake-ups, until the node's *period* has passed since the iteration began. The flusher
-//! does the same after each flush. Nothing else on the way between nodes waits for company.
+//! does the same after each flush. Leaders propose only once in a *round* of several periods.
 //!
 //! The period follows the measured CPU use of the shards, so it suits any machine. It is zero while
 //! that use is small. A longer period lowers the use, so the two reach a balance.
@@ -19,11 +19,11 @@ use crate::os::clock;
 /// The period at full load. It must be short, because an update waits for about seventeen periods
 /// in all. See `journal/one-machine.md`.
 const PERIOD_MAX: Duration = Duration::from_micros(150);
-/// A round at full load. It can be longer than a period, because an update waits for only three.
-const ROUND_MAX: Duration = Duration::from_micros(800);
+/// A round is this much longer than a period at full load, because an update waits for only three.
+const ROUND_EXTRA: Duration = Duration::from_micros(650);
 /// The period grows by this factor when threads wait for cores, because those waits cost more than
 /// longer sleeps.
-const STRETCH_WHEN_SHORT_OF_CPU: f64 = 2.5;
+const STRETCH_WHEN_SHORT_OF_CPU: f64 = 5.0;
 /// The period is at least this for each packet that the iteration sent to a peer. So on a wide
 /// cluster, where packets are the main cost, a busy thread sends at most 12,500 a second.
 const PERIOD_PER_PACKET: Duration = Duration::from_micros(80);
@@ -133,7 +133,7 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
 
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
-    ROUND_MAX.mul_f64(load_level())
+    period(0) + ROUND_EXTRA.mul_f64(load_level())
 }
 
 fn period(packets: usize) -> Duration {
