@@ -133,12 +133,12 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
 
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
-    period(0) + ROUND_EXTRA.mul_f64(load_level())
+    period(0) + Duration::from_micros(crate::knob!("R", ROUND_EXTRA.as_micros())).mul_f64(load_level())
 }
 
 fn period(packets: usize) -> Duration {
-    let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
-    usual.max(PERIOD_PER_PACKET * packets as u32).mul_f64(load_level())
+    let usual = Duration::from_micros(crate::knob!("P", PERIOD_MAX.as_micros())).mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
+    usual.max(Duration::from_micros(crate::knob!("K", PERIOD_PER_PACKET.as_micros())) * packets as u32).mul_f64(load_level())
 }
 
 /// Sleeps for half a period. The threads that serve clients do so whenever they run out of work.
@@ -167,3 +167,7 @@ fn sleep_if_worthwhile(length: Duration) {
         sleep(length);
     }
 }
+
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var(concat!("KNOB_", $n)).map_or($d as u64, |it| it.parse().unwrap())); *V }} }
+pub fn sleep_flusher(began: Instant) { sleep_if_worthwhile((period(0) * knob!("F", 100) as u32 / 100).saturating_sub(began.elapsed())); }
