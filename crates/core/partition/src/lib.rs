@@ -34,7 +34,6 @@ mod reservations;
 mod restore;
 mod results;
 mod scan;
-mod slab_map;
 mod snapshots;
 mod staged;
 mod start_offsets;

@@ -29,7 +29,6 @@ impl Partition {
             if let Some(id) = &sub_batch.id {
                 self.request_ids.prefetch(id);
             }
-            sub_batch.locks().take(2).for_each(|lock| self.locks.prefetch(lock.target));
             let mut last = None;
             for key in sub_batch.parts().filter_map(|(_, part)| part.key()) {
                 if last.replace(key) != Some(key)
