@@ -297,7 +297,7 @@ mod tests {
             let (mut ours, mut derived) = (Reader(&bytes), Reader(&bytes));
             let ours = BatchPart::read_common(&mut ours).map(|part| (part, ours));
             let derived = derived.derived::<BatchPart>().map(|part| (part, derived));
-            prop_assert!(ours.is_none() || format!("{ours:?}") == format!("{derived:?}"));
+            if ours.is_some() { prop_assert_eq!(format!("{ours:?}"), format!("{derived:?}")); }
         }
     }
 }

@@ -478,3 +478,30 @@ fn pack(outcome: &FinalOutcome) -> PackedOutcome {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leap_reaches_the_checkpoint_and_writes_no_generated_id_again() {
+        for (by_ms, end) in [(5000, Timestamp(8000)), (-1000, Timestamp(2000))] {
+            let [mut ids, mut loaded] = [Duration::from_secs(1); 2].map(RequestIds::new);
+            let time = TimeBounds { earliest: Timestamp(2000), latest: Timestamp(2000) };
+            for number in 0..100 {
+                let lifetime = IdLifetime::Generated { created: Timestamp(0) };
+                let id = RequestIdPart { digest: [number; 16], fingerprint: [0; 8], lifetime };
+                ids.remember(&id, &Ok(Default::default()), time);
+            }
+            ids.save(|change| {
+                loaded.load(change);
+                true
+            });
+            ids.move_all(by_ms);
+            assert_eq!(ids.dirty_count(), 1);
+            ids.unsaved().for_each(|change| loaded.load(change));
+            assert_eq!(loaded.len(), 100);
+            assert!(loaded.expired(end).is_none() && loaded.expired(end.moved(1)).is_some());
+        }
+    }
+}

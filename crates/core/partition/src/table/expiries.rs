@@ -85,3 +85,35 @@ impl Expiries {
         self.runs.range_mut(..=expiry).next_back().map(|(&key, run)| (key, run))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::hash_index::HashIndex;
+
+    proptest! {
+        #[test]
+        fn expiries_stay_in_order_however_they_come_and_go(
+            steps in prop::collection::vec((0..9u64, 0..400u64, 1..7u64, any::<bool>()), 0..30),
+        ) {
+            let (mut expiries, mut set) = (Expiries::default(), BTreeSet::new());
+            let hash = HashIndex::<()>::default().hash(0);
+            for (time, count, spread, is_insert) in steps {
+                for expiry in (0..count).map(|n| (Timestamp(time + n % spread), Version(n))) {
+                    if is_insert && set.insert(expiry) {
+                        expiries.insert(expiry, hash);
+                    } else if !is_insert && set.remove(&expiry) {
+                        expiries.remove(expiry);
+                    }
+                }
+                let due = set.iter().copied().filter(|it| it.0.0 <= time + 4);
+                prop_assert!(expiries.due(Timestamp(time + 4)).map(|it| it.0).eq(due));
+                prop_assert_eq!(expiries.first(), set.first().copied());
+            }
+        }
+    }
+}
