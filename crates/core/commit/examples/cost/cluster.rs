@@ -7,18 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
-use kore_model::{Batch, Instant, Layout, RaftGroupId, Response, Term, Timestamp};
-use kore_partition::{EntryBuilder, Partition, PartitionCommand, TimeBounds};
+use kore_model::{Batch, Instant, RaftGroupId, Response, Term, Timestamp};
+use kore_partition::{EntryBuilder, Partition, PartitionCommand, ReadTime, RowKey, TimeBounds};
 
-use crate::orders::{CATALOG, hot_partition};
-use crate::{Account, Accounts, LIFETIME, PARTITIONS, ROUND};
+use crate::orders::{CATALOG, TABLE, hot_partition};
+use crate::{Account, Accounts, GROUPS, LIFETIME, ROUND, ROUNDS_PER_CHECKPOINT};
 
 const TERM: Term = Term(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
-const ROUNDS_PER_TICK: usize = 25;
-const ROUNDS_PER_SWEEP: usize = 250;
-/// A row lives through about two checkpoints, as it does in a real node.
-const ROUNDS_PER_CHECKPOINT: usize = 1024;
+const ROUNDS_PER_TICK: usize = 10;
+const ROUNDS_PER_SWEEP: usize = 100;
 
 pub struct Cluster {
     rounds: usize,
@@ -45,9 +43,26 @@ struct Work {
     ticks: Vec<RaftGroupId>,
 }
 
+impl PartitionLeader {
+    fn propose(&mut self, command: PartitionCommand) {
+        let command = match command {
+            PartitionCommand::Prepare { attempt, priority, sub_batch }
+                if !self.partition.needs_checked_time(&sub_batch) =>
+            {
+                PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch }
+            }
+            other => other,
+        };
+        match &mut self.builder {
+            Some(builder) => builder.push(&command),
+            none => *none = Some(EntryBuilder::new(&command)),
+        }
+    }
+}
+
 impl Cluster {
     pub fn new() -> Self {
-        let partitions = || (0..PARTITIONS).map(|id| open(RaftGroupId(id)));
+        let partitions = || (0..*GROUPS).map(|id| open(RaftGroupId(id)));
         let (now, mut actions) = (Instant::default(), Vec::new());
         let leader = |partition| {
             let cx = &mut TxnContext { now, partition: &partition, actions: &mut actions };
@@ -69,6 +84,7 @@ impl Cluster {
         self.inboxes = work.each_ref().map(|work| Vec::with_capacity(2 * work.messages.len()));
         let hot = self.hot;
         let side = |id| usize::from(id != hot);
+        accounts.charge(Account::Gets, || batches.iter().for_each(|it| self.get_status(it)));
         accounts.charge(Account::Planning, || {
             for plan in
                 batches.iter().map(|it| BatchPlan::new(&CATALOG, it).expect("the batch is valid"))
@@ -95,7 +111,7 @@ impl Cluster {
         for (account, work) in [Account::HotLeader, Account::OtherLeaders].into_iter().zip(work) {
             accounts.charge(account, || self.lead(work));
         }
-        let due = self.rounds % ROUNDS_PER_CHECKPOINT;
+        let due = self.rounds % ROUNDS_PER_CHECKPOINT as usize;
         let followers = self.followers.iter_mut().filter_map(|replicas| replicas.get_mut(due));
         let replicas =
             followers.chain(self.leaders.get_mut(due).map(|leader| &mut leader.partition));
@@ -104,6 +120,15 @@ impl Cluster {
                 while !partition.checkpoint_slice(256 << 10).is_complete {}
             });
         }
+    }
+
+    fn get_status(&self, batch: &Batch) {
+        let key = &batch.writes[1].key;
+        let group = CATALOG.layout().group_of(CATALOG.partition_of_key(&key.bytes));
+        let partition = &self.leaders[group.0 as usize].partition;
+        let key = RowKey { table: TABLE, bytes: key.bytes.clone() };
+        let time = ReadTime { now: self.time(), ..ReadTime::default() };
+        black_box(partition.get(&key, partition.position(), time));
     }
 
     fn lead(&mut self, Work { plans, messages, entries, ticks }: Work) {
@@ -148,10 +173,7 @@ impl Cluster {
     fn carry_out(&mut self, from: RaftGroupId) {
         for action in self.actions.drain(..) {
             match action {
-                TxnAction::Propose(command) => match &mut self.leaders[from.0 as usize].builder {
-                    Some(builder) => builder.push(&command),
-                    none => *none = Some(EntryBuilder::new(&command)),
-                },
+                TxnAction::Propose(command) => self.leaders[from.0 as usize].propose(command),
                 TxnAction::Send { to, message, .. } => {
                     let inboxes = &mut self.inboxes[usize::from(to != self.hot)];
                     postcard::to_io(&(from, to, &message), inboxes).expect("memory has no limit");
@@ -170,7 +192,7 @@ impl Cluster {
 }
 
 fn open(id: RaftGroupId) -> Partition {
-    let mut partition = Partition::new(id, Layout::new(512, None), LIFETIME);
+    let mut partition = Partition::new(id, CATALOG.layout(), *LIFETIME);
     partition.apply_empty(TERM);
     partition
 }

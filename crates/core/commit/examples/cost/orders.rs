@@ -11,24 +11,25 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
-use crate::{LIFETIME, PARTITIONS};
+use crate::{GROUPS, LIFETIME};
 
 /// The first merchant's part of all updates.
 pub const HOT: f64 = 0.3;
 /// An order's four states are this many updates apart.
-const OPEN_ORDERS: u64 = 50_000;
+const OPEN_ORDERS: u64 = 60_000;
+pub const TABLE: TableId = TableId(1);
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (RaftGroupId(0), Retention::default());
     let stream = StreamInfo {
         id: StreamId(2),
         first: first.first_partition(),
-        partitions: PARTITIONS,
+        partitions: *GROUPS,
         retention,
         revision: 0,
     };
-    let (tables, streams) = ([("orders".into(), TableId(1))], [("payments".into(), stream)]);
-    Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(PARTITIONS) }
+    let (tables, streams) = ([("orders".into(), TABLE)], [("payments".into(), stream)]);
+    Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(*GROUPS) }
 });
 
 pub struct Orders {
@@ -56,11 +57,11 @@ impl Orders {
         let batch = Batch::new()
             .with_id(RequestId::Generated(GeneratedId::new(now, home, self.rng.random())))
             .expect(claim.clone(), Expect::Absent)
-            .put_with_ttl(claim, vec![0; 60], LIFETIME)
+            .put_with_ttl(claim, vec![0; 60], *LIFETIME)
             .expect(status.clone(), expect)
             .append("payments", Event::new(merchant(rank), vec![0; 300]));
         match state {
-            3 => batch.put_with_ttl(status, vec![0; 200], LIFETIME),
+            3 => batch.put_with_ttl(status, vec![0; 200], *LIFETIME),
             _ => batch.put(status, vec![0; 200]),
         }
     }
