@@ -15,32 +15,29 @@ use crate::{GAP_MIN, Leaps, NodeTime, TimeBasis};
 #[derive(Clone, Copy, Debug)]
 pub struct LoggedTime {
     elapsed: Timestamp,
-    believed: Duration,
-    disputed: Duration,
+    leaps: Leaps,
 }
 
 impl LoggedTime {
     pub fn new(basis: &TimeBasis, time: Timestamp) -> Self {
-        let Leaps { believed, disputed, .. } = basis.leaps();
-        Self { elapsed: basis.elapsed(time), believed, disputed }
+        Self { elapsed: basis.elapsed(time), leaps: basis.leaps() }
     }
 
     /// Whether the node must be told. Until then the log's time may stand still, and its stopwatch may be
-    /// behind the nodes', so that an event which it noted would look older than it is.
+    /// behind the nodes', so that an event which it noted would look older than it is. And a log
+    /// of a later epoch than theirs refuses every copy that they date.
     pub fn is_ahead_of(&self, node: &NodeTime, now: Instant) -> bool {
-        let leaps = node.ours.leaps;
-        self.believed > leaps.believed
-            || self.disputed > leaps.disputed
-            || self.lead_over(&node.ours, now).is_some()
+        node.leaps().merge(self.leaps) != node.leaps() || self.lead_over(&node.ours, now).is_some()
     }
 
     /// Brings a node's time up to the log's, and returns whether that was a leap.
     pub(crate) fn raise(&self, ours: &mut Estimate, now: Instant) -> bool {
-        ours.leaps.believed = ours.leaps.believed.max(self.believed);
-        ours.leaps.disputed = ours.leaps.disputed.max(self.disputed);
+        let unknown = self.leaps.believed.saturating_sub(ours.leaps.believed)
+            + self.leaps.disputed.saturating_sub(ours.leaps.disputed);
+        ours.leaps = ours.leaps.merge(self.leaps);
         let Some(lead) = self.lead_over(ours, now) else { return false };
         // Lifetimes may have begun in other logs since the reboot, by the time that lacked this.
-        ours.leaps.disputed += lead;
+        ours.leaps.disputed += lead.saturating_sub(unknown);
         ours.elapsed = ClockBounds::exactly(ClockReading::new(self.elapsed, now));
         true
     }

@@ -26,11 +26,16 @@ fn a_stop_that_only_a_log_remembers_is_taken_over_by_its_node() {
         }
     };
     exchange(&mut machines);
-    let basis =
-        TimeBasis { leaps_ms: 700, over_stops: Duration::from_millis(700), ..TimeBasis::default() };
+    let basis = TimeBasis {
+        epoch: 1,
+        leaps_ms: 700,
+        over_stops: Duration::from_millis(700),
+        ..TimeBasis::default()
+    };
     machines[0].follow_log(LoggedTime::new(&basis, Default::default()));
     exchange(&mut machines);
-    assert_eq!(machines.map(|it| it.time.unwrap().leaps().total_ms()), [700; 2]);
+    let leaps = machines.map(|it| it.time.unwrap().leaps());
+    assert_eq!(leaps.map(|it| (it.epoch(), it.total_ms())), [(1, 700); 2]);
 }
 
 #[test]
