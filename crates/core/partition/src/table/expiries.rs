@@ -1,14 +1,16 @@
 //! An index of a table's rows that have a TTL, in order of expiry.
 //!
-//! Rows with the same TTL expire in the order in which they were written, so most stay in a plain
-//! queue. A row that expires later than one written after it is moved, once, to a tree.
+//! It is a sorted list in short runs. Rows with the same TTL expire in nearly the order in which they were
+//! written, so they fill the last run and leave the first. No step moves more than one run, however many rows
+//! there are.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use itertools::Itertools;
 use kore_model::{Timestamp, Version};
 
 use super::KeyHash;
+
+const RUN_MAX: usize = 128;
 
 /// A row's expiry time and its version. No two rows of a partition share a version, so it is
 /// unique.
@@ -16,58 +18,70 @@ pub(crate) type Expiry = (Timestamp, Version);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiries {
-    /// A row that is removed early leaves a gap (`None`). The front is never a gap.
-    queue: VecDeque<(Expiry, Option<KeyHash>)>,
-    gaps: usize,
-    out_of_order: BTreeMap<Expiry, KeyHash>,
+    /// Each run has the expiries from its key up to the next run's. None is empty.
+    runs: BTreeMap<Expiry, VecDeque<ExpiryEntry>>,
+}
+
+/// It is packed, to save each row four bytes of padding.
+#[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
+struct ExpiryEntry(Expiry, KeyHash);
+
+impl ExpiryEntry {
+    fn expiry(&self) -> Expiry {
+        self.0
+    }
 }
 
 impl Expiries {
     pub fn insert(&mut self, expiry: Expiry, hash: KeyHash) {
-        while let Some(&(later, hash)) = self.queue.back().filter(|(last, _)| *last >= expiry) {
-            self.queue.pop_back();
-            self.out_of_order.extend(hash.map(|hash| (later, hash)));
-            self.gaps -= usize::from(hash.is_none());
+        let entry = ExpiryEntry(expiry, hash);
+        let Some((_, run)) = self.run_of(expiry) else {
+            let (_, first) = self.runs.pop_first().unwrap_or_default();
+            self.runs.insert(Expiry::default(), first);
+            return self.insert(expiry, hash);
+        };
+        let at = run.iter().rposition(|it| it.expiry() < expiry).map_or(0, |before| before + 1);
+        run.insert(at, entry);
+        if run.len() == RUN_MAX {
+            // Rows that come in order leave nearly full runs behind.
+            let is_near_end = at >= RUN_MAX * 7 / 8;
+            let mut later = VecDeque::with_capacity(RUN_MAX);
+            later.extend(run.drain(if is_near_end { RUN_MAX - 8 } else { RUN_MAX / 2 }..));
+            self.runs.insert(later[0].expiry(), later);
         }
-        // Doubling would leave a quarter of this memory unused.
-        if self.queue.len() == self.queue.capacity() {
-            self.queue.reserve_exact(self.queue.len() / 4 + 4);
-        }
-        self.queue.push_back((expiry, Some(hash)));
     }
 
     pub fn remove(&mut self, expiry: Expiry) {
-        if self.queue.front().is_some_and(|(first, _)| *first == expiry) {
-            self.queue.pop_front();
-        } else if self.out_of_order.remove(&expiry).is_none()
-            && let Ok(at) = self.queue.binary_search_by_key(&expiry, |(other, _)| *other)
-            && self.queue[at].1.take().is_some()
-        {
-            self.gaps += 1;
+        let Some((key, run)) = self.run_of(expiry) else { return };
+        if run[0].expiry() == expiry {
+            run.pop_front();
+        } else if let Ok(at) = run.binary_search_by_key(&expiry, ExpiryEntry::expiry) {
+            run.remove(at);
+            if run.len() < run.capacity() / 4 {
+                run.shrink_to(2 * run.len());
+            }
         }
-        while self.gaps > 0 && self.queue[0].1.is_none() {
-            self.queue.pop_front();
-            self.gaps -= 1;
-        }
-        if self.gaps > self.queue.len() / 2 {
-            self.queue.retain(|(_, hash)| hash.is_some());
-            self.gaps = 0;
-        }
-        if self.queue.len() < self.queue.capacity() / 8 {
-            self.queue.shrink_to(2 * self.queue.len());
+        if run.is_empty() {
+            self.runs.remove(&key);
         }
     }
 
     pub fn first(&self) -> Option<Expiry> {
-        let queued = self.queue.front().map(|(expiry, _)| expiry);
-        queued.into_iter().chain(self.out_of_order.keys().next()).min().copied()
+        self.runs.first_key_value().map(|(_, run)| run[0].expiry())
     }
 
     /// The rows that have expired by `now`, oldest first.
-    pub fn due(&self, now: Timestamp) -> impl Iterator<Item = (Expiry, KeyHash)> {
-        let queued = self.queue.iter().take_while(move |((time, _), _)| *time <= now);
-        let queued = queued.filter_map(|&(expiry, hash)| Some((expiry, hash?)));
-        let out_of_order = self.out_of_order.range(..=(now, Version(u64::MAX)));
-        queued.merge_by(out_of_order.map(|(&expiry, &hash)| (expiry, hash)), |a, b| a.0 < b.0)
+    pub fn due(&self, now: Timestamp) -> impl Iterator<Item = (Expiry, KeyHash)> + Clone {
+        let all = self.runs.values().flatten().map(|&ExpiryEntry(expiry, hash)| (expiry, hash));
+        all.take_while(move |((time, _), _)| *time <= now)
+    }
+
+    /// The run that has the expiry or would have it, with its key. Most writes are for the last.
+    fn run_of(&mut self, expiry: Expiry) -> Option<(Expiry, &mut VecDeque<ExpiryEntry>)> {
+        if *self.runs.last_key_value()?.0 <= expiry {
+            return self.runs.last_entry().map(|last| (*last.key(), last.into_mut()));
+        }
+        self.runs.range_mut(..=expiry).next_back().map(|(&key, run)| (key, run))
     }
 }
