@@ -11,10 +11,8 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 
-use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
 use kore_model::{Layout, Row, Timestamp, Version};
 
 use self::expiries::Expiries;
@@ -26,16 +24,14 @@ pub(crate) use self::order::{KeyRange, OrderedKey};
 pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
+use crate::hash_index::{HashIndex, KeyHash};
 
 /// The rows of one table on all the partitions of one Raft group.
 #[derive(Clone, Debug)]
 pub(crate) struct Table {
     layout: Layout,
     sizes: PartitionSizes,
-    index: HashTable<IndexEntry>,
-    /// It is seeded at random to resist crafted keys, so the order of `index` must never affect
-    /// state or output.
-    hasher: DefaultHashBuilder,
+    index: HashIndex<SlotId>,
     store: RowStore,
     expiries: Expiries,
     tombstones: Tombstones,
@@ -44,10 +40,6 @@ pub(crate) struct Table {
     /// It is `None` unless this replica has had a snapshot of the table lately.
     old_rows: Option<Box<OldRows>>,
 }
-
-/// A key's hash. The index stores it, so that the index can grow without reading any row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct KeyHash(u32);
 
 type IndexEntry = (KeyHash, SlotId);
 
@@ -67,20 +59,10 @@ pub(crate) enum TableDelta<'a> {
     Row(RowRef<'a>),
 }
 
-impl KeyHash {
-    fn of(key: &[u8], hasher: &DefaultHashBuilder) -> Self {
-        Self(hasher.hash_one(key) as u32)
-    }
-
-    fn wide(self) -> u64 {
-        u64::from(self.0) << 32 | u64::from(self.0)
-    }
-}
-
 impl Hash for Table {
     /// Hashes only the rows, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let mut rows: Vec<_> = self.index.iter().map(|it| self.store.get(it.1)).collect();
+        let mut rows: Vec<_> = self.index.values().map(|it| self.store.get(it)).collect();
         rows.sort_unstable_by_key(|row| row.version);
         rows.hash(state);
     }
@@ -88,9 +70,9 @@ impl Hash for Table {
 
 impl Table {
     pub fn new(layout: Layout) -> Self {
-        let (index, hasher, store, expiries, tombstones, order, old_rows) = Default::default();
+        let (index, store, expiries, tombstones, order, old_rows) = Default::default();
         let sizes = PartitionSizes::new(layout);
-        Self { layout, sizes, index, hasher, store, expiries, tombstones, order, old_rows }
+        Self { layout, sizes, index, store, expiries, tombstones, order, old_rows }
     }
 
     pub fn layout(&self) -> Layout {
@@ -265,10 +247,8 @@ impl Table {
                 continue;
             }
             *expires = expires.moved(by(*version));
-            let is_match =
-                |it: &IndexEntry| it.0 == *hash && self.store.get(it.1).version == *version;
-            let (_, slot_id) =
-                self.index.find_mut(hash.wide(), is_match).expect("an expiry has a row");
+            let is_match = |it| self.store.get(it).version == *version;
+            let slot_id = self.index.find_mut(*hash, is_match).expect("an expiry has a row");
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
@@ -322,8 +302,8 @@ impl Table {
     }
 
     fn find(&self, key: &[u8]) -> Option<IndexEntry> {
-        let hash = KeyHash::of(key, &self.hasher);
-        self.index.find(hash.wide(), |it| it.0 == hash && self.store.key(it.1) == key).copied()
+        let hash = self.index.hash(key);
+        self.index.find(hash, |it| self.store.key(it) == key).map(|slot_id| (hash, slot_id))
     }
 
     fn expired(
@@ -332,9 +312,8 @@ impl Table {
         may_expire: impl Fn(RowRef) -> bool,
     ) -> impl Iterator<Item = (Expiry, IndexEntry)> {
         let rows = self.expiries.due(now).map(|(expiry @ (_, version), hash)| {
-            let is_match =
-                |it: &IndexEntry| it.0 == hash && self.store.get(it.1).version == version;
-            (expiry, *self.index.find(hash.wide(), is_match).expect("an expiry has a row"))
+            let slot_id = self.index.find(hash, |it| self.store.get(it).version == version);
+            (expiry, (hash, slot_id.expect("an expiry has a row")))
         });
         rows.filter(move |(_, (_, slot_id))| may_expire(self.store.get(*slot_id)))
     }
@@ -348,20 +327,18 @@ impl Table {
 
     fn insert(&mut self, row: RowRef) -> SlotId {
         self.save_old_row(row.key);
-        let hash = KeyHash::of(row.key, &self.hasher);
-        let is_match = |it: &IndexEntry| it.0 == hash && self.store.key(it.1) == row.key;
-        let mut size_before = None;
-        let slot_id = match self.index.entry(hash.wide(), is_match, |(hash, _)| hash.wide()) {
-            Entry::Occupied(entry) => {
-                let (_, slot_id) = entry.into_mut();
-                if let Some(expiry) = self.store.get(*slot_id).expiry() {
-                    self.expiries.remove(expiry);
-                }
+        let (hash, mut size_before) = (self.index.hash(row.key), None);
+        let slot_id = match self.index.find_mut(hash, |it| self.store.key(it) == row.key) {
+            Some(slot_id) => {
                 size_before = Some(self.store.size(*slot_id));
                 *slot_id = self.store.replace(*slot_id, row);
                 *slot_id
             }
-            Entry::Vacant(entry) => entry.insert((hash, self.store.insert(row))).get().1,
+            None => {
+                let slot_id = self.store.insert(row);
+                self.index.insert(hash, slot_id);
+                slot_id
+            }
         };
         self.sizes.note_change(row.key, size_before, Some(self.store.size(slot_id)));
         if let Some(expiry) = row.expiry() {
@@ -382,12 +359,12 @@ impl Table {
         self.remove(entry);
     }
 
-    fn remove(&mut self, entry @ (hash, slot_id): IndexEntry) {
+    fn remove(&mut self, (hash, slot_id): IndexEntry) {
         if let Some(old) = &mut self.old_rows {
             let row = self.store.get(slot_id);
             old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
         }
-        self.index.find_entry(hash.wide(), |it| *it == entry).expect("it was found").remove();
+        self.index.remove(hash, |it| it == slot_id).expect("it was found");
         if let Some(expiry) = self.store.get(slot_id).expiry() {
             self.expiries.remove(expiry);
         }
@@ -396,16 +373,12 @@ impl Table {
         }
         self.sizes.note_change(self.store.key(slot_id), Some(self.store.size(slot_id)), None);
         self.store.remove(slot_id);
-        if self.index.len() < self.index.capacity() / 8 {
-            self.index.shrink_to(2 * self.index.len(), |(hash, _)| hash.wide());
-        }
     }
 
     fn compact(&mut self) {
         self.store.compact(|key, from, to| {
-            let hash = KeyHash::of(key, &self.hasher);
-            let entry = self.index.find_mut(hash.wide(), |it| *it == (hash, from));
-            entry.expect("the moved row is in the index").1 = to;
+            let slot_id = self.index.find_mut(self.index.hash(key), |it| it == from);
+            *slot_id.expect("the moved row is in the index") = to;
             if let Some(order) = &mut self.order {
                 order.insert(key);
             }

@@ -40,7 +40,7 @@ fn steps() -> impl Strategy<Value = Vec<(Step, u16, u16, usize)>> {
 }
 
 fn rows(table: &Table) -> Rows {
-    let keys = table.index.iter().map(|&(_, slot_id)| table.store.get(slot_id).key);
+    let keys = table.index.values().map(|slot_id| table.store.get(slot_id).key);
     keys.map(|key| (key.to_vec(), table.read(key).unwrap())).collect()
 }
 
