@@ -10,23 +10,23 @@
 
 use std::collections::BTreeSet;
 
-use hashbrown::HashMap;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::locks::Lock;
 use crate::output::Outputs;
+use crate::slab_map::SlabMap;
 use crate::sub_batch::SubBatchRef;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Partition, Priority, SubBatch,
-    Unordered, Vote, rare,
+    Vote, rare,
 };
 
 /// A partition's intents. A command takes out the one that it works on, and puts it back if it is
 /// to remain.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Intents {
-    pub all: Unordered<HashMap<Attempt, Intent>>,
+    pub all: SlabMap<Attempt, Intent>,
     /// The intents that are [`IntentState::Queued`]. There are nearly always none, and then
     /// releasing a lock has nobody to wake.
     queued: BTreeSet<Attempt>,

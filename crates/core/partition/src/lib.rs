@@ -33,6 +33,7 @@ mod reservations;
 mod restore;
 mod results;
 mod scan;
+mod slab_map;
 mod snapshots;
 mod staged;
 mod start_offsets;

@@ -5,15 +5,14 @@
 
 use std::cmp::Reverse;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
 use kore_model::{EventLogId, Layout, StreamId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::part::ChangeRef;
-use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows, Unordered};
+use crate::slab_map::SlabMap;
+use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows};
 
 /// The hash of the key, stream or request ID that is locked. A collision only causes a needless
 /// conflict.
@@ -68,7 +67,7 @@ pub(crate) type PackedLock = [u8; 17];
 /// The queue of holders and waiters for each target that is locked.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
-    queues: Unordered<HashMap<LockTarget, Queue>>,
+    queues: SlabMap<LockTarget, Queue>,
 }
 
 type Queue = SmallVec<[(Attempt, LockMode); 1]>;
@@ -258,7 +257,10 @@ impl Locks {
     }
 
     pub fn enqueue(&mut self, attempt: Attempt, lock: Lock) {
-        self.queues.entry(lock.target).or_default().push((attempt, lock.mode));
+        match self.queues.get_mut(&lock.target) {
+            Some(queue) => queue.push((attempt, lock.mode)),
+            None => _ = self.queues.insert(lock.target, Queue::from_buf([(attempt, lock.mode)])),
+        }
     }
 
     /// The entries of all queues, each queue in its order.
@@ -270,13 +272,11 @@ impl Locks {
     }
 
     pub fn release(&mut self, attempt: Attempt, lock: Lock) {
-        if let Entry::Occupied(mut queue) = self.queues.entry(lock.target) {
-            if queue.get().iter().all(|entry| *entry == (attempt, lock.mode)) {
-                queue.remove();
-                self.queues.trim();
-            } else {
-                queue.get_mut().retain(|entry| *entry != (attempt, lock.mode));
-            }
+        let Some(queue) = self.queues.get_mut(&lock.target) else { return };
+        if queue.iter().all(|entry| *entry == (attempt, lock.mode)) {
+            self.queues.remove(&lock.target);
+        } else {
+            queue.retain(|entry| *entry != (attempt, lock.mode));
         }
     }
 }
