@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use kore_model::{Term, Timestamp};
+use smallvec::SmallVec;
 
 use crate::output::Outputs;
+use crate::prefetch::{PREFETCH_MAX, prefetch};
 use crate::sub_batch::SubBatchRef;
 use crate::{ApplyOutput, Decide, Partition, PartitionCommand, TimeBounds, Vote, epoch};
 
@@ -74,24 +76,33 @@ impl Partition {
         let earliest = earliest.max(self.time_bounds.earliest);
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
-        let mut out = Outputs::new();
+        let (mut commands, mut out) = (SmallVec::<[_; PREFETCH_MAX]>::new(), Outputs::new());
         while !rest.is_empty() {
-            rest = self.apply_next(rest, entry, &mut out)?;
-            out.drain(..).for_each(|output| observe(output, self));
+            prefetch(&rest[..rest.len().min(PREFETCH_MAX * 256)]);
+            while !rest.is_empty() && commands.len() < PREFETCH_MAX {
+                let command;
+                (command, rest) = postcard::take_from_bytes(rest)?;
+                commands.push(command);
+            }
+            if commands.len() > 1 {
+                self.prefetch_for(&commands, entry);
+            }
+            for command in commands.drain(..) {
+                self.apply_command(command, entry, &mut out)?;
+                out.drain(..).for_each(|output| observe(output, self));
+            }
         }
         // This is the cheap case of the invariant. A checkpoint checks every lock.
         assert!(self.locks.is_empty() || !self.intents.all.is_empty(), "every lock has an intent");
         Ok(())
     }
 
-    /// Applies the first of `commands`, and returns the rest.
-    fn apply_next<'a>(
+    fn apply_command(
         &mut self,
-        commands: &'a [u8],
+        command: PartitionCommand<&[u8]>,
         entry: &Bytes,
         out: &mut Outputs,
-    ) -> postcard::Result<&'a [u8]> {
-        let (command, rest) = postcard::take_from_bytes::<PartitionCommand<&[u8]>>(commands)?;
+    ) -> postcard::Result<()> {
         match command {
             PartitionCommand::Prepare { attempt, priority, sub_batch } => {
                 let vote = self.prepare(attempt, priority, &SubBatchRef::open(sub_batch, entry)?);
@@ -143,7 +154,7 @@ impl Partition {
         }
         self.wake_queued(out);
         self.publish_changes(out);
-        Ok(rest)
+        Ok(())
     }
 }
 

@@ -163,7 +163,7 @@ impl<T: Copy> Part<T> {
         }
         self.len -= 1;
         // The margin keeps a small index from shrinking and growing with every round of batches.
-        if 8 * self.len + 256 < self.slots.len() {
+        if 8 * self.len + 1024 < self.slots.len() {
             self.resize();
         }
         Some(value)

@@ -245,6 +245,10 @@ impl Locks {
         self.is_empty() || self.queue(LockTarget::row(key)).is_empty()
     }
 
+    pub fn prefetch(&self, target: LockTarget) {
+        self.queues.prefetch(&target);
+    }
+
     pub fn queue(&self, target: LockTarget) -> &[(Attempt, LockMode)] {
         self.queues.get(&target).map_or(&[], |queue| queue)
     }

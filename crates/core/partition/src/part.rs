@@ -125,6 +125,18 @@ impl<'a> BatchPart<'a> {
         }
     }
 
+    /// The row that it reads or writes, if any.
+    pub(crate) fn key(&self) -> Option<KeyRef<'a>> {
+        match *self {
+            Self::Expect(key, _)
+            | Self::Read(key)
+            | Self::Write(key, _)
+            | Self::CheckOwner(key, _)
+            | Self::CommitOffset(key, ..) => Some(key),
+            _ => None,
+        }
+    }
+
     pub fn is_event(&self) -> bool {
         matches!(self, Self::Event(..) | Self::EventIn(..) | Self::Publish(_))
     }

@@ -186,6 +186,10 @@ impl RequestIds {
         }
     }
 
+    pub fn prefetch(&self, id: &RequestIdPart) {
+        std::hint::black_box(self.find(id));
+    }
+
     pub fn remember(
         &mut self,
         id: &RequestIdPart,

@@ -9,6 +9,7 @@ use std::ops::Index;
 use slab::Slab;
 
 use crate::hash_index::HashIndex;
+use crate::prefetch::prefetch;
 
 /// Its order differs between replicas, and does not affect its hash.
 #[derive(Clone, Debug)]
@@ -36,6 +37,12 @@ impl<K: Copy + Ord + Hash, V> SlabMap<K, V> {
         self.place_of(key).is_some()
     }
 
+    pub fn prefetch(&self, key: &K) {
+        if let Some(place) = self.index.find(self.index.hash(key), |_| true) {
+            prefetch(std::slice::from_ref(&self.entries[place as usize]));
+        }
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.place_of(key).map(|place| &self.entries[place].1)
     }
@@ -56,7 +63,7 @@ impl<K: Copy + Ord + Hash, V> SlabMap<K, V> {
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        if self.entries.capacity() >= 64 * (self.len() + 1) {
+        if self.entries.capacity() > 64 * self.len() + 256 {
             self.shrink();
         }
         let is_match = |place| self.entries[place as usize].0 == *key;

@@ -185,6 +185,10 @@ impl SubBatch {
         self.0.len()
     }
 
+    pub(crate) fn prefetch(&self) {
+        crate::prefetch::prefetch(&self.0[..self.len().min(512)]);
+    }
+
     pub(crate) fn open(&self) -> SubBatchRef<'_> {
         SubBatchRef::open(&self.0, &self.0).expect("a sub-batch is valid")
     }

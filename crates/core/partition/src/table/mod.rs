@@ -14,6 +14,7 @@ mod tests;
 use std::hash::{Hash, Hasher};
 
 use kore_model::{Layout, Row, Timestamp, Version};
+use smallvec::SmallVec;
 
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
@@ -25,6 +26,7 @@ pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
 use crate::hash_index::{HashIndex, KeyHash};
+use crate::prefetch::PREFETCH_MAX;
 
 /// The rows of one table on all the partitions of one Raft group.
 #[derive(Clone, Debug)]
@@ -98,6 +100,21 @@ impl Table {
 
     pub fn read(&self, key: &[u8]) -> Option<Row> {
         self.find(key).map(|(_, slot_id)| self.store.read(slot_id))
+    }
+
+    /// The first of the three steps that [prefetch](crate::prefetch) a row. The others take the hash.
+    pub fn prefetch_index(&self, key: &[u8]) -> KeyHash {
+        let hash = self.index.hash(key);
+        self.index.prefetch(hash);
+        hash
+    }
+
+    pub fn prefetch_page(&self, hash: KeyHash) {
+        self.index.find(hash, |_| true).inspect(|&slot_id| self.store.prefetch_page(slot_id));
+    }
+
+    pub fn prefetch_row(&self, hash: KeyHash) {
+        self.index.find(hash, |_| true).inspect(|&slot_id| self.store.prefetch_row(slot_id));
     }
 
     /// The key's row, and its share of [`Self::bytes`].
@@ -311,7 +328,15 @@ impl Table {
         now: Timestamp,
         may_expire: impl Fn(RowRef) -> bool,
     ) -> impl Iterator<Item = (Expiry, IndexEntry)> {
-        let rows = self.expiries.due(now).map(|(expiry @ (_, version), hash)| {
+        let mut due = self.expiries.due(now);
+        let prefetched = std::iter::from_fn(move || {
+            let next = SmallVec::<[_; PREFETCH_MAX]>::from_iter(due.by_ref().take(PREFETCH_MAX));
+            next.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
+            next.iter().for_each(|&(_, hash)| self.prefetch_page(hash));
+            next.iter().for_each(|&(_, hash)| self.prefetch_row(hash));
+            Some(next).filter(|it| !it.is_empty())
+        });
+        let rows = prefetched.flatten().map(|(expiry @ (_, version), hash)| {
             let slot_id = self.index.find(hash, |it| self.store.get(it).version == version);
             (expiry, (hash, slot_id.expect("an expiry has a row")))
         });

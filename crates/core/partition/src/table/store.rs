@@ -13,11 +13,14 @@ use slab::Slab;
 
 use super::RowRef;
 use super::page::{Page, SLOTS_MAX, SlotSize};
+use crate::prefetch::prefetch;
 
 /// A size class may have a page's worth of free slots, plus one for this many rows, up to
 /// [`FREE_SLOTS_MAX`].
 const ROWS_PER_FREE_SLOT: usize = 64;
 const FREE_SLOTS_MAX: usize = 4096;
+/// The processor fetches the rest of a longer row by itself, as that is read.
+const PREFETCHED_BYTES: usize = 256;
 
 /// A page's number and a slot in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +90,16 @@ impl RowStore {
     pub fn get(&self, slot_id: SlotId) -> RowRef<'_> {
         let (page, slot) = slot_id.split();
         RowRef::unpack(self.pages[page].slot(slot))
+    }
+
+    pub fn prefetch_page(&self, slot_id: SlotId) {
+        prefetch(std::slice::from_ref(&self.pages[slot_id.split().0]));
+    }
+
+    pub fn prefetch_row(&self, slot_id: SlotId) {
+        let (page, slot) = slot_id.split();
+        let row = self.pages[page].slot(slot);
+        prefetch(&row[..row.len().min(PREFETCHED_BYTES)]);
     }
 
     pub fn key(&self, slot_id: SlotId) -> &[u8] {
