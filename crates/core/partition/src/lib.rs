@@ -28,6 +28,7 @@ mod part;
 mod participant;
 mod partition;
 mod prefetch;
+mod reader;
 mod request_ids;
 mod reservations;
 mod restore;

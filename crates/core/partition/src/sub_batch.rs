@@ -21,6 +21,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::BatchPart;
 use crate::locks::{AddLocking, Lock, PackedLock};
+use crate::reader::Reader;
 
 /// An encoded sub-batch. The bytes are always valid: they were either encoded in this process, or
 /// checked when they were deserialized.
@@ -72,6 +73,23 @@ pub(crate) struct SubBatchRef<'a> {
     bytes: &'a [u8],
     /// The buffer that `bytes` is a slice of.
     pub buffer: &'a Bytes,
+}
+
+/// Decodes a sub-batch's parts, each with its number.
+pub(crate) struct Parts<'a>(Reader<'a>);
+
+impl<'a> Iterator for Parts<'a> {
+    type Item = (u32, BatchPart<'a>);
+
+    /// Inlined, it is slower: callers then copy each part just after it is written, which stalls them.
+    #[inline(never)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut rest = self.0;
+        let number = rest.varint()?;
+        let Some(part) = BatchPart::read_common(&mut rest) else { return self.0.derived() };
+        self.0 = rest;
+        Some((number, part))
+    }
 }
 
 impl IdLifetime {
@@ -204,7 +222,13 @@ impl<'de> Deserialize<'de> for SubBatch {
 
 impl<'a> SubBatchRef<'a> {
     pub fn open(bytes: &'a [u8], buffer: &'a Bytes) -> postcard::Result<Self> {
-        let ((header, locks), rest) = postcard::take_from_bytes::<(SubBatchHeader, usize)>(bytes)?;
+        let ((header, locks), rest) = match *bytes {
+            // A participant's sub-batch usually has an empty header.
+            [0, 0, locks @ ..0x80, ref rest @ ..] => {
+                ((SubBatchHeader::default(), locks.into()), rest)
+            }
+            _ => postcard::take_from_bytes::<(SubBatchHeader, usize)>(bytes)?,
+        };
         let locks =
             rest.as_chunks().0.get(..locks).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let (id, read_bytes_max) = (header.id, header.read_bytes_max());
@@ -215,19 +239,14 @@ impl<'a> SubBatchRef<'a> {
         self.locks.iter().map(Lock::unpack)
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = (u32, BatchPart<'a>)> + use<'a> {
-        let mut rest = self.parts;
-        std::iter::from_fn(move || {
-            let part;
-            (part, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(part)
-        })
+    pub fn parts(&self) -> Parts<'a> {
+        Parts(Reader(self.parts))
     }
 
     fn check(&self) -> postcard::Result<()> {
-        let mut rest = self.parts;
-        while !rest.is_empty() {
-            rest = postcard::take_from_bytes::<(u32, BatchPart)>(rest)?.1;
+        let mut parts = self.parts();
+        while !parts.0.0.is_empty() {
+            parts.next().ok_or(postcard::Error::DeserializeBadEncoding)?;
         }
         Ok(())
     }
