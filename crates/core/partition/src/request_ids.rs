@@ -19,11 +19,14 @@ use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::hash_index::HashIndex;
 use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
 
 const BUCKET_MILLIS: u64 = 250;
 /// Enough for the outcome of a batch of a few parts.
 const INLINE_BYTES: usize = 24;
+/// The most outcomes in one item of a checkpoint.
+const RUN_MAX: usize = 16;
 
 /// Why a batch's request ID stops it from running.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,8 +48,8 @@ pub(crate) struct RequestIds {
     buckets: Unordered<HashMap<BucketKey, TimeBucket>>,
     /// The keys of all buckets, in order.
     keys: BTreeSet<BucketKey>,
-    /// The bucket of each chosen ID, which has no creation time to find it by.
-    chosen: HashMap<Digest, BucketKey>,
+    /// The place of each chosen ID, which has no creation time to find it by.
+    chosen: HashIndex<OutcomePlace>,
     hasher: DefaultHashBuilder,
     len: usize,
     bytes: usize,
@@ -63,6 +66,11 @@ type Digest = [u8; 16];
 /// Identifies a bucket by the earliest time at which it may expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct BucketKey(Timestamp);
+
+/// A bucket, and an outcome's number in it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(C, packed(4))]
+struct OutcomePlace(BucketKey, u32);
 
 /// Request IDs that expire together.
 #[derive(Clone, Debug, Default)]
@@ -94,7 +102,19 @@ type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RequestIdDelta {
     Tombstone(BucketKey),
-    Outcome { key: BucketKey, until: Timestamp, is_chosen: bool, stored: StoredOutcome },
+    /// What earlier releases wrote in place of [`Self::Outcomes`].
+    Outcome {
+        key: BucketKey,
+        until: Timestamp,
+        is_chosen: bool,
+        stored: StoredOutcome,
+    },
+    /// A bucket's next outcomes, each with whether its ID is chosen. There are none if only `until` has moved.
+    Outcomes {
+        key: BucketKey,
+        until: Timestamp,
+        outcomes: Vec<(StoredOutcome, bool)>,
+    },
 }
 
 impl StoredOutcome {
@@ -148,7 +168,7 @@ impl RequestIds {
             window,
             buckets: Unordered::default(),
             keys: BTreeSet::new(),
-            chosen: HashMap::new(),
+            chosen: HashIndex::default(),
             hasher: DefaultHashBuilder::default(),
             len: 0,
             bytes: 0,
@@ -240,15 +260,9 @@ impl RequestIds {
 
     /// The same for generated IDs too. Their buckets' keys must stay, because they are found by those.
     pub fn move_all(&mut self, millis: i64) {
-        let keys = self.keys.clone().into_iter();
-        let buckets: Vec<_> = keys.map(|key| (key, self.take_bucket(key))).collect();
-        for (key, (until, outcomes)) in buckets {
-            for (stored, is_chosen) in outcomes {
-                let key = if is_chosen { key.moved(millis) } else { key };
-                self.insert(key, until.moved(millis), is_chosen, stored);
-                self.dirty.insert(key);
-            }
-        }
+        self.buckets.values_mut().for_each(|it| it.until = it.until.moved(millis));
+        self.dirty = self.keys.clone();
+        self.rewrite_chosen(Timestamp(0), |key, until, _| (key.moved(millis), until));
     }
 
     /// Whether an operator may have given up an ID that was to be kept for this long.
@@ -284,7 +298,8 @@ impl RequestIds {
         after: Timestamp,
         rewrite: impl Fn(BucketKey, Timestamp, &mut StoredOutcome) -> (BucketKey, Timestamp),
     ) {
-        let keys: BTreeSet<_> = self.chosen.values().copied().filter(|it| it.0 > after).collect();
+        let keys: BTreeSet<_> =
+            self.chosen.values().map(|it| it.0).filter(|it| it.0 > after).collect();
         let buckets: Vec<_> = keys.into_iter().map(|key| (key, self.take_bucket(key))).collect();
         for (key, (until, outcomes)) in buckets {
             for (mut stored, is_chosen) in outcomes {
@@ -298,10 +313,26 @@ impl RequestIds {
 
     /// Removes a bucket. Returns its `until`, and its outcomes, each with whether its ID is chosen.
     fn take_bucket(&mut self, key: BucketKey) -> (Timestamp, Vec<(StoredOutcome, bool)>) {
-        let outcomes = self.buckets[&key].outcomes.iter();
-        let are_chosen: Vec<_> = outcomes.map(|it| self.chosen.contains_key(&it.digest)).collect();
-        let TimeBucket { until, outcomes, .. } = self.remove_with_tombstone(key);
-        (until, outcomes.into_iter().zip(are_chosen).collect())
+        let outcomes = self.outcomes_from(key, 0).collect();
+        (self.remove_with_tombstone(key).until, outcomes)
+    }
+
+    /// The bucket's outcomes from this one on, each with whether its ID is chosen.
+    fn outcomes_from(
+        &self,
+        key: BucketKey,
+        first: usize,
+    ) -> impl Iterator<Item = (StoredOutcome, bool)> {
+        self.buckets[&key].outcomes[first..].iter().zip(first as u32..).map(move |(stored, at)| {
+            let place =
+                self.chosen.find(self.chosen.hash(stored.digest), |it| it == OutcomePlace(key, at));
+            (stored.clone(), place.is_some())
+        })
+    }
+
+    fn delta_from(&self, key: BucketKey, first: usize) -> RequestIdDelta {
+        let outcomes = self.outcomes_from(key, first).take(RUN_MAX).collect();
+        RequestIdDelta::Outcomes { key, until: self.buckets[&key].until, outcomes }
     }
 
     fn remove_with_tombstone(&mut self, key: BucketKey) -> TimeBucket {
@@ -320,7 +351,7 @@ impl RequestIds {
 
     pub fn dirty_count(&self) -> usize {
         let dirty = self.dirty.iter().map(|key| &self.buckets[key]);
-        self.tombstones.len() + dirty.map(|it| it.outcomes.len() - it.saved).sum::<usize>()
+        self.tombstones.len() + dirty.map(|it| (it.outcomes.len() - it.saved).max(1)).sum::<usize>()
     }
 
     /// Passes one change after another to `save`, until it returns false or none is left.
@@ -330,13 +361,9 @@ impl RequestIds {
             has_room = save(RequestIdDelta::Tombstone(key));
         }
         while has_room && let Some(&key) = self.dirty.first() {
+            has_room = save(self.delta_from(key, self.buckets[&key].saved));
             let bucket = self.buckets.get_mut(&key).expect("a dirty bucket exists");
-            while has_room && let Some(stored) = bucket.outcomes.get(bucket.saved).cloned() {
-                let is_chosen = self.chosen.contains_key(&stored.digest);
-                has_room =
-                    save(RequestIdDelta::Outcome { key, until: bucket.until, is_chosen, stored });
-                bucket.saved += 1;
-            }
+            bucket.saved = bucket.outcomes.len().min(bucket.saved + RUN_MAX);
             if bucket.saved == bucket.outcomes.len() {
                 self.dirty.pop_first();
             }
@@ -346,11 +373,9 @@ impl RequestIds {
     /// The changes that [`Self::save`] would pass on, without marking any as saved.
     pub fn unsaved(&self) -> impl Iterator<Item = RequestIdDelta> {
         let outcomes = self.dirty.iter().flat_map(move |&key| {
-            let TimeBucket { until, ref outcomes, saved, .. } = self.buckets[&key];
-            outcomes[saved..].iter().cloned().map(move |stored| {
-                let is_chosen = self.chosen.contains_key(&stored.digest);
-                RequestIdDelta::Outcome { key, until, is_chosen, stored }
-            })
+            let TimeBucket { ref outcomes, saved, .. } = self.buckets[&key];
+            let firsts = (saved..outcomes.len().max(saved + 1)).step_by(RUN_MAX);
+            firsts.map(move |first| self.delta_from(key, first))
         });
         self.tombstones.iter().copied().map(RequestIdDelta::Tombstone).chain(outcomes)
     }
@@ -361,6 +386,12 @@ impl RequestIds {
             RequestIdDelta::Outcome { key, until, is_chosen, stored } => {
                 self.insert(key, until, is_chosen, stored).saved += 1;
             }
+            RequestIdDelta::Outcomes { key, until, outcomes } => {
+                self.buckets.entry(key).and_modify(|bucket| bucket.until = until);
+                for (stored, is_chosen) in outcomes {
+                    self.insert(key, until, is_chosen, stored).saved += 1;
+                }
+            }
         }
     }
 
@@ -369,7 +400,11 @@ impl RequestIds {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 BucketKey::after(created + self.window)
             }
-            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } => *self.chosen.get(&id.digest)?,
+            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } => {
+                let stored = |OutcomePlace(key, at)| &self.buckets[&key].outcomes[at as usize];
+                let is_match = |place| stored(place).digest == id.digest;
+                return self.chosen.find(self.chosen.hash(id.digest), is_match).map(stored);
+            }
         };
         let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
         let is_match = |&at: &u32| outcomes[at as usize].digest == id.digest;
@@ -385,7 +420,6 @@ impl RequestIds {
     ) -> &mut TimeBucket {
         self.len += 1;
         self.bytes += stored.bytes();
-        self.chosen.extend(is_chosen.then_some((stored.digest, key)));
         if !self.buckets.contains_key(&key) {
             self.create_bucket(key);
         }
@@ -395,9 +429,12 @@ impl RequestIds {
         if outcomes.len() == outcomes.capacity() {
             outcomes.reserve_exact(outcomes.len() / 4 + 2);
         }
+        let at = outcomes.len() as u32;
+        if is_chosen {
+            self.chosen.insert(self.chosen.hash(stored.digest), OutcomePlace(key, at));
+        }
         outcomes.push(stored);
         let hash = |&at: &u32| self.hasher.hash_one(outcomes[at as usize].digest);
-        let at = outcomes.len() as u32 - 1;
         index.insert_unique(hash(&at), at, hash);
         bucket.until = bucket.until.max(until);
         bucket
@@ -417,11 +454,11 @@ impl RequestIds {
         let bucket = self.buckets.remove(&key)?;
         self.len -= bucket.outcomes.len();
         self.bytes -= bucket.outcomes.iter().map(StoredOutcome::bytes).sum::<usize>();
-        if !self.chosen.is_empty() {
-            for stored in &bucket.outcomes {
-                self.chosen.remove(&stored.digest);
+        if self.chosen.len() > 0 {
+            for (at, stored) in (0..).zip(&bucket.outcomes) {
+                self.chosen
+                    .remove(self.chosen.hash(stored.digest), |it| it == OutcomePlace(key, at));
             }
-            self.chosen.shrink_to(4 * self.chosen.len());
         }
         Some(bucket)
     }

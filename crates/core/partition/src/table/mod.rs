@@ -254,6 +254,9 @@ impl Table {
 
     /// Moves the expiry of each row by the milliseconds that `by` gives for its version.
     pub fn move_expiries(&mut self, by: impl Fn(Version) -> i64) {
+        if self.expiries_through(Timestamp(u64::MAX)).all(|(_, version)| by(version) == 0) {
+            return;
+        }
         let mut expiries: Vec<_> = self.expiries.due(Timestamp(u64::MAX)).collect();
         // A snapshot's rows would keep their old times, and a copy of them could end early.
         self.old_rows.iter_mut().for_each(|old| old.remove_all_marks());
