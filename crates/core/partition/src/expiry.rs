@@ -19,7 +19,7 @@ use crate::part::ChangeRef;
 use crate::staged::is_being_published;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::time::{has_ended, may_have_expired};
+use crate::time::{delays_of, has_ended, may_have_expired};
 use crate::{ApplyOutput, BatchPart, KeyRef, Partition, SubBatch, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
@@ -50,11 +50,8 @@ impl Partition {
     /// The tables with rows that a sweep would delete.
     fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter_map(move |(&table, rows)| {
-            let may_go = |row: RowRef| {
-                has_ended(table, row, &self.delays, now)
-                    && !is_held(table, row, &self.locks, &self.intents)
-            };
-            rows.has_expired(now, may_go).then_some(table)
+            let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
+            rows.can_expire(now, delays_of(table, &self.delays), may_go).then_some(table)
         })
     }
 
@@ -67,11 +64,10 @@ impl Partition {
         let share = EXPIRED_MAX.div_ceil(due.len().max(1));
         for table in due {
             let rows = self.tables.get_mut(&table).expect("it has rows that are due");
-            let may_go = |row: RowRef| {
-                has_ended(table, row, &self.delays, now)
-                    && !is_held(table, row, &self.locks, &self.intents)
-            };
-            rows.expire(now, share, may_go, |row| self.changes.expired(table, row));
+            let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
+            rows.expire(now, delays_of(table, &self.delays), share, may_go, |row| {
+                self.changes.expired(table, row)
+            });
         }
         out.extend(self.has_expired(now).then_some(ApplyOutput::SweepCutShort));
     }
@@ -82,7 +78,8 @@ impl Partition {
         self.request_ids.expire(now, limit);
         for (&table, rows) in &mut self.tables {
             let is_free = |row: RowRef| self.locks.is_free(KeyRef { table, bytes: row.key });
-            limit -= rows.expire(now, limit, is_free, |row| self.changes.expired(table, row));
+            limit -= rows
+                .expire(now, &self.delays, limit, is_free, |row| self.changes.expired(table, row));
         }
     }
 

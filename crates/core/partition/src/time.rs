@@ -227,15 +227,16 @@ impl Partition {
     fn forget_empty_late_ranges(&mut self) {
         let Some(Timeline { basis, .. }) = &mut self.timeline else { return };
         let has_rows = |late: &LateRows| {
-            let is_late = |row: RowRef| late.has(row.version);
-            self.tables.values().any(|rows| rows.has_expired(Timestamp(u64::MAX), is_late))
+            let mut all =
+                self.tables.values().flat_map(|it| it.expiries_through(Timestamp(u64::MAX)));
+            all.any(|(_, version)| late.has(version))
         };
         basis.late = basis.late.iter().filter(has_rows).collect();
     }
 }
 
 /// The delays of this table's rows. A producer's row has none, because every leap moves it.
-fn delays_of(table: TableId, delays: &DeletionDelays) -> &DeletionDelays {
+pub(crate) fn delays_of(table: TableId, delays: &DeletionDelays) -> &DeletionDelays {
     if is_of_producers(table) { DeletionDelays::NONE } else { delays }
 }
 

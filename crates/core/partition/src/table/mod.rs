@@ -14,6 +14,7 @@ mod tests;
 use std::hash::{Hash, Hasher};
 
 use kore_model::{Layout, Row, Timestamp, Version};
+use kore_time::DeletionDelays;
 use smallvec::SmallVec;
 
 use self::expiries::Expiries;
@@ -204,7 +205,9 @@ impl Table {
     /// Deletes all rows with this expiry or an earlier one, as a checkpoint says. It leaves no
     /// tombstones.
     pub fn load_expired(&mut self, last: Expiry) {
-        let expired = self.expired(last.0, |_| true).take_while(|&(expiry, _)| expiry <= last);
+        let expired = self
+            .expired(last.0, DeletionDelays::NONE, |_| true)
+            .take_while(|&(expiry, _)| expiry <= last);
         for (_, entry) in expired.collect::<Vec<_>>() {
             self.remove(entry);
         }
@@ -222,9 +225,19 @@ impl Table {
         self.expiries.due(now).map(|(expiry, _)| expiry)
     }
 
+    /// Whether a wanted row is past its expiry, even if its deletion is delayed.
+    pub fn has_expired(&self, now: Timestamp, is_wanted: impl Fn(RowRef) -> bool) -> bool {
+        self.can_expire(now, DeletionDelays::NONE, is_wanted)
+    }
+
     /// Whether [`Self::expire`] would delete anything.
-    pub fn has_expired(&self, now: Timestamp, may_expire: impl Fn(RowRef) -> bool) -> bool {
-        self.expired(now, may_expire).next().is_some()
+    pub fn can_expire(
+        &self,
+        now: Timestamp,
+        delays: &DeletionDelays,
+        may_expire: impl Fn(RowRef) -> bool,
+    ) -> bool {
+        self.expired(now, delays, may_expire).next().is_some()
     }
 
     /// Deletes up to `limit` expired rows for which `may_expire` is true, oldest first, and shows
@@ -232,11 +245,12 @@ impl Table {
     pub fn expire(
         &mut self,
         now: Timestamp,
+        delays: &DeletionDelays,
         limit: usize,
         may_expire: impl Fn(RowRef) -> bool,
         mut observe: impl FnMut(RowRef),
     ) -> usize {
-        let expired: Vec<_> = self.expired(now, may_expire).take(limit).collect();
+        let expired: Vec<_> = self.expired(now, delays, may_expire).take(limit).collect();
         for &(expiry, entry @ (_, slot_id)) in &expired {
             observe(self.store.get(slot_id));
             // Usually the checkpoint has this version of the row, and no row with an earlier expiry
@@ -329,9 +343,13 @@ impl Table {
     fn expired(
         &self,
         now: Timestamp,
+        delays: &DeletionDelays,
         may_expire: impl Fn(RowRef) -> bool,
     ) -> impl Iterator<Item = (Expiry, IndexEntry)> {
-        let mut due = self.expiries.due(now);
+        let mut due = self
+            .expiries
+            .due(now)
+            .filter(move |&((expires, version), _)| delays.end_of(expires, version) <= now);
         let prefetched = std::iter::from_fn(move || {
             let next = SmallVec::<[_; PREFETCH_MAX]>::from_iter(due.by_ref().take(PREFETCH_MAX));
             next.iter().for_each(|&(_, hash)| self.index.prefetch(hash));

@@ -63,7 +63,10 @@ fn a_checkpoint_keeps_a_locked_row_though_a_later_one_has_expired() {
         table.put(RowRef { key, version: Version(n), expires: Some(Timestamp(n)), value: b"" });
     }
     save(&mut table, &mut loaded);
-    assert_eq!(table.expire(Timestamp(3), 2, |row| row.key != b"locked", |_| {}), 1);
+    assert_eq!(
+        table.expire(Timestamp(3), DeletionDelays::NONE, 2, |row| row.key != b"locked", |_| {}),
+        1
+    );
     save(&mut table, &mut loaded);
     assert!(rows(&loaded).into_keys().eq([b"locked"]));
 }
@@ -94,7 +97,7 @@ proptest! {
                         .collect();
                     due.sort();
                     prop_assert_eq!(table.has_expired(now, |row| may_expire(row.key)), !due.is_empty());
-                    prop_assert_eq!(table.expire(now, limit, |row| may_expire(row.key), |_| {}), due.len().min(limit));
+                    prop_assert_eq!(table.expire(now, DeletionDelays::NONE, limit, |row| may_expire(row.key), |_| {}), due.len().min(limit));
                     for (.., key) in due.iter().take(limit) { map.remove(key); }
                 }
                 Step::Save { mut limit } => table.save(|change| {
@@ -133,7 +136,7 @@ proptest! {
                     table.put(RowRef { key: &key, version, expires, value: &vec![0; len] });
                 },
                 Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
-                Step::Expire { limit } => _ = table.expire(now, limit, |_| true, |_| {}),
+                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_| true, |_| {}),
                 Step::Save { limit } => _ = table.build_order(prefix, limit / 4),
                 Step::MarkAllDirty => _ = table.release_order(count.into()),
             }
