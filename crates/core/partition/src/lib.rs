@@ -11,6 +11,7 @@
 
 mod changes;
 mod checkpoint;
+mod codec;
 mod command;
 mod counter;
 mod entry;
@@ -28,7 +29,6 @@ mod part;
 mod participant;
 mod partition;
 mod prefetch;
-mod reader;
 mod request_ids;
 mod reservations;
 mod restore;
@@ -72,7 +72,8 @@ pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;
 
 fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("memory has no limit");
+    let flavor = codec::Bytewise(postcard::ser_flavors::io::WriteFlavor::new(out));
+    postcard::serialize_with_flavor(value, flavor).expect("memory has no limit");
 }
 
 /// Marks a code path that few runs reach. The simulator counts these marks, and reports any that it

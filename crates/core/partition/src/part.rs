@@ -13,7 +13,7 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::StagedRows;
-use crate::reader::Reader;
+use crate::codec::Reader;
 
 /// One condition, read, write, event or offset commit of a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,8 +20,8 @@ use kore_model::{CopyDate, RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::BatchPart;
+use crate::codec::Reader;
 use crate::locks::{AddLocking, Lock, PackedLock};
-use crate::reader::Reader;
 
 /// An encoded sub-batch. The bytes are always valid: they were either encoded in this process, or
 /// checked when they were deserialized.

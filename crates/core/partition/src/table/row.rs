@@ -3,10 +3,11 @@
 //! Numbers are varints, so the overhead is about 7 bytes a row, or 13 with an expiry.
 
 use kore_model::{Timestamp, Version};
-use postcard::ser_flavors::Size;
+use postcard::ser_flavors::{Size, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::expiries::Expiry;
+use crate::codec::{Bytewise, Reader};
 
 /// A borrowed row. The value is encoded last, so that finding a row and checking its version touch
 /// only its first bytes.
@@ -22,12 +23,19 @@ pub(crate) struct RowRef<'a> {
 
 impl<'a> RowRef<'a> {
     /// Decodes the row at the start of `bytes`, and ignores any padding.
+    #[inline]
     pub(super) fn unpack(bytes: &'a [u8]) -> Self {
-        postcard::from_bytes(bytes).expect("a row was packed here")
+        let read = |mut from: Reader<'a>| {
+            let (key, version) = (from.bytes()?, Version(from.varint()?));
+            let expires = from.option(|from| from.varint().map(Timestamp))?;
+            Some(Self { key, version, expires, value: from.bytes()? })
+        };
+        read(Reader(bytes)).expect("a row was packed here")
     }
 
+    #[inline]
     pub(super) fn unpack_key(bytes: &'a [u8]) -> &'a [u8] {
-        postcard::from_bytes(bytes).expect("a row was packed here")
+        Reader(bytes).bytes().expect("a row was packed here")
     }
 
     pub(super) fn packed_len(&self) -> usize {
@@ -35,7 +43,8 @@ impl<'a> RowRef<'a> {
     }
 
     pub(super) fn pack(&self, into: &mut [u8]) {
-        postcard::to_slice(self, into).expect("there is room for the row");
+        postcard::serialize_with_flavor(self, Bytewise(Slice::new(into)))
+            .expect("there is room for the row");
     }
 
     pub fn expiry(&self) -> Option<Expiry> {

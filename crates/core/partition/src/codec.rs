@@ -1,15 +1,41 @@
-//! Reads postcard's encoding of the few types that every batch decodes several times.
+//! Quicker ways to read and write postcard's encoding, for the few types that every batch has.
 //!
 //! Serde's derived code takes about 400 instructions for a part of a batch. The types keep their derives, which
 //! define the format, and tests compare the two. See `journal/lean-state-machine.md`.
 
 use std::time::Duration;
 
+use postcard::ser_flavors::Flavor;
 use serde::Deserialize;
 
 /// The bytes that are yet to be read. Each method returns `None` if they are malformed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+/// Writes each number a byte at a time. Postcard would call `memcpy`, whose wide loads stall on the
+/// single bytes that were just stored.
+pub(crate) struct Bytewise<F>(pub F);
+
+impl<F: Flavor> Flavor for Bytewise<F> {
+    type Output = F::Output;
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes.len() {
+            ..8 => bytes.iter().try_for_each(|&byte| self.0.try_push(byte)),
+            _ => self.0.try_extend(bytes),
+        }
+    }
+
+    fn finalize(self) -> postcard::Result<F::Output> {
+        self.0.finalize()
+    }
+}
 
 impl<'a> Reader<'a> {
     /// Any unsigned integer but a byte, or the number of a variant.
