@@ -41,11 +41,17 @@ struct Part<T> {
 
 impl<T: Copy> Default for HashIndex<T> {
     fn default() -> Self {
-        Self { parts: smallvec![Part::for_len(0)], len: 0, hasher: DefaultHashBuilder::default() }
+        Self::with_capacity(0)
     }
 }
 
 impl<T: Copy> HashIndex<T> {
+    pub fn with_capacity(len: usize) -> Self {
+        let count = len.div_ceil(AVERAGE_MAX).next_power_of_two();
+        let parts = smallvec![Part::for_len(len / count * 3 / 4); count];
+        Self { parts, len: 0, hasher: DefaultHashBuilder::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }

@@ -10,10 +10,10 @@
 //! to resize, and nearly every lookup is in the newest bucket, which is in the CPU's cache.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use hashbrown::HashMap;
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,6 @@ pub(crate) struct RequestIds {
     keys: BTreeSet<BucketKey>,
     /// The place of each chosen ID, which has no creation time to find it by.
     chosen: HashIndex<OutcomePlace>,
-    hasher: DefaultHashBuilder,
     len: usize,
     bytes: usize,
     /// The buckets with outcomes that no checkpoint has yet.
@@ -80,7 +79,7 @@ struct TimeBucket {
     /// stored after it.
     until: Timestamp,
     outcomes: Vec<StoredOutcome>,
-    index: HashTable<u32>,
+    index: HashIndex<u32>,
     /// How many of the outcomes a checkpoint has.
     saved: usize,
 }
@@ -169,7 +168,6 @@ impl RequestIds {
             buckets: Unordered::default(),
             keys: BTreeSet::new(),
             chosen: HashIndex::default(),
-            hasher: DefaultHashBuilder::default(),
             len: 0,
             bytes: 0,
             dirty: BTreeSet::new(),
@@ -207,7 +205,14 @@ impl RequestIds {
     }
 
     pub fn prefetch(&self, id: &RequestIdPart) {
-        std::hint::black_box(self.find(id));
+        let IdLifetime::Generated { created } = id.lifetime else {
+            return self.chosen.prefetch(self.chosen.hash(id.digest));
+        };
+        if let Some(TimeBucket { index, .. }) =
+            self.buckets.get(&BucketKey::after(created + self.window))
+        {
+            index.prefetch(index.hash(id.digest));
+        }
     }
 
     pub fn remember(
@@ -407,8 +412,8 @@ impl RequestIds {
             }
         };
         let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
-        let is_match = |&at: &u32| outcomes[at as usize].digest == id.digest;
-        index.find(self.hasher.hash_one(id.digest), is_match).map(|&at| &outcomes[at as usize])
+        let is_match = |at| outcomes[at as usize].digest == id.digest;
+        index.find(index.hash(id.digest), is_match).map(|at| &outcomes[at as usize])
     }
 
     fn insert(
@@ -433,9 +438,8 @@ impl RequestIds {
         if is_chosen {
             self.chosen.insert(self.chosen.hash(stored.digest), OutcomePlace(key, at));
         }
+        index.insert(index.hash(stored.digest), at);
         outcomes.push(stored);
-        let hash = |&at: &u32| self.hasher.hash_one(outcomes[at as usize].digest);
-        index.insert_unique(hash(&at), at, hash);
         bucket.until = bucket.until.max(until);
         bucket
     }
@@ -444,7 +448,7 @@ impl RequestIds {
     fn create_bucket(&mut self, key: BucketKey) {
         let before = BucketKey(Timestamp(key.0.0.saturating_sub(BUCKET_MILLIS)));
         let expected = self.buckets.get(&before).map_or(0, |it| it.outcomes.len() * 9 / 8);
-        let (outcomes, index) = (Vec::with_capacity(expected), HashTable::with_capacity(expected));
+        let (outcomes, index) = (Vec::with_capacity(expected), HashIndex::with_capacity(expected));
         self.buckets.insert(key, TimeBucket { outcomes, index, ..TimeBucket::default() });
         self.keys.insert(key);
     }

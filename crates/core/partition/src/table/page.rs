@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kore_model::Row;
 
 use super::RowRef;
+use crate::prefetch::prefetch;
 
 pub(super) const SLOTS_MAX: u32 = u64::BITS;
 const SMALL_BYTES: usize = 4 << 10;
@@ -76,6 +77,14 @@ impl Page {
                 &bytes[slot * usize::from(*slot_bytes)..][..usize::from(*slot_bytes)]
             }
             Slots::Large(rows) => &rows[slot],
+        }
+    }
+
+    /// Prefetches the slot that the next new row will take.
+    pub fn prefetch_free_slot(&self) {
+        if let Slots::Small { slot_bytes, bytes } = &self.slots {
+            let mut slots = bytes.chunks(usize::from(*slot_bytes));
+            slots.nth(self.used.trailing_ones() as usize).into_iter().for_each(prefetch);
         }
     }
 

@@ -140,6 +140,9 @@ impl RowStore {
         }
         class.rows += 1;
         let (page, slot) = class.take_free_slot(&self.pages, slot_size);
+        if let Some(&next) = class.partial_pages.front() {
+            self.pages[next as usize].prefetch_free_slot();
+        }
         self.write(page, slot, row);
         SlotId::new(page, slot)
     }
