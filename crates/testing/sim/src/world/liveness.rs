@@ -232,6 +232,7 @@ impl World {
                 let state = self.check_at_rest().err().map(|why| why.0).unwrap_or_default();
                 return Err(Violation(format!("{id} is stuck at {response:?}; {state}")));
             }
+            self.attend_to_late_replacement()?;
             self.ask_seeds_if_stranded(0);
             self.run_for(POLL)?;
         }
@@ -303,7 +304,7 @@ impl World {
                 groups.entry(replica.group).or_default().push((host, replica));
             }
         }
-        let map = self.cluster.map().clone();
+        let (map, mut restless) = (self.cluster.map().clone(), Vec::new());
         for (group, replicas) in &groups {
             let placement = map.placement(*group).expect("a group with replicas is placed");
             let wanted: BTreeSet<_> = placement.replicas.iter().collect();
@@ -324,8 +325,11 @@ impl World {
                     && (replica.intents, replica.records, replica.bytes_in_flight) == (0, 0, 0)
             };
             let is_whole = replicas.len() == wanted.len() && replicas.iter().all(is_at_rest);
-            require!(is_whole, "{group} should be on {wanted:?}, and is{}", list(replicas));
+            if !is_whole {
+                restless.push(format!("{group} should be on {wanted:?}, and is{}", list(replicas)));
+            }
         }
+        require!(restless.is_empty(), "{}", restless.join("\n"));
         for host in self.cluster.hosts() {
             require!(self.cluster.has_sound_log(host), "{host} is down, or still damaged");
         }

@@ -49,6 +49,17 @@ impl World {
         Ok(())
     }
 
+    /// A replacement may commit only after the faults are over, when its host runs from the old volume
+    /// again. That node stops, so the operator then does what a lost disk calls for.
+    pub(super) fn attend_to_late_replacement(&mut self) -> Judgement {
+        let mut nodes = self.cluster.hosts().filter_map(|host| self.cluster[host].node());
+        if nodes.any(|node| self.cluster.map().is_replaced(node)) {
+            self.cluster.clear_away_retired();
+            self.end_waits_for_an_operator()?;
+        }
+        Ok(())
+    }
+
     fn wait_unaided(&mut self) -> Judgement {
         let deadline = self.now() + TIMEOUT;
         while self.may_need_an_operator() && self.now() < deadline {
