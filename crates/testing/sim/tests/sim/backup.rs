@@ -15,9 +15,9 @@ fn a_fixed_set_of_runs_with_backups_passes() {
             |violation| format!("cargo xtask sim --backups --seed {seed} --trace\n{violation}");
         kore_sim::run_with_backups(seed, None).map_err(replay)
     };
-    let reports: Result<Vec<_>, _> = (0..160).into_par_iter().map(run).collect();
+    let reports: Result<Vec<_>, _> = (0..208).into_par_iter().map(run).collect();
     let reports = reports.unwrap_or_else(|failure| panic!("{failure}"));
-    // A run completes 2.25 on average, with a standard deviation of 1.9. Any change draws the runs
+    // A run completes 1.8 on average, with a standard deviation of 1.9. Any change draws the runs
     // anew, so the bound is three deviations below the mean of their sum.
     let completed: u64 = reports.iter().map(|report| report.backups).sum();
     assert!(completed > 290, "only {completed} backups completed under faults");
