@@ -1,11 +1,12 @@
 //! The messages between nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Term};
+use kore_model::{Bottleneck, Collection, CompactionProgress, NodeId, RaftGroupId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
@@ -119,12 +120,18 @@ impl Envelope {
         matches!(self.body, PeerMessage::Heartbeat(_))
     }
 
+    /// If it is a node's heartbeat, the round trip from that node to its nearest neighbour.
+    pub fn heartbeat_round_trip(&self) -> Option<Duration> {
+        let PeerMessage::Heartbeat(heartbeat) = &self.body else { return None };
+        Some(Duration::from_micros(heartbeat.speed.figures[Bottleneck::Link as usize].into()))
+    }
+
     /// Whether it is a Raft group's heartbeat, or the answer to one.
     pub fn is_raft_heartbeat(&self) -> bool {
         matches!(&self.body, PeerMessage::Replica(message) if message.is_heartbeat())
     }
 
-    /// Whether no client waits for it. The simulator delays these more.
+    /// Whether no client waits for it. A driver may hold these back for longer.
     pub fn is_unawaited(&self) -> bool {
         use kore_commit::Message;
         use kore_partition::{Ack, Decision};

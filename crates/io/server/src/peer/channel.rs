@@ -7,6 +7,8 @@
 //!   so no shard waits for another's system call.
 //! - One shard reads ([`super::PeerInbound`]). It also resumes writing when a full socket has room
 //!   again.
+//! - On a wide cluster envelopes may be [held](super::hold). The shard that queued them sends them
+//!   when they are due, unless another has by then.
 //! - Envelopes keep their order on one socket. They may be lost when it is full or fails.
 //! - A socket between neighbours is never idle for long, so it does not survive when a machine is
 //!   resumed from a snapshot.
@@ -28,6 +30,7 @@ use tracing::debug;
 
 use super::dial::dial;
 use super::handshake::ConnectionPurpose;
+use super::hold::{Hold, PacketBudget};
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers, reset_on_close};
 use crate::metrics;
 use crate::os::clock;
@@ -41,6 +44,9 @@ const STAMP_PERIOD: Duration = Duration::from_millis(100);
 /// How often a neighbour is sent a stamp if there is nothing else to send.
 const IDLE_STAMP_PERIOD: Duration = Duration::from_secs(1);
 
+/// This many bytes are not held, because they fill their packets already.
+const HELD_BYTES_MAX: usize = 32 << 10;
+
 /// In a large cluster, a socket is closed after a whole period of this length with no traffic. Load
 /// connects every node to every other, and idle ones would go on probing each other.
 const IDLE_PERIOD: Duration = Duration::from_secs(60);
@@ -49,6 +55,7 @@ const IDLE_PERIOD: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Channels {
     all: Mutex<HashMap<(NodeId, PeerLane), Arc<Channel>>>,
+    budget: Mutex<PacketBudget>,
 }
 
 /// The connection to one peer in one lane. It outlives its sockets, and dials again when needed.
@@ -66,6 +73,9 @@ struct State {
     is_full: bool,
     /// Whole frames that have yet to be offered to a socket.
     pending: Vec<u8>,
+    hold: Hold,
+    /// Whether a packet has been read that the kernel has yet to acknowledge.
+    owes_ack: bool,
     /// The bytes that are being written to `socket`. `written` says how many it has taken.
     outgoing: Vec<u8>,
     written: usize,
@@ -87,6 +97,10 @@ impl Channels {
     pub(super) fn get(&self, peer: NodeId, lane: PeerLane) -> Arc<Channel> {
         let new = || Arc::new(Channel { peer, lane, state: Mutex::default() });
         self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
+    }
+
+    pub(super) fn note_round_trip(&self, round_trip: Duration) {
+        self.budget.lock().round_trip = round_trip;
     }
 
     /// Shuts down our side of each socket that has been idle since the last call. Each side reads
@@ -134,9 +148,18 @@ impl Peers {
 }
 
 impl Channel {
-    /// Queues `frames`, leaving it empty, and writes what the socket takes. It never blocks.
-    pub fn send(self: &Arc<Self>, frames: &mut Vec<u8>, peers: &Arc<Peers>, runtime: &Handle) {
+    /// Queues `frames`, leaving it empty, and writes what the socket takes. It never blocks. If it
+    /// returns a time, the frames are held, and the caller must call [`Self::send_held`] then.
+    pub fn send(
+        self: &Arc<Self>,
+        frames: &mut Vec<u8>,
+        is_awaited: bool,
+        peers: &Arc<Peers>,
+        runtime: &Handle,
+    ) -> Option<Instant> {
         let mut state = self.state.lock();
+        let (now, is_neighbour) = (clock::instant(), state.is_neighbour);
+        state.hold.add(is_awaited, now, || peers.channels.budget.lock().gap(is_neighbour, now));
         state.is_used = true;
         let backlog = state.pending.len() + state.outgoing.len() - state.written;
         if state.pending.is_empty() && backlog < BACKLOG_BYTES_MAX {
@@ -148,15 +171,32 @@ impl Channel {
         if state.socket.is_none() && !replace(&mut state.is_dialing, true) {
             runtime.spawn(self.clone().connect(peers.clone()));
         }
+        if state.pending.len() >= HELD_BYTES_MAX {
+            state.hold.release(now);
+        }
+        let held_until = state.hold.until(now);
         self.write_pending(state, peers);
+        held_until
     }
 
-    /// The reader calls this after each event of the socket.
+    /// Sends the envelopes whose hold has ended.
+    pub fn send_held(&self, peers: &Peers) {
+        self.write_pending(self.state.lock(), peers);
+    }
+
+    /// The reader calls this after each event of the socket, before it reads.
     pub fn on_event(&self, is_writable: bool, peers: &Peers) {
         let mut state = self.state.lock();
         state.is_full &= !is_writable;
         state.is_used = true;
+        // Linux sends a bare ACK when a second packet is read with no reply in between. Held
+        // envelopes can go in its place.
+        let acks_at_once = state.owes_ack && state.pending.is_empty();
+        if state.owes_ack && !acks_at_once {
+            state.hold.release(clock::instant());
+        }
         self.write_pending(state, peers);
+        self.state.lock().owes_ack = !acks_at_once;
     }
 
     /// Starts to use a socket whose handshake is done, and gives it to a shard to read.
@@ -223,10 +263,12 @@ impl Channel {
                     state.next_stamp = now + STAMP_PERIOD;
                     peers.rollback.put_stamp(self.peer, &mut state.pending);
                 }
-                let State { pending, outgoing, .. } = &mut *state;
-                if pending.is_empty() {
+                let State { pending, outgoing, hold, owes_ack, .. } = &mut *state;
+                if pending.is_empty() || hold.until(now).is_some() {
                     return;
                 }
+                hold.release(now);
+                *owes_ack = false;
                 swap(pending, outgoing);
             }
             let socket = state.socket.clone().expect("it was there above");

@@ -15,6 +15,7 @@ mod dial;
 mod fence;
 pub mod forwarder;
 pub mod handshake;
+mod hold;
 mod inbound;
 mod lane;
 mod outbound;

@@ -1,9 +1,11 @@
 //! Gathers one thread's envelopes during an iteration, and then hands them to their connections.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::mem::{replace, take};
 use std::sync::Arc;
 
-use kore_model::NodeId;
+use kore_model::{Instant, NodeId};
 use kore_node::{Envelope, WorkerId};
 use tokio::runtime::Handle;
 
@@ -11,6 +13,7 @@ use super::channel::Channel;
 use super::system::SystemConnection;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers};
 use crate::metrics;
+use crate::os::clock;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames;
 
@@ -29,11 +32,17 @@ pub struct PeerOutbox {
     routes: Vec<Route>,
     /// The routes for which this iteration has envelopes.
     filled: Vec<usize>,
+    /// The routes whose channels hold envelopes back, by when those are due.
+    held: BinaryHeap<Reverse<(Instant, usize)>>,
 }
 
 /// This iteration's frames for one connection.
 struct Route {
     frames: Vec<u8>,
+    /// Whether a client may be waiting for any of them.
+    is_awaited: bool,
+    /// Its latest entry in [`PeerOutbox::held`].
+    held_until: Instant,
     connection: Connection,
 }
 
@@ -52,6 +61,7 @@ impl PeerOutbox {
             route_index: HashMap::new(),
             routes: Vec::new(),
             filled: Vec::new(),
+            held: BinaryHeap::new(),
         }
     }
 
@@ -64,14 +74,21 @@ impl PeerOutbox {
                 None => Connection::System(SystemConnection::new(&self.peers, peer)),
                 Some(lane) => Connection::Shared(self.peers.channels.get(peer, lane)),
             };
-            self.routes.push(Route { frames: Vec::new(), connection });
+            self.routes.push(Route {
+                frames: Vec::new(),
+                is_awaited: false,
+                held_until: Instant(0),
+                connection,
+            });
             self.routes.len() - 1
         });
-        let frames = &mut self.routes[index].frames;
+        let Route { frames, is_awaited, .. } = &mut self.routes[index];
+        *is_awaited = *is_awaited || !envelope.is_unawaited();
         if frames.is_empty() {
             self.filled.push(index);
         }
-        if envelope.is_heartbeat() {
+        if let Some(round_trip) = envelope.heartbeat_round_trip() {
+            self.peers.channels.note_round_trip(round_trip);
             self.peers.rollback.put_stamp(peer, frames);
         }
         if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {
@@ -100,15 +117,37 @@ impl PeerOutbox {
     pub fn send(&mut self) -> usize {
         let packets = self.filled.len();
         for index in self.filled.drain(..) {
-            let Route { frames, connection } = &mut self.routes[index];
+            let Route { frames, is_awaited, held_until, connection } = &mut self.routes[index];
             metrics::sent(metrics::SocketKind::Peer, frames.len());
             match connection {
                 Connection::System(connection) => connection.send(frames, &self.runtime),
-                Connection::Shared(channel) => channel.send(frames, &self.peers, &self.runtime),
+                Connection::Shared(channel) => {
+                    let due = channel.send(frames, take(is_awaited), &self.peers, &self.runtime);
+                    let due = due.filter(|&due| replace(held_until, due) != due);
+                    self.held.extend(due.map(|due| Reverse((due, index))));
+                }
             }
             frames.clear();
             frames.shrink_to(BUFFER_BYTES_KEPT);
         }
+        self.send_held();
         packets
+    }
+
+    /// When [`Self::send`] must next be called, even with no new envelope.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        let &Reverse((due, _)) = self.held.peek()?;
+        Some(std::time::Instant::now() + (due - clock::instant()))
+    }
+
+    fn send_held(&mut self) {
+        while let Some(&Reverse((due, index))) = self.held.peek()
+            && due <= clock::instant()
+        {
+            self.held.pop();
+            if let Connection::Shared(channel) = &self.routes[index].connection {
+                channel.send_held(&self.peers);
+            }
+        }
     }
 }

@@ -118,6 +118,7 @@ impl EventLoop {
         let Self { thread, pool, tasks, .. } = self;
         let until =
             Some(if tasks.is_empty() { Instant::now() + PARKED_TICK } else { self.next_tick });
+        let until = until.into_iter().chain(self.out.next_due()).min();
         let has_work = || {
             pool.has_arrivals(*thread)
                 || tasks.iter().any(|it| it.is_mid_round)

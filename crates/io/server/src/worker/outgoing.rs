@@ -98,6 +98,11 @@ impl OutputBuffers {
         self.outbox.use_lane_of(shard);
     }
 
+    /// When envelopes that are held back must be dispatched.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        self.outbox.next_due()
+    }
+
     /// Returns how many packets it sent to peers.
     pub fn dispatch(&mut self) -> usize {
         if std::mem::take(&mut self.has_written) {
