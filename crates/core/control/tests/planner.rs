@@ -32,12 +32,22 @@ impl Fleet {
     }
 
     fn with_partitions(nodes: u32, racks: u32, partitions: u32) -> Self {
+        Self::with_layout(nodes, racks, partitions, None)
+    }
+
+    /// It has as many Raft groups as a new cluster gets.
+    fn with_usual_groups(nodes: u32, racks: u32) -> Self {
+        Self::with_layout(nodes, racks, 512, Some(ClusterSettings::usual_raft_groups(512, nodes)))
+    }
+
+    fn with_layout(nodes: u32, racks: u32, partitions: u32, raft_groups: Option<u32>) -> Self {
         let member = |n: u32| {
             ClusterMember::new(DiskId(n.into()), format!("{n}:1"), (n * racks / nodes).to_string())
         };
         let settings = ClusterSettings {
             nodes,
             partitions,
+            raft_groups,
             replace_after: Duration::from_secs(60),
             ..ClusterSettings::default()
         };
@@ -465,4 +475,58 @@ fn the_map_bounds_the_moves_of_a_planner_that_has_not_seen_the_last_ones() {
         fleet.apply(MetadataChange::StartMoves(moves)).unwrap();
     }
     assert_eq!(moving(&fleet).len(), 256);
+}
+
+/// The fewest and the most groups that any available node leads.
+fn range_of_leaders(fleet: &Fleet) -> (usize, usize) {
+    let available = fleet.map.nodes().filter(|(_, member)| member.is_available());
+    let led: BTreeSet<_> = available.map(|(node, _)| fleet.led(node)).collect();
+    (*led.first().unwrap(), *led.last().unwrap())
+}
+
+#[test]
+fn three_nodes_grow_to_forty_that_all_lead_whether_they_join_together_or_in_turn() {
+    for (racks, seconds_apart) in [(1, 0), (1, 5), (3, 0), (3, 5)] {
+        let mut fleet = Fleet::with_usual_groups(3, racks);
+        for node in 3..40 {
+            fleet.join(&(node % racks).to_string());
+            fleet.run(seconds_apart);
+        }
+        fleet.run(30);
+        assert_eq!((fleet.run(60), range_of_leaders(&fleet)), (0, (1, 2)));
+        assert!((1..=40).all(|node| (2..=5).contains(&fleet.held(node))));
+    }
+}
+
+#[test]
+fn the_leaders_that_leave_a_hot_groups_nodes_go_to_one_node_each() {
+    let mut fleet = Fleet::with_usual_groups(40, 1);
+    fleet.rate = |group, second| {
+        let noise = (second * 31 + group.data_group().map_or(0, |it| u64::from(it.0) * 17)) % 21;
+        (if group == HOT { 75_000 } else { 7_000 }) * (90 + noise) / 100
+    };
+    fleet.run(15);
+    let led = fleet.map.placements[0].holders().map(|node| fleet.led(node));
+    assert!(led.sum::<usize>() <= 3);
+    assert_eq!((range_of_leaders(&fleet).1, fleet.run(600), fleet.copied), (4, 0, 0));
+}
+
+#[test]
+fn many_newcomers_fetch_few_large_groups_at_once_from_any_node() {
+    let mut fleet = Fleet::with_usual_groups(3, 1);
+    (3..40).for_each(|_| fleet.join("0"));
+    let [size, limit] = [800 << 20, 1 << 40].map(|bytes| Footprint { memory: bytes, disk: bytes });
+    for _ in 0..200 {
+        let capacity = |(&node, replicas): (&NodeId, &BTreeMap<GroupId, _>)| {
+            let replicas = replicas.keys().map(|&it| (it, size)).collect();
+            (node, NodeCapacity { limit, used: Footprint::default(), replicas })
+        };
+        let (capacities, copied) = (fleet.reports().iter().map(capacity).collect(), fleet.copied);
+        fleet.planner.set_capacities(capacities);
+        let senders = fleet.map.holders().len();
+        fleet.run(1);
+        assert!(fleet.copied - copied <= 2 * senders);
+        assert!(moving(&fleet).iter().filter(|it| it.is_held_by(NodeId(1))).count() <= 3);
+    }
+    assert_eq!((fleet.run(60), range_of_leaders(&fleet)), (0, (1, 2)));
 }

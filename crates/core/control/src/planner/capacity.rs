@@ -14,6 +14,10 @@ use crate::GroupId;
 /// limit, so no move causes writes to be refused.
 const FULL_PERCENT: u64 = 80;
 
+/// A move that only balances waits while the group's nodes have this much to send for other moves.
+/// Receivers pace themselves, but thirty that fetch from three nodes would leave those no time to serve.
+const SENDING_BYTES_MAX: u64 = 2 << 30;
+
 /// An amount of memory and an amount of disk, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Footprint {
@@ -35,6 +39,8 @@ pub(super) struct NodeRoom<'a> {
     view: &'a PlannerView<'a>,
     capacities: &'a BTreeMap<NodeId, NodeCapacity>,
     left: BTreeMap<NodeId, Footprint>,
+    /// The bytes that newcomers have yet to fetch of each node's groups.
+    sending: BTreeMap<NodeId, u64>,
 }
 
 impl Footprint {
@@ -50,7 +56,7 @@ impl<'a> NodeRoom<'a> {
             let [memory, disk] = [limit.memory, limit.disk].map(|it| it / 100 * FULL_PERCENT);
             (node, Footprint { memory, disk }.less(*used))
         });
-        let mut room = Self { view, capacities, left: left.collect() };
+        let mut room = Self { view, capacities, left: left.collect(), sending: BTreeMap::new() };
         for (group, _) in view.map.groups() {
             view.newcomers(group).for_each(|node| room.take(group, node));
         }
@@ -66,16 +72,29 @@ impl<'a> NodeRoom<'a> {
     pub fn take(&mut self, group: GroupId, node: NodeId) {
         let needed = self.needed(group, node);
         self.left.entry(node).and_modify(|left| *left = left.less(needed));
+        for sender in self.senders(group) {
+            *self.sending.entry(sender).or_default() += needed.disk;
+        }
+    }
+
+    /// Whether the nodes that hold the group could send one more copy without harm to their clients.
+    pub fn may_send(&self, group: GroupId) -> bool {
+        self.senders(group).all(|it| self.sending.get(&it).is_none_or(|&it| it < SENDING_BYTES_MAX))
+    }
+
+    /// The voters that have a complete copy.
+    fn senders(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<'a> {
+        let view = self.view;
+        view.placement(group).holders().filter(move |holder| {
+            let report = view.report(*holder, group);
+            report.is_some_and(|it| it.is_complete && it.voters.contains(holder))
+        })
     }
 
     /// The size of the smallest complete replica, less what the node already has of the group.
     fn needed(&self, group: GroupId, node: NodeId) -> Footprint {
         let size_on = |node| self.capacities.get(&node)?.replicas.get(&group).copied();
-        let voters = self.view.placement(group).holders().filter(|holder| {
-            let report = self.view.report(*holder, group);
-            report.is_some_and(|it| it.is_complete && it.voters.contains(holder))
-        });
-        let size = voters.filter_map(size_on).min_by_key(|size| size.disk);
+        let size = self.senders(group).filter_map(size_on).min_by_key(|size| size.disk);
         size.unwrap_or_default().less(size_on(node).unwrap_or_default())
     }
 }

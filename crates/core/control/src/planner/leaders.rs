@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use kore_model::{Instant, NodeId, RaftGroupId};
 
+use super::chains::ChainSearch;
 use super::view::PlannerView;
 use crate::{GroupId, PlacementChange};
 
@@ -33,6 +34,7 @@ const REPLICA_COST: f64 = 0.5;
 /// polls in a row.
 const IMBALANCE_DELAY: Duration = Duration::from_secs(4);
 const TRANSFERS_MAX: usize = 32;
+const CHAINS_MAX: usize = 4;
 /// The most leaders that one node is given in one plan. Each transfer delays its partition's
 /// requests.
 const TRANSFERS_TO_ONE_MAX: usize = 16;
@@ -113,7 +115,7 @@ impl LeaderBalancer {
     }
 
     /// The transfers after which the source is still busier than the target was, by `gap` times the
-    /// mean load.
+    /// mean load. If there are none, it looks for [chains](super::chains) of transfers.
     fn transfers(&self, gap: f64, view: &PlannerView) -> Vec<PlacementChange> {
         if view.map.is_mass_silence() {
             return Vec::new();
@@ -156,7 +158,18 @@ impl LeaderBalancer {
             loads.extend([(source, left), (target, least + weight)]);
             prefer(target, group, view)
         };
-        weighed.into_iter().filter_map(transfer).take(TRANSFERS_MAX).collect()
+        let direct: Vec<_> =
+            weighed.iter().copied().filter_map(transfer).take(TRANSFERS_MAX).collect();
+        if !direct.is_empty() {
+            return direct;
+        }
+        let mut search = ChainSearch { view, loads, led: BTreeMap::new() };
+        for (group, leader, weight) in weighed.into_iter().filter(|it| view.may_change_leader(it.0))
+        {
+            search.led.entry(leader).or_default().push((group, weight));
+        }
+        let links = search.chains(gap).take(CHAINS_MAX).flatten();
+        links.filter_map(|(group, target)| prefer(target, group, view)).collect()
     }
 }
 

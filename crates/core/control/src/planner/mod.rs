@@ -6,6 +6,7 @@
 //! from.
 
 mod capacity;
+mod chains;
 mod leaders;
 mod replicas;
 mod view;

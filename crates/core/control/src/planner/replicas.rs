@@ -17,9 +17,10 @@ use crate::{GroupId, Placement, PlacementChange};
 /// The most replicas that may be moving to one node at once. The node throttles their bytes itself.
 const INCOMING_MAX: usize = 32;
 /// Nodes count as balanced when they differ by no more than this many replicas, or by the mean
-/// divided by [`TOLERANCE_DIVISOR`].
+/// divided by [`TOLERANCE_DIVISOR`]. Where the mean is under [`FEW_REPLICAS`], they may differ by only one.
 const TOLERANCE_MIN: usize = 2;
 const TOLERANCE_DIVISOR: usize = 12;
+const FEW_REPLICAS: usize = 8;
 
 /// Builds one plan of replica moves.
 struct ReplicaBalancer<'a> {
@@ -123,7 +124,7 @@ impl<'a> ReplicaBalancer<'a> {
     /// Moves the group to the copyset that balances the nodes best, unless one that needs fewer new
     /// copies does almost as well.
     fn move_to_lightest(&mut self, group: GroupId) {
-        if self.is_full() {
+        if self.is_full() || !self.room.may_send(group) {
             return;
         }
         let (from, tolerance) = (&self.view.placement(group).replicas, self.tolerance());
@@ -154,7 +155,8 @@ impl<'a> ReplicaBalancer<'a> {
                 let relief = self.weight(&from, to).saturating_sub(self.weight(to, &from));
                 relief.checked_div(difference(to, &from).count()).unwrap_or(0)
             };
-            let group = sources.get_mut(&from).and_then(Vec::pop);
+            let group =
+                sources.get_mut(&from).and_then(Vec::pop).filter(|&it| self.room.may_send(it));
             let candidates = group.into_iter().flat_map(|group| self.copysets_with_room(group));
             let candidates = candidates.filter(|to| gain(to) > tolerance);
             let best = candidates.min_by_key(|to| Reverse(gain(to))).cloned();
@@ -201,7 +203,8 @@ impl<'a> ReplicaBalancer<'a> {
 
     fn tolerance(&self) -> usize {
         let replicas: usize = self.loads.values().map(|load| load.replicas).sum();
-        TOLERANCE_MIN.max(replicas / self.loads.len().max(1) / TOLERANCE_DIVISOR)
+        let mean = replicas / self.loads.len().max(1);
+        if mean < FEW_REPLICAS { 1 } else { TOLERANCE_MIN.max(mean / TOLERANCE_DIVISOR) }
     }
 
     fn count(&mut self, node: NodeId, change: impl FnOnce(&mut NodeLoad)) {
