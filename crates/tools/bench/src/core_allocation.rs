@@ -39,9 +39,15 @@ impl CoreAllocation {
         Self::share(&CORES, nodes, shards, gateways).unwrap_or_default()
     }
 
-    /// Leaves the nodes to share all but the gateways' cores as they see fit. The gateways go beyond
-    /// their share if they would have under 3/7 of those `wanted`, for they would then fall behind.
-    pub fn without_shards(self, wanted: usize) -> Self {
+    /// Leaves the nodes to share all but the gateways' cores as they see fit. The gateways get what
+    /// they would beside three nodes, even if the nodes outnumber the cores.
+    pub fn for_gateways(wanted: usize) -> Self {
+        Self::new(3, None, wanted).without_shards(wanted)
+    }
+
+    /// The gateways go beyond their share if they would have under 3/7 of those `wanted`, for they
+    /// would then fall behind.
+    fn without_shards(self, wanted: usize) -> Self {
         let count = self.gateways.len().max(wanted * 3 / 7);
         let mut others = [self.shards.concat(), self.others, self.gateways].concat();
         let gateways = others.split_off(others.len() - count.min(others.len() / 2));

@@ -68,9 +68,11 @@ impl Testbed {
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size, "--trust-clock".into()]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
-        let core_allocation = CoreAllocation::new(nodes, shards.filter(|_| local.pins), gateways);
-        let core_allocation =
-            if local.pins { core_allocation } else { core_allocation.without_shards(gateways) };
+        let core_allocation = if local.pins {
+            CoreAllocation::new(nodes, shards, gateways)
+        } else {
+            CoreAllocation::for_gateways(gateways)
+        };
         let (shards, mut own_flags) =
             (core_allocation.shards.first().map(Vec::len).or(shards), core_allocation.flags());
         if fault == Some(Fault::SlowDisk) {
