@@ -11,6 +11,7 @@ use kore_node::JobKind;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 
+use super::pacing;
 use crate::metrics::{self, SOCKET_KINDS};
 
 /// The commit time is the least of this many samples, so that a failover does not make commits look
@@ -76,7 +77,8 @@ impl NodeLoad {
     /// Whether to save a get's round trip at the cost of more packets.
     pub fn has_spare_capacity(&self) -> bool {
         match self.fast_gets {
-            FastGets::Auto => !self.is_busy.load(Relaxed),
+            // A node that shares its cores is paced long before it has used its own share of them.
+            FastGets::Auto => !self.is_busy.load(Relaxed) && pacing::load_level() < 1.0,
             FastGets::On => true,
             FastGets::Off => false,
         }
