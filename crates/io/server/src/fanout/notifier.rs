@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::tail_cache::TailCache;
 use crate::shared::load::{LoadSampler, NodeLoad};
+use crate::shared::pacing;
 
 /// The pause after a wake-up grows with the pushes and pages that it causes. Each constant is about
 /// twenty times what one costs the node. An event that follows an idle period does not wait.
@@ -26,6 +27,8 @@ const PAUSE_PER_PUSH: Duration = Duration::from_micros(200);
 const PAUSE_PER_PAGE: Duration = Duration::from_micros(20);
 /// The longest pause that is taken to save CPU. A longer one would save little more.
 const CPU_PAUSE_MAX: Duration = Duration::from_millis(16);
+/// The least pause of a fully paced node. With few events, a wake-up costs more than its pushes.
+const PAUSE_AT_FULL_LOAD: Duration = Duration::from_millis(12);
 /// Each push is a packet. A node that handles more packets than this pauses for longer in
 /// proportion, up to `PACKET_FACTOR_MAX` times, which leaves it under 2,000 pushes a second.
 const PACKETS_PER_SECOND_USUAL: f64 = 8_000.0;
@@ -136,7 +139,8 @@ impl Notifier {
             self.has_changes.notified().await;
             let (watchers, marks) = self.wake_all();
             if watchers > 0 {
-                sleep(pause(watchers, marks, load.packets_per_second(), load.commit_time())).await;
+                let pause = pause(watchers, marks, load.packets_per_second(), load.commit_time());
+                sleep(pause.max(PAUSE_AT_FULL_LOAD.mul_f64(pacing::load_level()))).await;
             }
         }
     }
