@@ -41,6 +41,7 @@ Read these five first:
 | [failover](failover.md) | How can a failover pause writes for only a moment? | A failure detector for each node triggers elections at once, and nodes tell clients of new leaders unasked. | Stands. The detector's timeout is now 200 ms. |
 | [slow-nodes](slow-nodes.md) | What is done about a node that is slow but alive? | It compares itself with its neighbours, and transfers its leaders. | Stands. |
 | [catch-up](catch-up.md) | How does a follower catch up while the cluster writes? | It installs a snapshot's metadata first, takes the live log from there, and fetches a checkpoint second. | Stands. |
+| [regrouping](regrouping.md) | How does a restore change the number of Raft groups? | It settles the batches in flight by ordinary entries, and moves all else with its partition. | Stands. |
 | [backup](backup.md) | How is a running cluster backed up as of one instant? | Leaders pause for two round trips while each log gets a Cut, and replicas keep that state in their checkpoint files. An epoch in every message would miss what only clients know. | Stands. |
 | [upgrades](upgrades.md) | How is a running cluster upgraded, and rolled back? | New formats wait for a cluster version, which takes effect once every node has marked its directory. Traced layouts catch unversioned changes. | Replaced, but for the traced layouts. |
 | [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) | What does an upgrade promise, and how is that tested? | All nodes stop, the version rises by itself, and CI opens what earlier releases wrote. | Stands. |

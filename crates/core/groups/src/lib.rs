@@ -30,6 +30,7 @@ mod io;
 mod limits;
 mod native;
 mod partition_coordinator;
+mod reslot;
 mod store;
 mod streams;
 
@@ -39,6 +40,7 @@ pub use io::{
     TICK, UnusedGroup,
 };
 pub use limits::OFFSET_METADATA_BYTES;
+pub use reslot::Reslotter;
 
 /// The private types that this crate encodes into a group's row.
 /// `kore-formats` traces them, so list any new one here.

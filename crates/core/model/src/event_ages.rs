@@ -10,6 +10,8 @@
 //!
 //! See `journal/event-ages.md`.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -63,6 +65,21 @@ impl EventAges {
         }
     }
 
+    /// The ages for the events of two logs that are dated before `end`, all of which have been noted.
+    pub fn merge(&self, other: &Self, end: Timestamp) -> Self {
+        let ends = self.0.iter().chain(&other.0).map(|run| run.before.min(end));
+        let mut merged = Self::default();
+        for before in BTreeSet::from_iter(ends) {
+            let runs = [self, other].map(|it| it.0.iter().find(|run| run.before >= before));
+            let bounds = |run: &AgeRun| (run.by.min(before.moved(run.lag_ms)), run.lag_ms);
+            let both = runs.into_iter().flatten().map(bounds);
+            let latest = both.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
+            let (age, lag_ms) = latest.expect("one of them has a run that ends there");
+            merged.push(before, age, lag_ms);
+        }
+        merged
+    }
+
     /// Every event with an earlier date than the result was committed before `age`.
     pub fn date_at(&self, age: Timestamp) -> Timestamp {
         let (over, rest) = self.0.split_at(self.0.partition_point(|run| run.by < age));
@@ -110,6 +127,21 @@ mod tests {
         assert!(
             events.iter().all(|&(date, age)| date < ages.date_at(age.moved(100 * HOUR as i64)))
         );
+    }
+
+    #[test]
+    fn merged_ages_age_no_event_of_either_log_early() {
+        let [mut ours, mut theirs] = [(); 2].map(|()| EventAges::default());
+        let mut events = note_events(&mut ours, |minute| u64::from(minute == 7) * HOUR);
+        events.extend(note_events(&mut theirs, |minute| u64::from(minute == 900) * HOUR));
+        for merged in [(&ours, &theirs), (&theirs, &ours)] {
+            let merged = merged.0.merge(merged.1, Timestamp(u64::MAX));
+            for &(date, age) in &events {
+                assert!(merged.date_at(age) <= date);
+                assert!(date < merged.date_at(age.moved(HOUR as i64 + 3000)));
+            }
+        }
+        assert_eq!(ours.merge(&theirs, events[5].0).date_at(Timestamp(u64::MAX)), events[5].0);
     }
 
     #[test]

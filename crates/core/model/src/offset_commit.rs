@@ -71,6 +71,11 @@ impl GroupTable {
         [group.as_bytes(), &stream.0.to_be_bytes(), &partition.0.to_be_bytes()].concat().into()
     }
 
+    /// Returns the name of the group that a [`Self::key`] is for.
+    pub fn group_of(key: &[u8]) -> &[u8] {
+        key.split_last_chunk::<8>().map_or(key, |(group, _)| group)
+    }
+
     /// Returns the stream that a [`Self::key`] is for.
     pub fn stream_of(key: &[u8]) -> Option<StreamId> {
         Some(StreamId(key.last_chunk::<8>()?.as_slice().get_u32()))

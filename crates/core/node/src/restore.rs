@@ -6,14 +6,14 @@
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{Instant, LogIndex, NodeId, RaftGroupId, Term, TimeOrigin};
-use kore_partition::RESTORED_INDEX;
+use kore_model::{EventsChange, Instant, LogIndex, NodeId, RaftGroupId, Term, TimeOrigin};
+use kore_partition::{Partition, RESTORED_INDEX};
 use kore_time::SavedClock;
 
-use crate::Effect;
-use crate::record::{LogId, TruncationPoint};
+use crate::record::{LogEntry, LogId, TruncationPoint};
 use crate::stored::encode_control_state;
 use crate::wal::{WalRecord, WorkerWal};
+use crate::{Corrupt, Effect};
 
 /// The only chunk in the node's log. `term_of` gives the term of each partition's checkpoint, which
 /// must be of a state from [`kore_partition::Partition::into_restored`]. `time` comes with the
@@ -47,4 +47,18 @@ pub fn restored_log(
     effects
         .into_iter()
         .find_map(|it| if let Effect::Write(chunk) = it { Some(chunk) } else { None })
+}
+
+/// Applies the commands of the state's next entry as a replica would, and returns what that does to
+/// the event store.
+pub fn replay(
+    term: Term,
+    payload: Bytes,
+    state: &mut Partition,
+) -> Result<impl Iterator<Item = EventsChange> + use<>, Corrupt> {
+    let (index, mut effects) = (state.index().next().0, Vec::new());
+    let entry = LogEntry { term: term.0, index, is_membership: false, payload };
+    crate::shard::entry::apply(&entry, state, &mut effects, |_, _| {})?;
+    let change = |effect| if let Effect::Events(it) = effect { Some(it) } else { None };
+    Ok(effects.into_iter().filter_map(change))
 }

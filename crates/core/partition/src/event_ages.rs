@@ -21,6 +21,14 @@ pub(crate) struct EventAging {
 }
 
 impl EventAging {
+    /// For a log with the events of both.
+    pub fn merge(&self, other: &Self) -> Self {
+        let both = self.unnoted.into_iter().chain(other.unnoted);
+        let unnoted = both.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let before = unnoted.map_or(Timestamp(u64::MAX), |(first, _)| first);
+        Self { noted: self.noted.merge(&other.noted, before), unnoted }
+    }
+
     pub fn on_event(&mut self, date: Timestamp) {
         self.unnoted = Some((self.unnoted.map_or(date, |(first, _)| first), date));
     }

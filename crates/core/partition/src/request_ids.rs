@@ -115,6 +115,12 @@ pub(crate) enum RequestIdDelta {
     },
 }
 
+impl RequestIdDelta {
+    pub fn digest_mut(&mut self) -> Option<&mut Digest> {
+        if let Self::Outcome { stored, .. } = self { Some(&mut stored.digest) } else { None }
+    }
+}
+
 impl StoredOutcome {
     /// Whether the request is a retry of the one that stored this, or either is a cancellation.
     fn answers(&self, id: &RequestIdPart) -> bool {

@@ -26,6 +26,19 @@ pub(crate) struct Timeline {
     skipped: SkippedTime,
 }
 
+impl Timeline {
+    /// For a log with the rows of both. They must have had the same leaps.
+    pub fn merge(self, other: Self) -> Self {
+        let (ours, theirs) = (self.skipped, other.skipped);
+        let (until, total) = (ours.until.max(theirs.until), ours.total.max(theirs.total));
+        Self {
+            basis: TimeBasis { late: self.basis.late.merge(other.basis.late), ..self.basis },
+            set_back_from: self.set_back_from.max(other.set_back_from),
+            skipped: SkippedTime { until, total },
+        }
+    }
+}
+
 impl Partition {
     /// The time by which lifetimes end, as of the last entry.
     pub fn time(&self) -> Timestamp {

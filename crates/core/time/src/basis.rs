@@ -8,7 +8,7 @@ use std::time::Duration;
 use kore_model::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Leaps, span};
+use crate::{Leaps, millis, span};
 
 /// The row has kept a lifetime from before the stop in doubt.
 const OLDER_BIT: u64 = 1;
@@ -91,6 +91,10 @@ impl TimeBasis {
         (self.doubt.is_some_and(|doubt| doubt.is_older(version)), self.late.of(version).is_some())
     }
 
+    pub fn has_leaps_of(&self, other: &Self) -> bool {
+        self.leaps() == other.leaps()
+    }
+
     pub(crate) fn leaps(&self) -> Leaps {
         Leaps::of_total(self.epoch, self.leaps_ms, self.over_stops, self.over_pauses)
     }
@@ -114,6 +118,14 @@ impl LateRows {
 impl LateRanges {
     pub fn iter(&self) -> impl Iterator<Item = LateRows> + use<> {
         self.0.into_iter().flatten()
+    }
+
+    /// For a log with the rows of both. Their versions are mixed, so one range covers them all.
+    pub fn merge(self, other: Self) -> Self {
+        let by_ms = millis(self.total().max(other.total()).unwrap_or_default());
+        let all = self.iter().chain(other.iter()).map(|it| (it.after, it.through));
+        let widest = all.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        widest.map(|(after, through)| LateRows { after, through, by_ms }).into_iter().collect()
     }
 
     /// How much sooner the row with this version may expire. It is `None` unless the row is late.

@@ -71,9 +71,29 @@ impl DeletionDelays {
         }
     }
 
+    /// For a log with the rows of both. Their versions are mixed, so one range covers them all.
+    pub fn merge(&self, other: &Self) -> Self {
+        let by = self.total().max(other.total());
+        let counters = self.counters.keys().chain(other.counters.keys());
+        let last_counter = counters.max().copied().unwrap_or_default();
+        let all = self.ranges.iter().chain(&other.ranges);
+        let all = all.map(|it| DelayedRows { through: it.through.max(last_counter), by, ..*it });
+        let widest = all.reduce(|a, b| DelayedRows {
+            after: a.after.min(b.after),
+            through: a.through.max(b.through),
+            last_expiry: a.last_expiry.max(b.last_expiry),
+            by,
+        });
+        Self { ranges: widest.into_iter().collect(), counters: BTreeMap::new() }
+    }
+
+    fn total(&self) -> Duration {
+        self.ranges.iter().fold(Duration::ZERO, |sum, it| sum.saturating_add(it.by))
+    }
+
     /// Forgets the delays that are over by `now`.
     pub fn forget_ended(&mut self, now: Timestamp) {
-        let total = self.ranges.iter().fold(Duration::ZERO, |sum, it| sum.saturating_add(it.by));
+        let total = self.total();
         self.ranges.retain(|it| now < it.last_expiry + total);
         if self.ranges.is_empty() {
             self.counters.clear();

@@ -1,5 +1,6 @@
 //! The two commands by which a log follows cluster time, and what they do to its lifetimes.
 
+use std::cmp::min_by_key;
 use std::time::Duration;
 
 use kore_model::{Timestamp, Version};
@@ -85,6 +86,15 @@ impl Starts {
         self.count == self.confirmed.starts
     }
 
+    /// For a log with the lifetimes of both. It confirms none that either has yet to confirm.
+    pub fn merge(self, other: Self) -> Self {
+        let mut merged = min_by_key(self, other, |it| (it.is_confirmed(), it.confirmed.version));
+        let since = self.unconfirmed_since().min(other.unconfirmed_since());
+        merged.confirmed.elapsed = merged.confirmed.elapsed.min(since);
+        let (doubted, agreed) = (self.doubted.max(other.doubted), self.agreed.max(other.agreed));
+        Self { doubted, agreed, ..merged }
+    }
+
     pub fn note(&mut self, basis: &TimeBasis, time: Timestamp) {
         if self.is_confirmed() {
             self.confirmed.elapsed = basis.elapsed(time);
@@ -127,6 +137,29 @@ impl Starts {
 }
 
 impl Leap {
+    /// For each of these logs, the leap to the latest time and leaps that any of them has. It is `None`
+    /// if one is in doubt.
+    pub fn to_latest(logs: &[(TimeBasis, TimeBounds)]) -> Option<Vec<Self>> {
+        let leaps = logs.iter().map(|(basis, _)| basis.leaps()).reduce(Leaps::merge)?;
+        let highest = |bound: fn(&TimeBounds) -> Timestamp| {
+            logs.iter().map(|(basis, time)| basis.elapsed(bound(time)).moved(leaps.set_ms)).max()
+        };
+        let (earliest, latest) = (highest(|it| it.earliest)?, highest(|it| it.latest)?);
+        let leap = |(basis, from): &(TimeBasis, TimeBounds)| {
+            let is_brief = latest.moved(-leaps.set_ms) - basis.elapsed(from.latest) <= GAP_MIN;
+            basis.doubt.is_none().then(|| Self {
+                time: TimeBounds { earliest, latest },
+                leaps,
+                stop: None,
+                unmeasured_ms: millis(latest - from.latest) - millis(from.latest - latest),
+                stopped: Timestamp(0),
+                keys: if is_brief { UnconfirmedKeys::Delayed } else { UnconfirmedKeys::Moved },
+                is_disputed: false,
+            })
+        };
+        logs.iter().map(leap).collect()
+    }
+
     /// The basis of a log that has named none before this leap.
     pub fn first_basis(&self) -> TimeBasis {
         TimeBasis { leaps_ms: self.leaps.unlogged_ms, ..TimeBasis::default() }

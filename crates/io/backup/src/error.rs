@@ -23,6 +23,8 @@ pub enum Error {
         "a cluster that was restored with these arguments has already used {0} in the tier, so give another --label"
     )]
     TierInUse(String),
+    #[error("backup {backup} must keep its number of Raft groups, because {why}")]
+    CannotRegroup { backup: String, why: kore_partition::RegroupError },
     #[error("the cluster refused: {0}")]
     Refused(String),
     #[error("gave up waiting for the cluster: {0}")]

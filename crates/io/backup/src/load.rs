@@ -6,7 +6,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kore_model::{EndOffsets, EventLogId, Offset, RaftGroupId};
-use kore_partition::{CheckpointLoader, CutSummary, Partition};
+use kore_partition::{CheckpointLoader, CutSummary, InFlight, Partition};
 
 use crate::copy::are_whole_batches;
 use crate::manifest::StreamBackup;
@@ -25,6 +25,7 @@ pub struct Verified {
     pub request_ids: u64,
     pub events: u64,
     summary: CutSummary,
+    pub(crate) in_flight: Option<InFlight>,
 }
 
 /// Reads one group's objects, and checks them. This computes for as long as it takes to load
@@ -34,7 +35,7 @@ pub async fn verify(
     manifest: &Manifest,
     group: RaftGroupId,
 ) -> Result<Verified, Error> {
-    let (_, verified) = load_state(repository, manifest, group).await?;
+    let verified = Verified::of(manifest, &load_state(repository, manifest, group).await?);
     for stream in &manifest.groups[group.0 as usize].streams {
         load_events(repository, manifest, group, stream, async |_, _| Ok(())).await?;
     }
@@ -42,6 +43,27 @@ pub async fn verify(
 }
 
 impl Verified {
+    /// `state` may be of another layout than the backup's.
+    pub(crate) fn of(manifest: &Manifest, state: &Partition) -> Self {
+        let (stats, partitions) = (state.stats(), state.partitions());
+        let copies = Vec::from_iter(manifest.streams_of(state.id(), state.layout()));
+        // Each of the backup's states counts with its first partition.
+        let states = partitions.filter_map(|it| manifest.groups.get(it.0 as usize));
+        let events = copies.iter().flat_map(|(_, it)| &it.objects).map(|(object, _)| object);
+        let streams = manifest.catalog.retentions();
+        let is_named = |log: &EventLogId| streams.contains_key(&log.stream);
+        let ends = state.next_offsets().iter().filter(|it| is_named(it.0)).map(|(_, end)| end.0);
+        Self {
+            partitions: state.partitions().count(),
+            bytes: states.flat_map(|it| it.state_objects()).chain(events).map(|it| it.bytes).sum(),
+            keys: stats.keys as u64,
+            request_ids: stats.request_ids as u64,
+            events: ends.sum::<u64>().saturating_sub(copies.iter().map(|it| it.1.start.0).sum()),
+            summary: state.cut_summary(),
+            in_flight: None,
+        }
+    }
+
     /// Checks the groups against each other. `all` must have every one, in order.
     pub fn check_cut(manifest: &Manifest, all: Vec<Self>) -> Result<(), Error> {
         let summaries: Vec<_> = all.into_iter().map(|it| it.summary).collect();
@@ -56,7 +78,7 @@ pub(crate) async fn load_state(
     repository: &Repository,
     manifest: &Manifest,
     id: RaftGroupId,
-) -> Result<(Partition, Verified), Error> {
+) -> Result<Partition, Error> {
     let backup = &manifest.groups[id.0 as usize];
     let damaged = |why: &str| Error::damaged(&manifest.name, format!("Raft group {id} {why}"));
     let mut loader =
@@ -68,7 +90,7 @@ pub(crate) async fn load_state(
     }
     let at_cut = (backup.after.term, backup.after.index.next());
     let state = loader.finish().filter(|it| (it.term(), it.index()) == at_cut);
-    let state = state.ok_or_else(|| damaged("is not the state at the cut"))?;
+    let mut state = state.ok_or_else(|| damaged("is not the state at the cut"))?;
     let copied: EndOffsets = backup.streams.iter().map(|it| (it.log(id), it.end)).collect();
     for (name, stream) in &manifest.catalog.streams {
         let mut logs =
@@ -77,16 +99,10 @@ pub(crate) async fn load_state(
             return Err(damaged(&format!("lacks events of {name}")));
         }
     }
-    let stats = state.stats();
-    let verified = Verified {
-        partitions: state.partitions().count(),
-        bytes: backup.objects().map(|object| object.bytes).sum(),
-        keys: stats.keys as u64,
-        request_ids: stats.request_ids as u64,
-        events: backup.streams.iter().map(|it| it.end.0.saturating_sub(it.start.0)).sum(),
-        summary: state.cut_summary(),
-    };
-    Ok((state, verified))
+    if manifest.time.is_none() {
+        state.distrust_event_dates();
+    }
+    Ok(state)
 }
 
 /// Gives `take` each of the stream's objects of record batches, with its offsets, in order.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterSettings, ClusterVersion, Users};
 use kore_model::{
-    Catalog, EventLogId, LogEnd, Name, NodeId, Offset, PartitionId, RaftGroupId, StreamId,
+    Catalog, EventLogId, Layout, LogEnd, Name, NodeId, Offset, PartitionId, RaftGroupId, StreamId,
     TimeOrigin, Timestamp,
 };
 use object_store::path::Path;
@@ -100,6 +100,19 @@ impl Object {
 impl Manifest {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.groups.iter().flat_map(GroupBackup::objects)
+    }
+
+    /// The copies of the stream partitions that a group has in `layout`, which need not be the backup's.
+    pub(crate) fn streams_of(
+        &self,
+        group: RaftGroupId,
+        layout: Layout,
+    ) -> impl Iterator<Item = (EventLogId, &StreamBackup)> {
+        layout.partitions_of(group).flat_map(|partition| {
+            let id = self.settings.layout().group_of(partition);
+            let copies = self.groups[id.0 as usize].streams.iter().map(move |it| (it.log(id), it));
+            copies.filter(move |(log, _)| log.partition == partition)
+        })
     }
 
     /// Whether the cluster was secured, or `None` if nothing shows it. Users are of use only in a

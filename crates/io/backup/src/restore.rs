@@ -4,13 +4,15 @@
 //! directory can be written on its own machine, and the machines need not reach each other. A
 //! directory gets its identity last, and a node refuses to start in one that has data but none.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
-use kore_model::{EventLogId, NodeId, Offset, RaftGroupId, TierUpdate, TimeOrigin, Timestamp};
+use kore_model::{
+    EventLogId, EventsChange, NodeId, Offset, RaftGroupId, StreamId, Term, TierUpdate, TimeOrigin,
+    Timestamp,
+};
 use kore_partition::Partition;
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, StoreTime, Wal, WalConfig};
 use object_store::ObjectStore;
@@ -18,7 +20,7 @@ use object_store::ObjectStore;
 use crate::load::{load_events, load_state};
 use crate::manifest::StreamBackup;
 use crate::tiering::TierWriter;
-use crate::{Error, Manifest, Repository, Verified};
+use crate::{Error, Manifest, Regrouping, Repository, Verified};
 
 const SLICE_BYTES: usize = 4 << 20;
 
@@ -40,8 +42,10 @@ pub struct Restore<'a> {
     manifest: &'a Manifest,
     map: &'a ClusterMap,
     nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
-    /// The latest time of the groups that have been written.
-    last_time: AtomicU64,
+    /// The last term and time of each group that has been written.
+    written: Mutex<BTreeMap<RaftGroupId, (Term, Timestamp)>>,
+    streams: BTreeSet<StreamId>,
+    regrouping: Option<Regrouping>,
     tier: Option<&'a dyn ObjectStore>,
 }
 
@@ -52,9 +56,12 @@ pub fn restored_map(
     manifest: &Manifest,
     nodes: &[(String, String)],
     replicas: u32,
+    raft_groups: Option<u32>,
     label: &str,
 ) -> ClusterMap {
-    let seed = (manifest.cluster, &manifest.name, manifest.taken, nodes, replicas, label);
+    let changed = raft_groups.filter(|&it| it != manifest.settings.layout().group_count());
+    let raft_groups = changed.or(manifest.settings.raft_groups);
+    let seed = (manifest.cluster, &manifest.name, manifest.taken, nodes, replicas, label, changed);
     let mut ids = blake3::Hasher::new().update(&crate::protocol::encode(&seed)).finalize_xof();
     let mut next_id = || {
         let mut bytes = [0; 8];
@@ -63,11 +70,12 @@ pub fn restored_map(
     };
     let cluster = ClusterId(next_id());
     let member = |(address, rack): &(_, _)| ClusterMember::new(DiskId(next_id()), address, rack);
-    let settings = ClusterSettings { nodes: nodes.len() as u32, replicas, ..manifest.settings };
+    let settings =
+        ClusterSettings { nodes: nodes.len() as u32, replicas, raft_groups, ..manifest.settings };
     let first = ClusterMap::bootstrap(cluster, settings, nodes.iter().map(member).collect());
     ClusterMap {
         version: first.version + 1,
-        catalog: manifest.catalog.clone(),
+        catalog: kore_model::Catalog { raft_groups, ..manifest.catalog.clone() },
         last_name_id: manifest.last_name_id,
         users: manifest.users.clone(),
         ..first
@@ -75,20 +83,23 @@ pub fn restored_map(
 }
 
 impl<'a> Restore<'a> {
+    /// It needs `regrouping` exactly if the map has another layout than the backup.
     pub fn begin(
         repository: &'a Repository,
         manifest: &'a Manifest,
         map: &'a ClusterMap,
+        regrouping: Option<Regrouping>,
         disks: Vec<NodeDisks>,
     ) -> Result<Self, Error> {
+        assert_eq!(regrouping.is_some(), map.layout() != manifest.settings.layout());
         let mut nodes = Vec::new();
         for disks in disks {
             let events = EventStore::open(disks.events_disk.clone(), disks.events)?;
             events.claim(map.cluster.0)?;
-            let held = (0..).map(RaftGroupId).zip(&manifest.groups).zip(&map.placements);
-            for ((group, backup), _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
-                for copy in &backup.streams {
-                    let EventLogId { stream, partition } = copy.log(group);
+            let held = map.layout().groups().zip(&map.placements);
+            for (group, _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
+                for (log, copy) in manifest.streams_of(group, map.layout()) {
+                    let EventLogId { stream, partition } = log;
                     events.extend_to(stream, partition, copy.end);
                     let mut hole = events.hole(stream, partition, Offset(0)..copy.end);
                     events.skip_dropped(&mut hole, copy.start);
@@ -102,7 +113,8 @@ impl<'a> Restore<'a> {
             checkpoints.claim(map.cluster.0)?;
             nodes.push((disks, checkpoints, events));
         }
-        Ok(Self { repository, manifest, map, nodes, last_time: 0.into(), tier: None })
+        let (written, streams) = (Mutex::default(), map.catalog.retentions().into_keys().collect());
+        Ok(Self { repository, manifest, map, nodes, written, streams, regrouping, tier: None })
     }
 
     /// Has old events go to this store, which must have been [claimed](crate::claim_tier).
@@ -120,15 +132,21 @@ impl<'a> Restore<'a> {
     /// Verifies one group, and writes it for each node that holds it. This computes and blocks
     /// at length, so give each concurrent call a thread.
     pub async fn write_group(&self, group: RaftGroupId) -> Result<Verified, Error> {
-        let (mut state, verified) = load_state(self.repository, self.manifest, group).await?;
-        if self.manifest.time.is_none() {
-            state.distrust_event_dates();
+        let (Self { repository, manifest, .. }, layout) = (self, self.map.layout());
+        let store = |change| self.store_new_events(group, &change);
+        let mut state = match &self.regrouping {
+            Some(it) => it.build(repository, manifest, (group, layout), store).await?,
+            None => load_state(repository, manifest, group).await?.into_restored(),
+        };
+        let verified = Verified::of(manifest, &state);
+        self.written.lock().expect("none panics").insert(group, (state.term(), state.time()));
+        for (log, copy) in manifest.streams_of(group, layout) {
+            self.write_events(log, copy, &mut state).await?;
         }
-        self.last_time.fetch_max(state.time().0, Relaxed);
-        let (mut state, mut is_first, mut is_complete) = (state.into_restored(), true, false);
-        for copy in &self.manifest.groups[group.0 as usize].streams {
-            self.write_events(group, copy, &mut state).await?;
+        for (.., events) in self.holders(group) {
+            state.next_offsets().keys().try_for_each(|it| events.sync(it.stream, it.partition))?;
         }
+        let (mut is_first, mut is_complete) = (true, false);
         while !is_complete {
             let slice = state.checkpoint_slice(SLICE_BYTES);
             let blocks: Vec<_> = slice.blocks.into_iter().map(Bytes::from).collect();
@@ -140,14 +158,28 @@ impl<'a> Restore<'a> {
         Ok(verified)
     }
 
+    /// Stores the events that an entry has published, if they are the group's. A node learns of every
+    /// other change from the state.
+    fn store_new_events(&self, group: RaftGroupId, change: &EventsChange) -> Result<(), Error> {
+        if let EventsChange::Publish { stream, partition, .. } = *change
+            && self.map.layout().group_of(partition) == group
+            && self.streams.contains(&stream)
+        {
+            for (.., events) in self.holders(group) {
+                events.apply(change, Timestamp::default)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes one stream partition's events to the tier if that takes them, and otherwise to the disks.
     async fn write_events(
         &self,
-        group: RaftGroupId,
+        log @ EventLogId { stream, partition }: EventLogId,
         copy: &StreamBackup,
         state: &mut Partition,
     ) -> Result<(), Error> {
-        let log @ EventLogId { stream, partition } = copy.log(group);
+        let group = state.id();
         let start = state.start_offset(log).unwrap_or_default();
         let mut writer = self
             .tier
@@ -171,7 +203,6 @@ impl<'a> Restore<'a> {
         );
         for (.., events) in self.holders(group) {
             events.update_tier(partition, &TierUpdate::Replaced(stream, objects.clone()));
-            events.sync(stream, partition)?;
         }
         Ok(())
     }
@@ -179,9 +210,10 @@ impl<'a> Restore<'a> {
     /// Writes each node's log, once all of [`Self::groups`] have been written. It remains for
     /// the caller to give each directory its identity.
     pub fn finish(self) -> Result<(), Error> {
-        let term_of = |id: RaftGroupId| self.manifest.groups[id.0 as usize].after.term;
+        let written = self.written.into_inner().expect("none panics");
+        let term_of = |id| written[&id].0;
         // A cluster that began its time from the wall clocks would age everything by the time since the cut.
-        let reached = Timestamp(self.last_time.load(Relaxed));
+        let reached = written.values().map(|&(_, time)| time).max().unwrap_or_default();
         let by_logs = TimeOrigin { reached, behind: TimeOrigin::IN_DOUBT, ..TimeOrigin::default() };
         let time = self.manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
         let time = time.map(|time| (time, self.manifest.cluster_version));

@@ -281,7 +281,7 @@ impl Display for Problem {
             ProblemCause::TooFewRaftGroups { raft_groups, nodes } => write!(
                 f,
                 "The cluster has outgrown its Raft groups: {nodes} nodes share {raft_groups}, so some lead none.\n  \
-                 Further nodes will add little."
+                 Further nodes will add little. `kore restore --raft-groups` makes a cluster with more."
             ),
             ProblemCause::SmallRack { rack, replicas_each, others_each } => {
                 write!(f, "Rack {rack} is small: its nodes hold {replicas_each} replicas each, ")?;

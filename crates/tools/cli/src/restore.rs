@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kore_backup::{
-    Manifest, NodeDisks, Repository, Restore, claim_tier, mark_restored, restored_map,
+    Manifest, NodeDisks, Regrouping, Repository, Restore, claim_tier, mark_restored, restored_map,
 };
 use kore_control::{ClusterMap, TierId};
 use kore_model::NodeId;
@@ -47,7 +47,7 @@ pub struct Args {
     /// How many copies of each partition to keep: 1, 3 or 5 [default: as in the backup]
     #[arg(long)]
     replicas: Option<u32>,
-    /// How many Raft groups hold the partitions. It must be as in the backup
+    /// How many Raft groups hold the partitions. A new cluster has 48 [default: as in the backup]
     #[arg(long, value_name = "N")]
     raft_groups: Option<u32>,
     /// Any text. Give a new one each time that you restore the same backup to the same addresses, so
@@ -96,16 +96,24 @@ impl Args {
                 Arc::new(RealDisk::open(dir).map_err(kore_backup::Error::Disk)?);
             disks.push((node, disk));
         }
+        let regrouping = (map.layout() != manifest.settings.layout()).then(|| {
+            let all = Vec::from_iter(manifest.settings.layout().groups());
+            let read =
+                |id| runtime.block_on(kore_backup::read_in_flight(&repository, &manifest, id));
+            Regrouping::new(&manifest, read_groups("settling batches", &all, read)?)
+        });
+        let regrouping = regrouping.transpose()?;
         let open = |url| kore_objects::open(url, IfMissing::Fail, self.outages.stall_timeout);
         let tier = self.tier.as_deref().map(open).transpose().map_err(Failure::usage)?;
         let nodes = Vec::from_iter(disks.iter().map(|it| it.0));
         tier.iter().try_for_each(|store| runtime.block_on(claim_tier(store, &map, &nodes)))?;
-        let contents = write(&runtime, &repository, &manifest, &map, &disks, tier.as_deref())
-            .map_err(|failure| {
-                failure.advise(
-                    "No node will start from what was written. Empty it before trying again.",
-                )
-            })?;
+        let contents =
+            write(&runtime, &repository, &manifest, &map, regrouping, &disks, tier.as_deref())
+                .map_err(|failure| {
+                    failure.advise(
+                        "No node will start from what was written. Empty it before trying again.",
+                    )
+                })?;
         let advice = self.how_to_start(&map, manifest.was_secured());
         let directories = self.into.into_iter().map(|(_, dir)| dir).collect();
         output.print(&Restored { cluster: map.cluster.to_string(), directories, contents })?;
@@ -164,20 +172,15 @@ impl Args {
             }
             nodes.push((address.into(), rack.into()));
         }
-        let groups = manifest.settings.layout().group_count();
-        if self.raft_groups.is_some_and(|it| it != groups) {
-            let why =
-                format!("the backup has {groups} Raft groups, and a restore cannot change that");
-            return Err(Failure::usage(why));
-        }
+        let raft_groups = self.raft_groups;
         let replicas = self.replicas.unwrap_or(manifest.settings.replicas);
-        kore_control::ClusterSettings { replicas, ..manifest.settings }
+        kore_control::ClusterSettings { replicas, raft_groups, ..manifest.settings }
             .check()
             .map_err(Failure::usage)?;
         // Replicas that list objects and replicas that do not must never be of one cluster.
         let tier = self.tier.as_ref().map(|_| TierId::RESTORED);
         let label = format!("{}{}", self.label, if tier.is_some() { "\0tier" } else { "" });
-        Ok(ClusterMap { tier, ..restored_map(manifest, &nodes, replicas, &label) })
+        Ok(ClusterMap { tier, ..restored_map(manifest, &nodes, replicas, raft_groups, &label) })
     }
 }
 
@@ -186,6 +189,7 @@ fn write(
     repository: &Repository,
     manifest: &Manifest,
     map: &ClusterMap,
+    regrouping: Option<Regrouping>,
     disks: &[(NodeId, Arc<dyn Disk>)],
     tier: Option<&dyn ObjectStore>,
 ) -> Result<Contents, Failure> {
@@ -197,8 +201,9 @@ fn write(
         wal: WAL,
         events: EventStoreConfig::default(),
     };
-    let restore = Restore::begin(repository, manifest, map, disks.iter().map(of_node).collect())?
-        .with_tier(tier);
+    let restore =
+        Restore::begin(repository, manifest, map, regrouping, disks.iter().map(of_node).collect())?
+            .with_tier(tier);
     let write = |group| runtime.block_on(restore.write_group(group));
     let verified = read_groups("restoring", &restore.groups(), write)?;
     restore.finish()?;

@@ -150,6 +150,10 @@ impl Cluster {
         &mut self.options
     }
 
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
     pub fn nodes(&self) -> usize {
         self.hosts.len()
     }

@@ -79,7 +79,7 @@ impl PendingEntries {
 
 /// Applies a committed entry and publishes its events. `observe` gets each command's other outputs
 /// before the next command is applied.
-pub(super) fn apply(
+pub(crate) fn apply(
     entry: &LogEntry,
     partition: &mut Partition,
     effects: &mut Vec<Effect>,

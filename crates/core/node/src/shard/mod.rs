@@ -21,7 +21,7 @@ mod applier;
 mod checkpoint_scheduler;
 mod checkpoints;
 mod cut;
-mod entry;
+pub(crate) mod entry;
 mod hot_partition;
 mod in_flight;
 mod leader_state;

@@ -12,8 +12,8 @@ use super::KeyHash;
 
 const RUN_MAX: usize = 128;
 
-/// A row's expiry time and its version. No two rows of a partition share a version, so it is
-/// unique.
+/// A row's expiry time and its version. No two rows of a table share both. They may share a
+/// version, if a restore has merged their Raft groups.
 pub(crate) type Expiry = (Timestamp, Version);
 
 #[derive(Clone, Debug, Default)]

@@ -66,7 +66,7 @@ impl Hash for Table {
     /// Hashes only the rows, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
         let mut rows: Vec<_> = self.index.values().map(|it| self.store.get(it)).collect();
-        rows.sort_unstable_by_key(|row| row.version);
+        rows.sort_unstable_by_key(|row| (row.version, row.key));
         rows.hash(state);
     }
 }
@@ -280,9 +280,9 @@ impl Table {
             if by(*version) == 0 {
                 continue;
             }
-            *expires = expires.moved(by(*version));
-            let is_match = |it| self.store.get(it).version == *version;
+            let is_match = |it| self.store.get(it).expiry() == Some((*expires, *version));
             let slot_id = self.index.find_mut(*hash, is_match).expect("an expiry has a row");
+            *expires = expires.moved(by(*version));
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
@@ -357,8 +357,8 @@ impl Table {
             next.iter().for_each(|&(_, hash)| self.prefetch_row(hash));
             Some(next).filter(|it| !it.is_empty())
         });
-        let rows = prefetched.flatten().map(|(expiry @ (_, version), hash)| {
-            let slot_id = self.index.find(hash, |it| self.store.get(it).version == version);
+        let rows = prefetched.flatten().map(|(expiry, hash)| {
+            let slot_id = self.index.find(hash, |it| self.store.get(it).expiry() == Some(expiry));
             (expiry, (hash, slot_id.expect("an expiry has a row")))
         });
         rows.filter(move |(_, (_, slot_id))| may_expire(self.store.get(*slot_id)))

@@ -58,6 +58,8 @@ impl Kore {
             (cluster.addresses().join(","), nodes.into_iter().map(into).collect::<Vec<_>>());
         let mut words = vec!["restore", location, name, "--nodes", &all];
         words.extend(into.iter().map(String::as_str));
+        let groups = cluster.options().raft_groups.map(|it| format!("--raft-groups={it}"));
+        words.extend(groups.as_deref());
         self.run(&words).await
     }
 }

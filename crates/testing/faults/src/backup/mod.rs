@@ -28,6 +28,8 @@ const MAIN_STREAM: &str = "payments";
 /// Backups are slowed to about this long, so that faults fall inside them.
 const BACKUP_SECONDS: f64 = 3.0;
 const RESTORED_SIZES: [usize; 5] = [3, 1, 7, 2, 5];
+/// The clusters of these sizes also get another number of Raft groups.
+const REGROUPED_SIZES: [usize; 2] = [1, 7];
 
 /// Take backups under the main job and faults, and restore and check each one
 #[derive(clap::Args)]
@@ -212,7 +214,11 @@ impl Args {
         nodes: usize,
     ) -> Result<Cluster> {
         _ = std::fs::remove_dir_all(self.out.join("restored"));
-        let mut cluster = Cluster::prepare(self.options(kore, "restored", nodes))?;
+        let mut options = self.options(kore, "restored", nodes);
+        if REGROUPED_SIZES.contains(&nodes) {
+            options.raft_groups = Some(self.partitions.min(2 * nodes as u32 + 1));
+        }
+        let mut cluster = Cluster::prepare(options)?;
         try_join_all((0..nodes).map(|node| kore.restore(location, name, &cluster, [node]))).await?;
         command::start(&mut cluster).map(|()| cluster)
     }

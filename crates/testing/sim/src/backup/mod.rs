@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use kore_backup::{Manifest, Options, Repository, Restore, Verified, restored_map};
+use kore_backup::{Manifest, Options, Regrouping, Repository, Restore, Verified, restored_map};
 use kore_model::{Append, Batch, Event, Key, Request, RequestId, Response};
+use kore_partition::RegroupError;
 use object_store::memory::InMemory;
 use tracing::info;
 
@@ -235,13 +236,14 @@ impl Backups {
         let (nodes, replicas) = (self.rng.within(1..=6), self.rng.pick(&[1, 3, 3, 5]));
         info!("{} is restored to {nodes} nodes, with {replicas} replicas", manifest.name);
         let addresses = (0..nodes).map(|host| (HostId(host).to_string(), "0".into()));
-        let map = restored_map(manifest, &addresses.collect::<Vec<_>>(), replicas, "");
+        let (groups, regrouping) = self.draw_regrouping(manifest)?.unzip();
+        let map = restored_map(manifest, &addresses.collect::<Vec<_>>(), replicas, groups, "");
         let shape = Shape { settings: map.settings, ..Shape::plain(nodes as u32, 0) };
         let shape = Shape { tick: source.cluster.shape().tick, ..shape };
         let (cluster, disks) = Cluster::for_restore(shape, &map, source.now(), self.rng.fork());
         let written = block_on(async {
             let (restore, mut all) =
-                (Restore::begin(&self.repository, manifest, &map, disks)?, vec![]);
+                (Restore::begin(&self.repository, manifest, &map, regrouping, disks)?, vec![]);
             for group in map.layout().groups() {
                 all.push(restore.write_group(group).await?);
             }
@@ -255,6 +257,27 @@ impl Backups {
             world.recover()?;
         }
         Ok(world)
+    }
+
+    /// Half of the restores get another number of Raft groups, if the backup can have one.
+    fn draw_regrouping(&mut self, manifest: &Manifest) -> Judgement<Option<(u32, Regrouping)>> {
+        let old = manifest.settings.layout();
+        let groups = self.rng.within(1..=old.partition_count());
+        if groups == old.group_count() || self.rng.percent(50) {
+            return Ok(None);
+        }
+        let read = |group| block_on(kore_backup::read_in_flight(&self.repository, manifest, group));
+        let all: Result<_, _> = old.groups().map(read).collect();
+        match all.and_then(|all| Regrouping::new(manifest, all)) {
+            Ok(regrouping) => {
+                info!("its {} Raft groups become {groups}", old.group_count());
+                Ok(Some((groups, regrouping)))
+            }
+            Err(kore_backup::Error::CannotRegroup { why: RegroupError::TimeInDoubt, .. }) => {
+                Ok(None)
+            }
+            Err(error) => Err(Violation(format!("a backup cannot be regrouped: {error}"))),
+        }
     }
 
     /// Sends the last batches again. Each must then have its events exactly once, whether or not

@@ -382,6 +382,10 @@ impl From<Error> for Failure {
                 (Kind::Failed, "`kore backup list` shows the other backups at that location.")
             }
             Error::Refused(_) => (Kind::NotAttempted, "A backup needs the right admin:cluster."),
+            Error::CannotRegroup { .. } => (
+                Kind::Failed,
+                "Leave out --raft-groups. To end a doubt, run `kore cluster accept-clocks`, and take a new backup.",
+            ),
             Error::Stalled(_) => (Kind::Failed, CHECK_NODES),
             _ => return Self::new(Kind::Failed, error),
         };

@@ -143,24 +143,51 @@ async fn the_status_says_when_a_cluster_has_more_nodes_than_raft_groups() {
 }
 
 #[tokio::test]
-async fn a_restore_keeps_the_raft_groups_and_refuses_another_number() {
+async fn restores_that_keep_split_and_merge_the_raft_groups_lose_nothing() {
     let (kore, store) = (filled(1).await, tempfile::tempdir().unwrap());
     let store = store.path().display().to_string();
-    let created = kore.run(&format!("backup create {store} --json")).json();
-    let mut cluster = kore_local::Cluster::prepare(options(1)).unwrap();
-    let restore = backup::restore(&store, backup::name(&created), &cluster);
-    finish(&mut command(&format!("{restore} --raft-groups 3"))).failed(2, &["has 2 Raft groups"]);
-    assert_eq!(finish(&mut command(&format!("{restore} --json"))).json()["partitions"], PARTITIONS);
-    backup::start(&mut cluster);
-    let client = backup::connect(&cluster).await;
-    for retry in payments(&kore) {
-        committed(client.commit_outcome(retry).await);
+    kore.run(&format!("stream trim {STREAM} --partition 4 --before 2 --yes")).text();
+    let groups = ["ledger", "fraud", "mail", "audit", "tax"];
+    for group in groups {
+        kore.run(&format!("group reset {group} {STREAM} --to-end")).text();
     }
-    for partition in 0..PARTITIONS {
-        let end = client.end_offset(STREAM, StreamPartition(partition)).await.unwrap();
-        assert_eq!(
-            first_offset(&client, partition).await..end,
-            Offset(0)..Offset(u64::from(partition) + 1)
-        );
+    let contents = async |client: &kore_client::Client| {
+        let (mut batches, mut offsets, mut progress) = (Vec::new(), Vec::new(), Vec::new());
+        for retry in payments(&kore) {
+            let row = client.get(retry.writes[0].key.clone()).await.unwrap();
+            batches.push((row, committed(client.commit_outcome(retry).await)));
+        }
+        for partition in 0..PARTITIONS {
+            let end = client.end_offset(STREAM, StreamPartition(partition)).await.unwrap();
+            offsets.push(first_offset(client, partition).await..end);
+        }
+        for group in groups {
+            let status = client.describe_group(group).await.unwrap();
+            progress.extend(status.partitions.iter().map(|it| it.1.committed.unwrap()));
+        }
+        assert_eq!(progress.len(), groups.len() * PARTITIONS as usize);
+        (batches, offsets, progress)
+    };
+    let (expected, mut restored) = (contents(&kore.client).await, None::<kore_local::Cluster>);
+    for (flag, count) in [("", 2), ("--raft-groups 5", 5), ("--raft-groups 1", 1)] {
+        let from = restored.as_ref().unwrap_or(&kore.nodes).address(0);
+        let create = format!("backup create {store} --servers {from} --timeout 60s --json");
+        let created = finish(&mut command(&create)).json();
+        let cluster = restored.insert(kore_local::Cluster::prepare(options(1)).unwrap());
+        let restore = backup::restore(&store, backup::name(&created), cluster);
+        finish(&mut command(&format!("{restore} --raft-groups 8"))).failed(2, &["no more than"]);
+        let done = finish(&mut command(&format!("{restore} {flag} --json"))).json();
+        assert_eq!(done["partitions"], PARTITIONS);
+        backup::start(cluster);
+        let client = backup::connect(cluster).await;
+        assert_eq!(client.map().layout().group_count(), count);
+        assert_eq!(contents(&client).await, expected);
+        // With unsynchronised clocks the restore leaves a doubt, whose end every log must have.
+        let accept =
+            format!("cluster accept-clocks --yes --timeout 60s --servers {}", cluster.address(0));
+        finish(&mut command(&accept)).text();
+        for partition in 0..PARTITIONS {
+            client.put(kore.key_on(partition, "later"), "").await.unwrap();
+        }
     }
 }

@@ -20,6 +20,7 @@ const YEARS: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as directories_open_whole => open }
 test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as directories_open_whole_years_later => open_years_later }
 test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as backup_is_restored_whole => restore }
+test_each_path! { #[tokio::test] async in "crates/testing/stored/fixtures" as backup_is_restored_whole_to_fewer_raft_groups => regroup }
 
 #[tokio::test]
 async fn a_secured_cluster_keeps_its_users_tokens_and_rights() {
@@ -73,7 +74,7 @@ async fn a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore()
     backup::edit_manifests(&nodes.dir().join(BACKUPS), |it| {
         it["catalog"]["streams"]["payments"]["retention"]["age"]["secs"] = 1800.into();
     });
-    start_restored(&mut nodes, &fixture);
+    start_restored(&mut nodes, &fixture, "");
     let shell = Shell::of(&mut nodes);
     let fetch = |stream| shell.run(&format!("stream fetch {stream}"));
     assert!(!fetch("hold-changes").unwrap().is_empty());
@@ -146,20 +147,28 @@ async fn open_years_later(archive: &Path) {
     check(&mut nodes, &fixture.directories, YEARS).await;
 }
 
-fn start_restored(nodes: &mut Cluster, fixture: &Fixture) {
+fn start_restored(nodes: &mut Cluster, fixture: &Fixture, flags: &str) {
     (0..NODES).for_each(|node| fs::remove_dir_all(nodes.data_dir(node)).unwrap());
     let (location, name) = (nodes.dir().join(BACKUPS).display().to_string(), &fixture.backup_name);
     finish(&mut command(&format!("backup verify {location} {name}"))).text();
-    finish(&mut command(&backup::restore(&location, name, nodes))).text();
+    finish(&mut command(&(backup::restore(&location, name, nodes) + flags))).text();
     // An earlier release's backup is taken for that of a secured cluster.
     nodes.options_mut().flags.push("--insecure".into());
     backup::start(nodes);
 }
 
 async fn restore(archive: &Path) {
+    restore_with(archive, "").await;
+}
+
+async fn regroup(archive: &Path) {
+    restore_with(archive, " --raft-groups 2").await;
+}
+
+async fn restore_with(archive: &Path, flags: &str) {
     let _room = Kore::room().await;
     let (mut nodes, fixture) = unpack(archive);
-    start_restored(&mut nodes, &fixture);
+    start_restored(&mut nodes, &fixture, flags);
     fixture.backup.check_expiries(&Shell::of(&mut nodes)).unwrap();
     check(&mut nodes, &fixture.backup, Duration::ZERO).await;
 }

@@ -1,0 +1,121 @@
+//! Finishes the batches that were in flight at a cut, as the groups' leaders would.
+//!
+//! Intents and transaction records name Raft groups, so none can move to another layout. Each batch
+//! with a record commits, and every other intent is aborted. That is done by ordinary commands, so
+//! it has no rules of its own.
+
+use bytes::Bytes;
+use kore_model::RaftGroupId;
+use kore_model::transaction::TransactionTable;
+use kore_time::Leap;
+
+use super::RegroupError;
+use crate::{
+    Ack, ApplyOutput, Attempt, BatchPart, Decision, EntryBuilder, PartResults, Partition,
+    PartitionCommand,
+};
+
+/// A state without the rows and the request IDs that settling does not need. Those of all the
+/// groups fit in memory together.
+#[derive(Debug)]
+pub struct InFlight {
+    state: Partition,
+    entries: Vec<Bytes>,
+}
+
+impl Partition {
+    pub fn into_in_flight(mut self) -> InFlight {
+        let mut kept = Self::new(self.id, self.layout, self.request_ids.window());
+        for (_, intent) in self.intents.all.sorted() {
+            for (_, part) in intent.sub_batch.open().parts() {
+                if let BatchPart::Write(key, _) = part
+                    && let Some(row) = self.row(key)
+                {
+                    kept.table_mut(key.table).put(row);
+                }
+            }
+        }
+        kept.tables.extend(self.tables.remove_entry(&TransactionTable::Staged.id()));
+        (self.tables, self.request_ids) = (kept.tables, kept.request_ids);
+        InFlight { state: self, entries: Vec::new() }
+    }
+}
+
+/// Returns the entries after which no group has an intent or a record, and all go by the same time.
+/// `all` has every group of one cut, in order. Each entry is of its group's last term.
+pub fn settling_entries(mut all: Vec<InFlight>) -> Result<Vec<Vec<Bytes>>, RegroupError> {
+    // These go first, so that no commit wakes a queued intent.
+    (0..all.len()).for_each(|group| abort_undecided(&mut all, group));
+    let decided = Vec::from_iter(all.iter().flat_map(|it| it.state.recorded()));
+    decided.into_iter().for_each(|attempt| finish_decided(&mut all, attempt));
+    align_time(&mut all)?;
+    Ok(all.into_iter().map(|it| it.entries).collect())
+}
+
+fn abort_undecided(all: &mut [InFlight], group: usize) {
+    let (id, last) = (all[group].state.id, all[group].state.position());
+    for (attempt, position) in Vec::from_iter(all[group].state.unresolved_intents(last)) {
+        let record = of(all, attempt.home).state.record(attempt);
+        if record.is_none_or(|it| it.decision(id, position) == Decision::Abort) {
+            let (position, decision) = (Some(position), Decision::Abort);
+            all[group].run(PartitionCommand::Resolve { attempt, position, decision });
+        }
+    }
+}
+
+fn finish_decided(all: &mut [InFlight], attempt: Attempt) {
+    while let Some(record) = of(all, attempt.home).state.record(attempt).cloned() {
+        let mut offsets = PartResults::default();
+        for voter in &record.participants {
+            let decision = record.decision(voter.partition, voter.position);
+            let position = Some(voter.position);
+            let resolve = PartitionCommand::Resolve { attempt, position, decision };
+            offsets.merge(&of(all, voter.partition).run(resolve));
+        }
+        of(all, attempt.home).run(match record.is_awaiting_offsets() {
+            true => PartitionCommand::Complete { attempt, offsets },
+            false => PartitionCommand::Forget(vec![attempt]),
+        });
+    }
+}
+
+fn align_time(all: &mut [InFlight]) -> Result<(), RegroupError> {
+    let time_of =
+        |it: &InFlight| (it.state.time_basis().unwrap_or_default(), it.state.time_bounds());
+    let times = Vec::from_iter(all.iter().map(time_of));
+    let leaps = Leap::to_latest(&times).ok_or(RegroupError::TimeInDoubt)?;
+    // The first Leap of an earlier release's log needs what only the nodes know, so it is left to them.
+    let are_alike = times.iter().all(|it| it.0.has_leaps_of(&times[0].0));
+    if !are_alike || all.iter().any(|it| it.state.starts().is_some()) {
+        for (group, leap) in all.iter_mut().zip(leaps) {
+            group.run(PartitionCommand::Leap(leap.into()));
+        }
+    }
+    Ok(())
+}
+
+fn of(all: &mut [InFlight], group: RaftGroupId) -> &mut InFlight {
+    &mut all[group.0 as usize]
+}
+
+impl InFlight {
+    /// Applies the command as often as it asks to be. Returns the offsets that it assigned.
+    fn run(&mut self, command: PartitionCommand) -> PartResults {
+        let (mut next, mut assigned) = (Some(command), PartResults::default());
+        while let Some(command) = next.take() {
+            let time = match &command {
+                PartitionCommand::Leap(leap) => leap.time,
+                _ => self.state.time_bounds(),
+            };
+            let entry = Bytes::from(EntryBuilder::new(&command).finish(time));
+            let applied = self.state.apply(self.state.term(), &entry, |output, _| match output {
+                ApplyOutput::Unfinished(again) => next = Some(*again),
+                ApplyOutput::Resolved { ack: Some(Ack::OffsetsAssigned(it)), .. } => assigned = it,
+                _ => {}
+            });
+            applied.expect("we encoded it");
+            self.entries.push(entry);
+        }
+        assigned
+    }
+}
