@@ -126,8 +126,7 @@ impl PartitionLog {
         if is_overdue {
             unless_full(self.write_tail())?;
         }
-        let by_age = self.segment_list.lock().end_before(cutoff);
-        Ok(by_age.max(self.expiry_by_bytes(retention)?))
+        Ok(self.expiry_by_age(retention, cutoff)?.max(self.expiry_by_bytes(retention)?))
     }
 
     /// Closes the last segment if it `is_due`. Later events go to a new one.

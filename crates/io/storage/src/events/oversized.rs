@@ -1,13 +1,13 @@
-//! Frees the old events of a segment that was written before its stream's limit in bytes was lowered.
+//! Frees the old events of a segment that was written before its stream's retention was lowered.
 //!
-//! Retention deletes whole segments, and such a one can be many times the limit. On a full disk no
-//! newer event comes to push it out. So the log start offset moves into it, and the rest of it is
-//! copied to a new segment.
+//! Retention deletes whole segments, and such a one can be many times the limit in bytes or in
+//! age. On a full disk no newer event comes to push it out. So the log start offset moves into it, and
+//! the rest of it is copied to a new segment.
 //!
 //! - The copy needs room only for what the limit keeps.
 //! - The copy is durable before the segment is deleted. If a crash leaves both, the later file wins.
 
-use kore_model::{Offset, Retention};
+use kore_model::{Offset, Retention, Timestamp};
 
 use super::hold::overlaps_any;
 use super::index::Extent;
@@ -17,8 +17,24 @@ use super::segment_list::SegmentList;
 use crate::Result;
 
 const COPY_BYTES: usize = 1 << 20;
+/// A smaller segment is never cut for its age.
+const CUT_BYTES_MIN: u64 = 128 << 10;
 
 impl PartitionLog {
+    /// The offset before which events may be deleted because their dates are before `cutoff`.
+    pub fn expiry_by_age(&self, retention: Retention, cutoff: Timestamp) -> Result<Offset> {
+        let (whole, next) = {
+            let list = self.segment_list.lock();
+            (list.end_before(cutoff), list.first_at_time(cutoff, Offset(0)).cloned())
+        };
+        let Some(next) = next else { return Ok(whole) };
+        let quarter = self.first_quarter_before(&next, retention, cutoff)?;
+        let is_due = quarter.is_some_and(|end| end > self.start_offset());
+        let extents = if is_due { self.extents(&next)? } else { vec![] };
+        let last = extents.iter().take_while(|it| it.last_commit_time < cutoff).last();
+        Ok(last.map_or(whole, |it| it.end.min(next.summary.end).max(whole)))
+    }
+
     /// The offset before which the limit in bytes allows events to be deleted.
     pub fn expiry_by_bytes(&self, retention: Retention) -> Result<Offset> {
         let oldest =
@@ -30,25 +46,31 @@ impl PartitionLog {
             bytes <= excess
         };
         let may_cut = excess > self.segment_limits(retention).bytes;
-        let extents =
-            if may_cut { self.extents_if_oversized(&segment, retention)? } else { vec![] };
+        let is_due = may_cut && self.is_oversized(&segment, retention);
+        let extents = if is_due { self.extents(&segment)? } else { vec![] };
         let last = extents.iter().take_while(is_excess).last();
         Ok(last.map_or(segment.file_id.first, |it| it.end.min(segment.summary.end)))
     }
 
     /// Replaces the segment that holds `start_offset` by a copy of its retained part, if that frees
-    /// more than a new segment would hold. The start offset must be durable.
+    /// more than a new segment would hold, in bytes or in time. The start offset must be durable.
     pub fn shorten_first_segment(&self, start_offset: Offset) -> Result<()> {
         let Some(retention) = *self.write_lock.lock() else { return Ok(()) };
         let holder = || self.segment_list.lock().containing(start_offset).cloned();
         let Some(segment) = holder().filter(|it| it.file_id.first < start_offset) else {
             return Ok(());
         };
-        let extents = self.extents_if_oversized(&segment, retention)?;
+        let quarter =
+            self.first_quarter_before(&segment, retention, segment.summary.last_commit_time)?;
+        let is_overlong = quarter.is_some_and(|end| end <= start_offset);
+        if !is_overlong && !self.is_oversized(&segment, retention) {
+            return Ok(());
+        }
+        let extents = self.extents(&segment)?;
         let dropped = &extents[..extents.partition_point(|it| it.end <= start_offset)];
         let first = dropped.last().map_or(segment.file_id.first, |it| it.end);
-        let is_worth_it = dropped.iter().map(|it| it.len as u64).sum::<u64>()
-            > self.segment_limits(retention).bytes;
+        let least = if is_overlong { 0 } else { self.segment_limits(retention).bytes };
+        let is_worth_it = dropped.iter().map(|it| it.len as u64).sum::<u64>() > least;
         if !is_worth_it || overlaps_any(&self.held(), segment.file_id.first..first) {
             return Ok(());
         }
@@ -76,15 +98,31 @@ impl PartitionLog {
         self.replace_segments(draft, &[segment.name()], is_intact).map(drop)
     }
 
-    /// The segment's index, if it is far larger than the retention would now let it grow.
-    fn extents_if_oversized(
+    /// Whether the segment is far larger than the retention would now let it grow.
+    fn is_oversized(&self, segment: &EventSegment, retention: Retention) -> bool {
+        segment.summary.bytes / 2 >= self.segment_limits(retention).bytes
+    }
+
+    /// The end of the segment's first quarter, if that is more than a new segment's span before `time`.
+    fn first_quarter_before(
         &self,
         segment: &EventSegment,
         retention: Retention,
-    ) -> Result<Vec<Extent>> {
-        if segment.summary.bytes / 2 < self.segment_limits(retention).bytes {
-            return Ok(Vec::new());
+        time: Timestamp,
+    ) -> Result<Option<Offset>> {
+        let span = self.segment_limits(retention).span;
+        Ok(self.first_quarter(segment)?.filter(|it| it.1 + span < time).map(|it| it.0))
+    }
+
+    fn first_quarter(&self, segment: &EventSegment) -> Result<Option<(Offset, Timestamp)>> {
+        if segment.summary.bytes < CUT_BYTES_MIN {
+            return Ok(None);
         }
+        let read = |it: &EventSegment| it.first_quarter(&*self.directory.disk);
+        Ok(self.read_segment(|it| it.intact_as(segment), read)?.flatten())
+    }
+
+    fn extents(&self, segment: &EventSegment) -> Result<Vec<Extent>> {
         let read = |it: &EventSegment| it.extents(&*self.directory.disk);
         Ok(self.read_segment(|it| it.intact_as(segment), read)?.unwrap_or_default())
     }

@@ -40,6 +40,8 @@ pub struct EventSegment {
     open: Option<Box<OpenState>>,
     /// Replaces a damaged index on disk. It is built once, by reading the whole file.
     rebuilt: OnceLock<Box<SparseIndex>>,
+    /// Caches [`Self::first_quarter`], once the segment is closed.
+    first_quarter: OnceLock<Option<(Offset, Timestamp)>>,
 }
 
 /// The state of a segment that has not been closed.
@@ -79,7 +81,13 @@ impl EventSegment {
     }
 
     pub fn closed(file_id: FileId, summary: SegmentSummary) -> Self {
-        Self { file_id, summary, open: None, rebuilt: OnceLock::new() }
+        Self {
+            file_id,
+            summary,
+            open: None,
+            rebuilt: OnceLock::new(),
+            first_quarter: OnceLock::new(),
+        }
     }
 
     fn opened(file_id: FileId, summary: SegmentSummary, open: OpenState) -> Self {
@@ -384,6 +392,25 @@ impl EventSegment {
         let extents = self.extents(disk)?;
         let older = extents.iter().take_while(|it| it.end <= from || it.max_timestamp < timestamp);
         Ok(older.last().map_or(from, |it| it.end.clamp(from, self.summary.end)))
+    }
+
+    /// The end offset and the last commit time of about the first quarter of its bytes.
+    pub fn first_quarter(&self, disk: &dyn Disk) -> Result<Option<(Offset, Timestamp)>> {
+        let find = |extents: &[Extent]| {
+            let mut bytes = 0;
+            let last = extents.iter().find(|it| {
+                bytes += it.len as u64;
+                bytes >= self.summary.bytes / 4
+            });
+            last.map(|it| (it.end, it.last_commit_time))
+        };
+        match (&self.open, self.first_quarter.get()) {
+            (Some(open), _) => Ok(find(&open.index.0)),
+            (None, Some(&known)) => Ok(known),
+            (None, None) => {
+                self.extents(disk).map(|it| *self.first_quarter.get_or_init(|| find(&it)))
+            }
+        }
     }
 
     /// The entries of its index. A damaged index ends early, and so shows nothing of the rest.

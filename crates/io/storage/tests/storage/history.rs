@@ -565,6 +565,29 @@ fn a_lower_limit_in_bytes_frees_a_large_segment_with_no_new_event_whenever_the_p
 }
 
 #[test]
+fn a_lower_age_frees_the_old_part_of_a_segment_whenever_the_power_fails() {
+    let retention = Retention { age: Duration::from_millis(MANY / 10), ..FOR_EVER };
+    for disk_steps in 0.. {
+        let mut replica = Replica::with_one_large_segment();
+        let whole = replica.bytes_on_disk();
+        replica.disk.halt_after(disk_steps);
+        let is_done =
+            replica.apply_retention(MANY, retention).is_ok() && replica.disk.files().len() <= 2;
+        if !is_done {
+            replica.disk.crash(disk_steps);
+            replica = Replica::with_usual_segments(replica.disk.clone());
+            replica.apply_retention(MANY, retention).unwrap();
+            replica.store.sync(STREAM, FIRST).unwrap();
+        }
+        assert!(replica.has(MANY - MANY / 10..MANY) && replica.missing() == 0);
+        assert!(replica.bytes_on_disk() < whole / 8, "{} of {whole}", replica.bytes_on_disk());
+        if is_done {
+            return;
+        }
+    }
+}
+
+#[test]
 fn a_large_segment_is_not_shortened_while_a_backup_holds_it_or_no_copy_fits() {
     let (replica, cut) = (Replica::with_one_large_segment(), CutId(1));
     replica.store.hold_events(STREAM, FIRST, cut, Offset(MANY), Timestamp(0));
