@@ -58,6 +58,14 @@ groups:
           summary: "Group {{ $labels.group }} is {{ $value }} events behind {{ $labels.stream }}."
           runbook: docs/runbooks.md#koregrouplagging
 
+      - alert: KoreStreamFull
+        expr: kore_streams_full > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A stream has reached its quota on {{ $labels.instance }}, and refuses events."
+          runbook: docs/runbooks.md#korestreamfull
+
       - alert: KoreNearLimit
         expr: kore_resource_used_bytes / kore_resource_limit_bytes > 0.75
         for: 5m

@@ -131,7 +131,7 @@ func (x Slowness_Bottleneck) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slowness_Bottleneck.Descriptor instead.
 func (Slowness_Bottleneck) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type ClockStatus_State int32
@@ -192,7 +192,7 @@ func (x ClockStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ClockStatus_State.Descriptor instead.
 func (ClockStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // One change to the cluster's metadata. The control group's leader applies it.
@@ -1733,7 +1733,11 @@ type NodeStatus struct {
 	SyncedMapVersion uint64       `protobuf:"varint,15,opt,name=synced_map_version,json=syncedMapVersion,proto3" json:"synced_map_version,omitempty"`
 	Clocks           *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	// Absent if the node was started without `--tier`.
-	Tier          *TierStatus `protobuf:"bytes,30,opt,name=tier,proto3" json:"tier,omitempty"`
+	Tier *TierStatus `protobuf:"bytes,30,opt,name=tier,proto3" json:"tier,omitempty"`
+	// The tables and streams that each take a tenth or more of the data directory, largest first.
+	Largest []*CollectionSize `protobuf:"bytes,40,rep,name=largest,proto3" json:"largest,omitempty"`
+	// The IDs of the streams that have reached this node's share of their quotas.
+	FullStreams   []uint32 `protobuf:"varint,41,rep,packed,name=full_streams,json=fullStreams,proto3" json:"full_streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1887,6 +1891,144 @@ func (x *NodeStatus) GetTier() *TierStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetLargest() []*CollectionSize {
+	if x != nil {
+		return x.Largest
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetFullStreams() []uint32 {
+	if x != nil {
+		return x.FullStreams
+	}
+	return nil
+}
+
+// What each table and stream takes on one node. An empty one may be left out.
+type NodeSizes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In all the node's replicas.
+	Held []*CollectionSize `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty"`
+	// In the Raft groups that it leads. The sum over all groups is the size of one copy.
+	Led           []*CollectionSize `protobuf:"bytes,2,rep,name=led,proto3" json:"led,omitempty"`
+	LedRaftGroups []uint32          `protobuf:"varint,3,rep,packed,name=led_raft_groups,json=ledRaftGroups,proto3" json:"led_raft_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSizes) Reset() {
+	*x = NodeSizes{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSizes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSizes) ProtoMessage() {}
+
+func (x *NodeSizes) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSizes.ProtoReflect.Descriptor instead.
+func (*NodeSizes) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NodeSizes) GetHeld() []*CollectionSize {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *NodeSizes) GetLed() []*CollectionSize {
+	if x != nil {
+		return x.Led
+	}
+	return nil
+}
+
+func (x *NodeSizes) GetLedRaftGroups() []uint32 {
+	if x != nil {
+		return x.LedRaftGroups
+	}
+	return nil
+}
+
+// The size of a table's rows, or what a stream's events take on disk.
+type CollectionSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsTable       bool                   `protobuf:"varint,2,opt,name=is_table,json=isTable,proto3" json:"is_table,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectionSize) Reset() {
+	*x = CollectionSize{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionSize) ProtoMessage() {}
+
+func (x *CollectionSize) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionSize.ProtoReflect.Descriptor instead.
+func (*CollectionSize) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CollectionSize) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CollectionSize) GetIsTable() bool {
+	if x != nil {
+		return x.IsTable
+	}
+	return false
+}
+
+func (x *CollectionSize) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // A node's use of the object store that holds old events. The first four fields count the stream
 // partitions that it leads.
 type TierStatus struct {
@@ -1914,7 +2056,7 @@ type TierStatus struct {
 
 func (x *TierStatus) Reset() {
 	*x = TierStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2068,7 @@ func (x *TierStatus) String() string {
 func (*TierStatus) ProtoMessage() {}
 
 func (x *TierStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2081,7 @@ func (x *TierStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierStatus.ProtoReflect.Descriptor instead.
 func (*TierStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TierStatus) GetObjects() uint64 {
@@ -2019,7 +2161,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2173,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2186,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Slowness) GetBottleneck() Slowness_Bottleneck {
@@ -2082,7 +2224,7 @@ type ClockStatus struct {
 
 func (x *ClockStatus) Reset() {
 	*x = ClockStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2236,7 @@ func (x *ClockStatus) String() string {
 func (*ClockStatus) ProtoMessage() {}
 
 func (x *ClockStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2249,7 @@ func (x *ClockStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStatus.ProtoReflect.Descriptor instead.
 func (*ClockStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClockStatus) GetState() ClockStatus_State {
@@ -2144,7 +2286,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2298,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2311,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResourceUsage) GetUsed() uint64 {
@@ -2253,7 +2395,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2407,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2420,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetPartition() uint32 {
@@ -2495,7 +2637,7 @@ type AlterClusterRequest_SetNodeState struct {
 
 func (x *AlterClusterRequest_SetNodeState) Reset() {
 	*x = AlterClusterRequest_SetNodeState{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2649,7 @@ func (x *AlterClusterRequest_SetNodeState) String() string {
 func (*AlterClusterRequest_SetNodeState) ProtoMessage() {}
 
 func (x *AlterClusterRequest_SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2689,7 @@ type AlterClusterRequest_ChooseVoters struct {
 
 func (x *AlterClusterRequest_ChooseVoters) Reset() {
 	*x = AlterClusterRequest_ChooseVoters{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2701,7 @@ func (x *AlterClusterRequest_ChooseVoters) String() string {
 func (*AlterClusterRequest_ChooseVoters) ProtoMessage() {}
 
 func (x *AlterClusterRequest_ChooseVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2733,7 @@ type AlterClusterRequest_DeclareLost struct {
 
 func (x *AlterClusterRequest_DeclareLost) Reset() {
 	*x = AlterClusterRequest_DeclareLost{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[23]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2745,7 @@ func (x *AlterClusterRequest_DeclareLost) String() string {
 func (*AlterClusterRequest_DeclareLost) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[23]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2783,7 @@ type AlterClusterRequest_CreateStream struct {
 
 func (x *AlterClusterRequest_CreateStream) Reset() {
 	*x = AlterClusterRequest_CreateStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2795,7 @@ func (x *AlterClusterRequest_CreateStream) String() string {
 func (*AlterClusterRequest_CreateStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2858,7 @@ type AlterClusterRequest_AlterStream struct {
 
 func (x *AlterClusterRequest_AlterStream) Reset() {
 	*x = AlterClusterRequest_AlterStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2870,7 @@ func (x *AlterClusterRequest_AlterStream) String() string {
 func (*AlterClusterRequest_AlterStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_AlterStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2933,7 @@ type AlterClusterRequest_DropTopic struct {
 
 func (x *AlterClusterRequest_DropTopic) Reset() {
 	*x = AlterClusterRequest_DropTopic{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2945,7 @@ func (x *AlterClusterRequest_DropTopic) String() string {
 func (*AlterClusterRequest_DropTopic) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DropTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2990,7 @@ type AlterClusterRequest_CreateTableWithChanges struct {
 
 func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
 	*x = AlterClusterRequest_CreateTableWithChanges{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[27]
+	mi := &file_kore_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3002,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
 func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[27]
+	mi := &file_kore_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3049,7 @@ type TopicConfigs_Entry struct {
 
 func (x *TopicConfigs_Entry) Reset() {
 	*x = TopicConfigs_Entry{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[28]
+	mi := &file_kore_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3061,7 @@ func (x *TopicConfigs_Entry) String() string {
 func (*TopicConfigs_Entry) ProtoMessage() {}
 
 func (x *TopicConfigs_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[28]
+	mi := &file_kore_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3272,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
-	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xb6\x05\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\x8c\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -3153,7 +3295,17 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\bslowness\x18\x0e \x01(\v2\x11.kore.v1.SlownessR\bslowness\x12,\n" +
 	"\x12synced_map_version\x18\x0f \x01(\x04R\x10syncedMapVersion\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\x12'\n" +
-	"\x04tier\x18\x1e \x01(\v2\x13.kore.v1.TierStatusR\x04tier\"\xc8\x02\n" +
+	"\x04tier\x18\x1e \x01(\v2\x13.kore.v1.TierStatusR\x04tier\x121\n" +
+	"\alargest\x18( \x03(\v2\x17.kore.v1.CollectionSizeR\alargest\x12!\n" +
+	"\ffull_streams\x18) \x03(\rR\vfullStreams\"\x8b\x01\n" +
+	"\tNodeSizes\x12+\n" +
+	"\x04held\x18\x01 \x03(\v2\x17.kore.v1.CollectionSizeR\x04held\x12)\n" +
+	"\x03led\x18\x02 \x03(\v2\x17.kore.v1.CollectionSizeR\x03led\x12&\n" +
+	"\x0fled_raft_groups\x18\x03 \x03(\rR\rledRaftGroups\"Q\n" +
+	"\x0eCollectionSize\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
+	"\bis_table\x18\x02 \x01(\bR\aisTable\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xc8\x02\n" +
 	"\n" +
 	"TierStatus\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12!\n" +
@@ -3256,7 +3408,7 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
@@ -3277,38 +3429,40 @@ var file_kore_v1_cluster_proto_goTypes = []any{
 	(*PendingDrop)(nil),                                // 16: kore.v1.PendingDrop
 	(*StreamInfo)(nil),                                 // 17: kore.v1.StreamInfo
 	(*NodeStatus)(nil),                                 // 18: kore.v1.NodeStatus
-	(*TierStatus)(nil),                                 // 19: kore.v1.TierStatus
-	(*Slowness)(nil),                                   // 20: kore.v1.Slowness
-	(*ClockStatus)(nil),                                // 21: kore.v1.ClockStatus
-	(*ResourceUsage)(nil),                              // 22: kore.v1.ResourceUsage
-	(*ReplicaStatus)(nil),                              // 23: kore.v1.ReplicaStatus
-	(*AlterClusterRequest_SetNodeState)(nil),           // 24: kore.v1.AlterClusterRequest.SetNodeState
-	(*AlterClusterRequest_ChooseVoters)(nil),           // 25: kore.v1.AlterClusterRequest.ChooseVoters
-	(*AlterClusterRequest_DeclareLost)(nil),            // 26: kore.v1.AlterClusterRequest.DeclareLost
-	(*AlterClusterRequest_CreateStream)(nil),           // 27: kore.v1.AlterClusterRequest.CreateStream
-	(*AlterClusterRequest_AlterStream)(nil),            // 28: kore.v1.AlterClusterRequest.AlterStream
-	(*AlterClusterRequest_DropTopic)(nil),              // 29: kore.v1.AlterClusterRequest.DropTopic
-	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 30: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*TopicConfigs_Entry)(nil),                         // 31: kore.v1.TopicConfigs.Entry
-	(*CallOptions)(nil),                                // 32: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 33: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 34: kore.v1.AlterUser
-	(*RecoveryStatus)(nil),                             // 35: kore.v1.RecoveryStatus
+	(*NodeSizes)(nil),                                  // 19: kore.v1.NodeSizes
+	(*CollectionSize)(nil),                             // 20: kore.v1.CollectionSize
+	(*TierStatus)(nil),                                 // 21: kore.v1.TierStatus
+	(*Slowness)(nil),                                   // 22: kore.v1.Slowness
+	(*ClockStatus)(nil),                                // 23: kore.v1.ClockStatus
+	(*ResourceUsage)(nil),                              // 24: kore.v1.ResourceUsage
+	(*ReplicaStatus)(nil),                              // 25: kore.v1.ReplicaStatus
+	(*AlterClusterRequest_SetNodeState)(nil),           // 26: kore.v1.AlterClusterRequest.SetNodeState
+	(*AlterClusterRequest_ChooseVoters)(nil),           // 27: kore.v1.AlterClusterRequest.ChooseVoters
+	(*AlterClusterRequest_DeclareLost)(nil),            // 28: kore.v1.AlterClusterRequest.DeclareLost
+	(*AlterClusterRequest_CreateStream)(nil),           // 29: kore.v1.AlterClusterRequest.CreateStream
+	(*AlterClusterRequest_AlterStream)(nil),            // 30: kore.v1.AlterClusterRequest.AlterStream
+	(*AlterClusterRequest_DropTopic)(nil),              // 31: kore.v1.AlterClusterRequest.DropTopic
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 32: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*TopicConfigs_Entry)(nil),                         // 33: kore.v1.TopicConfigs.Entry
+	(*CallOptions)(nil),                                // 34: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 35: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 36: kore.v1.AlterUser
+	(*RecoveryStatus)(nil),                             // 37: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	32, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
-	27, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
-	24, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
-	25, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	33, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	30, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
-	28, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
-	29, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
-	34, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	26, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	33, // 10: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
+	34, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	29, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
+	26, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
+	27, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
+	35, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	32, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	30, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
+	31, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
+	36, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	28, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	35, // 10: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
 	5,  // 11: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
-	31, // 12: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	33, // 12: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
 	11, // 13: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
 	10, // 14: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
 	10, // 15: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
@@ -3322,26 +3476,29 @@ var file_kore_v1_cluster_proto_depIdxs = []int32{
 	0,  // 23: kore.v1.Member.state:type_name -> kore.v1.NodeState
 	4,  // 24: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
 	6,  // 25: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
-	23, // 26: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	22, // 27: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	22, // 28: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	20, // 29: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	21, // 30: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	19, // 31: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
-	1,  // 32: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 33: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	35, // 34: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 35: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 36: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	6,  // 37: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 38: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
-	6,  // 39: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 40: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 26: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	24, // 27: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	24, // 28: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	22, // 29: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	23, // 30: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	21, // 31: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
+	20, // 32: kore.v1.NodeStatus.largest:type_name -> kore.v1.CollectionSize
+	20, // 33: kore.v1.NodeSizes.held:type_name -> kore.v1.CollectionSize
+	20, // 34: kore.v1.NodeSizes.led:type_name -> kore.v1.CollectionSize
+	1,  // 35: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 36: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	37, // 37: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 38: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 39: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 40: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 41: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 42: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 43: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -3380,17 +3537,17 @@ func file_kore_v1_cluster_proto_init() {
 		(*PendingDrop_Table)(nil),
 		(*PendingDrop_Stream)(nil),
 	}
-	file_kore_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[20].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,7 +109,7 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
 	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x16kore/v1/recovery.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto\"#\n" +
 	"\rBackupMessage\x12\x12\n" +
-	"\x04body\x18\x01 \x01(\fR\x04body2\xc3\t\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body2\xf3\t\n" +
 	"\x04Kore\x125\n" +
 	"\x05Batch\x12\x15.kore.v1.BatchRequest\x1a\x15.kore.v1.CallResponse\x121\n" +
 	"\x03Get\x12\x13.kore.v1.GetRequest\x1a\x15.kore.v1.CallResponse\x12=\n" +
@@ -127,7 +127,8 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\tListUsers\x12\r.kore.v1.Unit\x1a\x11.kore.v1.UserList\x12A\n" +
 	"\bDescribe\x12\x18.kore.v1.DescribeRequest\x1a\x1b.kore.v1.ClusterDescription\x120\n" +
 	"\n" +
-	"NodeStatus\x12\r.kore.v1.Unit\x1a\x13.kore.v1.NodeStatus\x124\n" +
+	"NodeStatus\x12\r.kore.v1.Unit\x1a\x13.kore.v1.NodeStatus\x12.\n" +
+	"\tNodeSizes\x12\r.kore.v1.Unit\x1a\x12.kore.v1.NodeSizes\x124\n" +
 	"\fNodeActivity\x12\r.kore.v1.Unit\x1a\x15.kore.v1.NodeActivity\x125\n" +
 	"\tTrustDisk\x12\x19.kore.v1.TrustDiskRequest\x1a\r.kore.v1.Unit\x12K\n" +
 	"\fAcceptClocks\x12\x1c.kore.v1.AcceptClocksRequest\x1a\x1d.kore.v1.AcceptClocksResponse\x121\n" +
@@ -177,9 +178,10 @@ var file_kore_v1_kore_proto_goTypes = []any{
 	(*UserList)(nil),             // 24: kore.v1.UserList
 	(*ClusterDescription)(nil),   // 25: kore.v1.ClusterDescription
 	(*NodeStatus)(nil),           // 26: kore.v1.NodeStatus
-	(*NodeActivity)(nil),         // 27: kore.v1.NodeActivity
-	(*AcceptClocksResponse)(nil), // 28: kore.v1.AcceptClocksResponse
-	(*UnsettledList)(nil),        // 29: kore.v1.UnsettledList
+	(*NodeSizes)(nil),            // 27: kore.v1.NodeSizes
+	(*NodeActivity)(nil),         // 28: kore.v1.NodeActivity
+	(*AcceptClocksResponse)(nil), // 29: kore.v1.AcceptClocksResponse
+	(*UnsettledList)(nil),        // 30: kore.v1.UnsettledList
 }
 var file_kore_v1_kore_proto_depIdxs = []int32{
 	1,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
@@ -197,35 +199,37 @@ var file_kore_v1_kore_proto_depIdxs = []int32{
 	13, // 12: kore.v1.Kore.ListUsers:input_type -> kore.v1.Unit
 	14, // 13: kore.v1.Kore.Describe:input_type -> kore.v1.DescribeRequest
 	13, // 14: kore.v1.Kore.NodeStatus:input_type -> kore.v1.Unit
-	13, // 15: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
-	15, // 16: kore.v1.Kore.TrustDisk:input_type -> kore.v1.TrustDiskRequest
-	16, // 17: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.AcceptClocksRequest
-	17, // 18: kore.v1.Kore.Rebuild:input_type -> kore.v1.RebuildRequest
-	18, // 19: kore.v1.Kore.ListUnsettled:input_type -> kore.v1.ListUnsettledRequest
-	0,  // 20: kore.v1.Kore.Backup:input_type -> kore.v1.BackupMessage
-	19, // 21: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
-	19, // 22: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
-	19, // 23: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
-	19, // 24: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
-	19, // 25: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
-	19, // 26: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
-	19, // 27: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
-	20, // 28: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
-	21, // 29: kore.v1.Kore.Tail:output_type -> kore.v1.Push
-	22, // 30: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
-	23, // 31: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
-	19, // 32: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
-	24, // 33: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
-	25, // 34: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
-	26, // 35: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
-	27, // 36: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
-	13, // 37: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
-	28, // 38: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
-	13, // 39: kore.v1.Kore.Rebuild:output_type -> kore.v1.Unit
-	29, // 40: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
-	0,  // 41: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
-	21, // [21:42] is the sub-list for method output_type
-	0,  // [0:21] is the sub-list for method input_type
+	13, // 15: kore.v1.Kore.NodeSizes:input_type -> kore.v1.Unit
+	13, // 16: kore.v1.Kore.NodeActivity:input_type -> kore.v1.Unit
+	15, // 17: kore.v1.Kore.TrustDisk:input_type -> kore.v1.TrustDiskRequest
+	16, // 18: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.AcceptClocksRequest
+	17, // 19: kore.v1.Kore.Rebuild:input_type -> kore.v1.RebuildRequest
+	18, // 20: kore.v1.Kore.ListUnsettled:input_type -> kore.v1.ListUnsettledRequest
+	0,  // 21: kore.v1.Kore.Backup:input_type -> kore.v1.BackupMessage
+	19, // 22: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
+	19, // 23: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
+	19, // 24: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
+	19, // 25: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
+	19, // 26: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
+	19, // 27: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
+	19, // 28: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
+	20, // 29: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
+	21, // 30: kore.v1.Kore.Tail:output_type -> kore.v1.Push
+	22, // 31: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
+	23, // 32: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
+	19, // 33: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
+	24, // 34: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
+	25, // 35: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
+	26, // 36: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
+	27, // 37: kore.v1.Kore.NodeSizes:output_type -> kore.v1.NodeSizes
+	28, // 38: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
+	13, // 39: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
+	29, // 40: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
+	13, // 41: kore.v1.Kore.Rebuild:output_type -> kore.v1.Unit
+	30, // 42: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
+	0,  // 43: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
+	22, // [22:44] is the sub-list for method output_type
+	0,  // [0:22] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -1656,9 +1656,13 @@ func (x *NotAttempted_Unavailable) GetEventsMissing() string {
 }
 
 type NotAttempted_NearLimit struct {
-	state         protoimpl.MessageState          `protogen:"open.v1"`
-	Node          uint32                          `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Resource      NotAttempted_NearLimit_Resource `protobuf:"varint,2,opt,name=resource,proto3,enum=kore.v1.NotAttempted_NearLimit_Resource" json:"resource,omitempty"`
+	state    protoimpl.MessageState          `protogen:"open.v1"`
+	Node     uint32                          `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Resource NotAttempted_NearLimit_Resource `protobuf:"varint,2,opt,name=resource,proto3,enum=kore.v1.NotAttempted_NearLimit_Resource" json:"resource,omitempty"`
+	// Not empty if only this stream is refused, because it has reached its quota.
+	FullStream string `protobuf:"bytes,3,opt,name=full_stream,json=fullStream,proto3" json:"full_stream,omitempty"`
+	// It then says so, for people.
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1709,20 @@ func (x *NotAttempted_NearLimit) GetResource() NotAttempted_NearLimit_Resource {
 		return x.Resource
 	}
 	return NotAttempted_NearLimit_RESOURCE_MEMORY
+}
+
+func (x *NotAttempted_NearLimit) GetFullStream() string {
+	if x != nil {
+		return x.FullStream
+	}
+	return ""
+}
+
+func (x *NotAttempted_NearLimit) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 type Invalid_TooLarge struct {
@@ -2082,7 +2100,7 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\vOffsetMoved\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\x04R\x05foundB\b\n" +
-	"\x06reason\"\xe0\x06\n" +
+	"\x06reason\"\x99\a\n" +
 	"\fNotAttempted\x12@\n" +
 	"\n" +
 	"not_leader\x18\x01 \x01(\v2\x1f.kore.v1.NotAttempted.NotLeaderH\x00R\tnotLeader\x120\n" +
@@ -2106,10 +2124,13 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\x0fclocks_in_doubt\x18\x02 \x01(\tR\rclocksInDoubt\x12%\n" +
 	"\x0eevents_missing\x18\x03 \x01(\tR\reventsMissingB\f\n" +
 	"\n" +
-	"_partition\x1a\x99\x01\n" +
+	"_partition\x1a\xd2\x01\n" +
 	"\tNearLimit\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12D\n" +
-	"\bresource\x18\x02 \x01(\x0e2(.kore.v1.NotAttempted.NearLimit.ResourceR\bresource\"2\n" +
+	"\bresource\x18\x02 \x01(\x0e2(.kore.v1.NotAttempted.NearLimit.ResourceR\bresource\x12\x1f\n" +
+	"\vfull_stream\x18\x03 \x01(\tR\n" +
+	"fullStream\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"2\n" +
 	"\bResource\x12\x13\n" +
 	"\x0fRESOURCE_MEMORY\x10\x00\x12\x11\n" +
 	"\rRESOURCE_DISK\x10\x01B\b\n" +

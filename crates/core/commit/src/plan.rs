@@ -368,6 +368,16 @@ impl BatchPlan {
         self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.partition)
     }
 
+    /// Calls `find` for each stream that the batch would grow in each group, until it finds something.
+    pub fn find_in_grown_streams<T>(
+        &self,
+        find: impl Fn(RaftGroupId, StreamId) -> Option<T>,
+    ) -> Option<T> {
+        self.away.iter().chain([&self.own]).filter(|it| it.adds).find_map(|meta| {
+            self.sub_batch(meta).grown_streams().find_map(|it| find(meta.partition, it))
+        })
+    }
+
     /// The partition that stores the batch's outcome, if it has a request ID.
     pub fn id_partition(&self) -> Option<RaftGroupId> {
         self.away.iter().chain([&self.own]).find(|it| it.has_id).map(|it| it.partition)

@@ -15,6 +15,7 @@ mod node_keys;
 mod numbering;
 mod placement;
 mod planner;
+mod quota_shares;
 mod recovery;
 mod rights;
 mod ring;
@@ -30,6 +31,7 @@ pub use membership::{ClusterMember, NodeState};
 pub use node_keys::{NodeKey, NodeKeys};
 pub use placement::{Placement, PlacementChange};
 pub use planner::{Footprint, NodeCapacity, Planner, ReplicaReport, ReplicaReports};
+pub use quota_shares::QuotaShares;
 pub use recovery::{
     PlannedRebuild, RebuildOrder, RecoveryBlocked, RecoveryPlan, RecoveryStep, SurvivorReport,
     SurvivorReports,

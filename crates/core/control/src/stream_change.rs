@@ -1,7 +1,8 @@
 //! Altering a live stream: its retention, its number of partitions, and Kafka's settings for it.
 
 use kore_model::{
-    Catalog, Invalid, KeyPlacement, Name, NotAttempted, Retention, StreamId, TopicConfigs, limits,
+    Catalog, Invalid, KeyPlacement, Name, NotAttempted, Retention, StreamId, StreamQuota,
+    TopicConfigs, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +84,7 @@ impl ClusterMap {
         stream: Option<StreamId>,
         configs: &TopicConfigs,
     ) -> Result<(), Invalid> {
+        StreamQuota::of(configs)?;
         limits::at_most(
             "the size of a topic's settings",
             size(configs, 2),

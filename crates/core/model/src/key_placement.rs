@@ -96,7 +96,8 @@ impl KeyPlacement {
 
     /// Whether a setting stays when a change of a stream's settings leaves it out.
     pub fn is_lasting(setting: &str) -> bool {
-        [Self::SETTING, Self::FORMER_COUNTS].contains(&setting) || STRAYS.contains(&setting)
+        [Self::SETTING, Self::FORMER_COUNTS, crate::StreamQuota::SETTING].contains(&setting)
+            || STRAYS.contains(&setting)
     }
 
     /// Makes it the placement of all the stream's keys, strays included.

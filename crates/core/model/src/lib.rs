@@ -19,6 +19,7 @@ pub mod limits;
 mod offset_commit;
 mod outcome;
 pub mod producer_offsets;
+mod quota;
 mod read_quorum;
 mod recovery;
 mod request;
@@ -54,6 +55,7 @@ pub use outcome::{
     AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,
     Resource, Row, UnknownOutcome, WriteResult,
 };
+pub use quota::StreamQuota;
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use recovery::{NO_EPOCH, RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
 pub use request::{Request, Response};

@@ -179,6 +179,12 @@ pub enum NotAttempted {
          they are lost, and `kore stream gaps` names them"
     )]
     EventsMissing { partition: PartitionId },
+    /// Clients get it as [`Self::NearLimit`], with this text.
+    #[error(
+        "the stream `{stream}` has reached its disk quota on node {node}, and takes no events until \
+         its retention frees space or its quota is raised"
+    )]
+    StreamFull { node: NodeId, stream: Name },
 }
 
 /// A resource of which a node has a limited amount.

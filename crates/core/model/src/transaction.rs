@@ -174,6 +174,17 @@ pub fn head_of(staged_row: &[u8]) -> &[u8] {
     &staged_row[..staged_row.len().saturating_sub(size_of::<u64>() + size_of::<u32>())]
 }
 
+/// The last part of a head's key. [`stream_of`] reads it.
+pub fn head_name(producer: i64, stream: StreamId) -> Bytes {
+    format!("{producer:x}/{stream}").into()
+}
+
+/// The stream that a [`staged_row`] is for.
+pub fn stream_of(staged_row: &[u8]) -> Option<StreamId> {
+    let number = head_of(staged_row).rsplit(|&byte| byte == b'/').next()?;
+    str::from_utf8(number).ok()?.parse().ok().map(StreamId)
+}
+
 impl TransactionBatch {
     pub fn with(mut self, key: TransactionKey, part: TransactionPart) -> Self {
         self.parts.push((key, part));

@@ -189,6 +189,9 @@ impl Context<'_> {
     /// The reason to refuse the batch, if it would add data to a node that is near its limit on
     /// memory or disk. See `journal/limits.md`.
     pub fn refusal_for_limits(&self, plan: &BatchPlan) -> Option<NotAttempted> {
+        if let Some(refusal) = self.refusal_for_quotas(plan) {
+            return Some(refusal);
+        }
         if self.state.limits.near_limit.is_empty() && !self.state.limits.is_disk_full {
             return None;
         }
@@ -197,6 +200,21 @@ impl Context<'_> {
         let near = plan.adds_to().find_map(|partition| self.limiting_node(partition.into()));
         let near = near.map(|(node, resource)| NotAttempted::NearLimit { node, resource });
         near.or(self.state.limits.is_disk_full.then_some(NotAttempted::DiskFull))
+    }
+
+    /// The reason to refuse the batch, if it would add to a stream that is full on so many of a
+    /// group's replicas that the live rest are no majority. See `journal/stream-quotas.md`.
+    fn refusal_for_quotas(&self, plan: &BatchPlan) -> Option<NotAttempted> {
+        let full = Some(&self.state.limits.full_streams).filter(|it| !it.is_empty())?;
+        plan.find_in_grown_streams(|group, stream| {
+            let replicas = self.replicas(group.into());
+            let is_full = |node: &NodeId| full.contains(&(*node, stream));
+            let node = replicas.iter().copied().find(is_full)?;
+            let mut without_room = replicas.iter().filter(|&it| is_full(it) || self.is_down(*it));
+            without_room.nth(replicas.len().saturating_sub(1) / 2)?;
+            let stream = self.state.map.catalog.stream_name(stream)?.clone();
+            Some(NotAttempted::StreamFull { node, stream })
+        })
     }
 
     pub fn is_short_of(&self, node: NodeId, resource: Resource) -> bool {

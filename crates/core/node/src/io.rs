@@ -132,6 +132,8 @@ pub enum Input {
     AcceptedBefore(crate::Epoch),
     /// Tells the system worker which limit the node is near, whenever that changes.
     NearLimit(Option<Resource>),
+    /// Tells the system worker which streams are full on this node, whenever that changes.
+    FullStreams(std::collections::BTreeSet<kore_model::StreamId>),
     /// Tells the system worker the fraction of recent packets that were lost, whenever that
     /// changes.
     PacketLoss { ppm: u32 },

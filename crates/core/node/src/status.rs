@@ -69,6 +69,7 @@ pub struct LocalReplicaStatus {
     /// The size of the partition's rows and request IDs.
     pub bytes: u64,
     pub keys: u64,
+    pub table_bytes: Vec<(kore_model::TableId, u64)>,
     pub request_ids: u64,
     /// The sub-batches that hold locks here, or wait for them.
     pub intents: u64,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::forgetting::FORGETTING_ID;
 use kore_model::start_offsets::START_OFFSETS_ID;
+use kore_model::transaction::{self, TransactionTable};
 use kore_model::{
     Add, Collection, Event, EventLogId, Expect, Header, Layout, Mutation, Offset, PartitionId,
     RaftGroupId, StreamId, StreamPartition, TableId, Timestamp, Version,
@@ -177,6 +178,20 @@ impl<'a> BatchPart<'a> {
             Self::Write(key, _) if [START_OFFSETS_ID, FORGETTING_ID].contains(&key.table) => false,
             Self::Event(..) | Self::EventIn(..) | Self::Write(_, ChangeRef::Put { .. }) => true,
             _ => self.is_add(),
+        }
+    }
+
+    /// The stream whose quota it counts against. A transaction's events count when they are staged,
+    /// because its commit must not fail. A delete never counts.
+    pub(crate) fn grown_stream(&self) -> Option<StreamId> {
+        match *self {
+            Self::Event(stream, ..) | Self::EventIn(EventLogId { stream, .. }, ..) => Some(stream),
+            Self::Write(_, ChangeRef::Delete) => None,
+            Self::Write(key, _) if key.table == TransactionTable::Staged.id() => {
+                transaction::stream_of(key.bytes)
+            }
+            Self::Write(key, _) => key.table.change_stream(),
+            _ => None,
         }
     }
 

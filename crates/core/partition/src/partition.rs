@@ -278,6 +278,11 @@ impl Partition {
         kore_model::limits::memory_bytes(self.bytes() as u64, items as u64) as usize
     }
 
+    /// The size of each table's rows.
+    pub fn table_bytes(&self) -> Vec<(TableId, u64)> {
+        self.tables.iter().map(|(&id, table)| (id, table.bytes() as u64)).collect()
+    }
+
     pub fn stats(&self) -> PartitionStats {
         PartitionStats {
             bytes: self.bytes(),

@@ -157,6 +157,11 @@ impl SubBatchHeader {
 }
 
 impl SubBatch {
+    /// The streams whose quotas it counts against, with repeats.
+    pub fn grown_streams(&self) -> impl Iterator<Item = kore_model::StreamId> {
+        self.open().parts().filter_map(|(_, part)| part.grown_stream())
+    }
+
     pub fn new(header: SubBatchHeader, parts: &[(u32, BatchPart)]) -> Self {
         let mut bytes = Vec::new();
         header.encode(parts, AddLocking::Shared, &mut bytes);

@@ -74,7 +74,9 @@ impl From<Response> for TransactionError {
                 | Invalid::Unauthenticated),
             )) => invalid.into(),
             Response::NotAttempted(
-                reason @ (NotAttempted::NearLimit { .. } | NotAttempted::DiskFull),
+                reason @ (NotAttempted::NearLimit { .. }
+                | NotAttempted::StreamFull { .. }
+                | NotAttempted::DiskFull),
             ) => Self::Refused(reason),
             Response::NotAttempted(reason) => Self::Unavailable(reason.to_string()),
             Response::Unknown(reason) => Self::Unavailable(reason.to_string()),

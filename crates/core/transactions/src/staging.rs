@@ -14,7 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::limits::{BATCH_PARTS, STAGED_ROWS, at_most};
 use kore_model::transaction::{
-    Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionTable, staged_row,
+    Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionTable, head_name,
+    staged_row,
 };
 use kore_model::{Event, Expect, Name, Row, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
@@ -169,7 +170,7 @@ impl Transaction {
         TransactionKey {
             table: TransactionTable::Heads,
             routing_key: target.routing_key.clone(),
-            bytes: format!("{:x}/{}", self.producer.id, target.stream_id).into(),
+            bytes: head_name(self.producer.id, target.stream_id),
         }
     }
 }

@@ -21,10 +21,10 @@ use crate::{Client, Error};
 
 /// This is short, so that one frozen node does not delay the status of the rest for a whole
 /// timeout.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most nodes that are asked at once. A thousand would pass the usual limit on open files, and
 /// on a small machine would time out on our own work.
-const ASKED_AT_ONCE: usize = 256;
+pub(crate) const ASKED_AT_ONCE: usize = 256;
 /// The longest wait for the control group, where another map may serve. It allows for an election.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a node whose map is behind is asked again.
@@ -95,6 +95,19 @@ impl Client {
         retention: Retention,
     ) -> Result<(), Error> {
         self.change(MetadataChange::CreateStream { name: name.into(), partitions, retention }).await
+    }
+
+    /// Creates a stream that refuses events while it takes `quota` bytes of disk or more.
+    pub async fn create_stream_with_quota(
+        &self,
+        name: impl Into<Name>,
+        partitions: Option<u32>,
+        retention: Retention,
+        quota: u64,
+    ) -> Result<(), Error> {
+        let (name, mut configs) = (name.into(), Default::default());
+        kore_model::StreamQuota(Some(quota)).store_in(&mut configs);
+        self.change(MetadataChange::CreateTopic { name, partitions, retention, configs }).await
     }
 
     /// Changes a live stream's retention, or adds partitions to it.

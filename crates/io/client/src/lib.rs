@@ -35,6 +35,7 @@ mod outcomes;
 pub mod policy;
 mod recovery;
 mod scan;
+mod sizes;
 mod small_map;
 mod tail;
 mod transport;
@@ -66,6 +67,7 @@ pub use kore_model::{
     Resource, Retention, Row, ScanDetail, ScannedRow, StreamInfo, StreamPartition, Timestamp,
     UnknownOutcome, Version, Write, WriteResult, limits,
 };
+pub use kore_model::{Collection, StreamQuota};
 pub use kore_records::{Record, RecordRef};
 pub use kore_tls::Connector;
 pub use kore_wire::{Fetch, NodeStatus, Page, ReadPosition, ReplicaStatus, ResourceUsage, Start};

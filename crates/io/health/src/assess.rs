@@ -141,7 +141,7 @@ fn node_causes(map: &ClusterMap, status: &NodeStatus) -> impl Iterator<Item = Pr
         status.disk.is_near.then_some(ProblemCause::NearLimit { node, resource: Resource::Disk }),
         tier_trouble(map, status).map(|why| ProblemCause::Tier { node, why }),
     ];
-    causes.into_iter().flatten()
+    causes.into_iter().flatten().chain(crate::disk_use::causes(map, status))
 }
 
 /// It is reported only if a restore could give the cluster more groups.

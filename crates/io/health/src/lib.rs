@@ -10,6 +10,7 @@
 
 mod assess;
 mod clocks;
+mod disk_use;
 mod problem;
 mod replacement;
 mod tracker;

@@ -95,6 +95,17 @@ pub enum ProblemCause {
         node: NodeId,
         resource: Resource,
     },
+    /// The stream has reached its quota on some node. One with no quota has half of a crowded disk.
+    StreamFull {
+        stream: String,
+        has_quota: bool,
+    },
+    /// These tables and streams take the most of the node's disk, largest first.
+    DiskFilling {
+        node: NodeId,
+        over_percent: u64,
+        largest: Vec<String>,
+    },
     /// The node cannot use the tier, or is far behind with its uploads.
     Tier {
         node: NodeId,
@@ -175,6 +186,8 @@ impl Problem {
             ProblemCause::KeysInDoubt
                 | ProblemCause::ShortStopInDoubt { .. }
                 | ProblemCause::LostDrop { .. }
+                | ProblemCause::StreamFull { .. }
+                | ProblemCause::DiskFilling { .. }
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
@@ -294,6 +307,24 @@ impl Display for Problem {
                 )?;
                 write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
             }
+            ProblemCause::StreamFull { stream, has_quota } => {
+                let why = if *has_quota {
+                    "has reached its quota"
+                } else {
+                    "takes half of a crowded disk"
+                };
+                writeln!(f, "The stream `{stream}` {why}, so its events may be refused.")?;
+                write!(
+                    f,
+                    "  Lower its --retention, or allow it more with --quota: see `kore stream alter`."
+                )
+            }
+            ProblemCause::DiskFilling { node, over_percent, largest } => write!(
+                f,
+                "Node {node}'s disk is over {over_percent}% full. The largest on it: {}.\n  \
+                 See `kore stream list` and `kore table list`.",
+                list(largest)
+            ),
             ProblemCause::Tier { node, why } => {
                 write!(f, "Node {node} has trouble with the tier: {why}.\n  ")?;
                 write!(f, "Writes go on until its disk limit. Reads of old events may wait.")

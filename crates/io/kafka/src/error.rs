@@ -84,7 +84,9 @@ impl From<NotAttempted> for KafkaError {
             NotAttempted::Busy { .. }
             | NotAttempted::Contended
             | NotAttempted::ClocksInDoubt { .. } => Code::NotEnoughReplicas,
-            NotAttempted::DiskFull | NotAttempted::NearLimit { .. } => Code::KafkaStorageError,
+            NotAttempted::DiskFull
+            | NotAttempted::NearLimit { .. }
+            | NotAttempted::StreamFull { .. } => Code::KafkaStorageError,
             NotAttempted::Invalid(invalid) => match invalid {
                 Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {
                     Code::UnknownTopicOrPartition

@@ -86,6 +86,11 @@ pub struct NodeStatus {
     pub synced_map_version: u64,
     /// `None` if the node was started without `--tier`.
     pub tier: Option<crate::TierStatus>,
+    /// The tables and streams that each take a tenth or more of the data directory, largest first.
+    #[serde(skip)]
+    pub largest: Vec<(kore_model::Collection, u64)>,
+    /// The streams that have reached the node's share of their quotas.
+    pub full_streams: Vec<StreamId>,
 }
 
 /// Use of memory or disk, in bytes.
@@ -439,6 +444,8 @@ impl From<NodeStatus> for pb::NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: node_numbers(&status.silent_peers),
+            largest: crate::sizes::encode(status.largest),
+            full_streams: status.full_streams.iter().map(|it| it.0).collect(),
             synced_map_version: status.synced_map_version,
             tier: status.tier.map(Into::into),
             slowness: status.slowness.map(Into::into),
@@ -464,6 +471,8 @@ impl From<pb::NodeStatus> for NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
+            largest: crate::sizes::decode(status.largest),
+            full_streams: status.full_streams.into_iter().map(StreamId).collect(),
             synced_map_version: status.synced_map_version,
             tier: status.tier.map(Into::into),
             slowness: status.slowness.map(Into::into),

@@ -25,6 +25,7 @@ pub mod pushes;
 mod read_quorum;
 mod recovery;
 mod scan;
+mod sizes;
 pub mod status;
 mod stream;
 mod tier;
@@ -44,6 +45,7 @@ pub use cluster::{
 pub use destination::Destination;
 pub use group::{GroupCall, GroupList, NativeGroupRequest};
 pub use page::{Page, PageRecords};
+pub use sizes::{CollectionSizes, NodeSizes};
 pub use stream::{
     Fetch, KEEP_ALIVE, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
 };

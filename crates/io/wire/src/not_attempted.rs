@@ -51,6 +51,15 @@ impl From<NotAttempted> for pb::NotAttempted {
                 Reason::NearLimit(not_attempted::NearLimit {
                     node: node.0,
                     resource: resource.into(),
+                    ..Default::default()
+                })
+            }
+            NotAttempted::StreamFull { node, ref stream } => {
+                Reason::NearLimit(not_attempted::NearLimit {
+                    node: node.0,
+                    resource: near_limit::Resource::Disk.into(),
+                    full_stream: stream.to_string(),
+                    detail: value.to_string(),
                 })
             }
             NotAttempted::Invalid(invalid) => Reason::Invalid(invalid.into()),
@@ -83,6 +92,9 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
                 partition => Self::Unavailable { partition },
             },
             Reason::DiskFull(_) => Self::DiskFull,
+            Reason::NearLimit(near) if !near.full_stream.is_empty() => {
+                Self::StreamFull { node: NodeId(near.node), stream: near.full_stream.into() }
+            }
             Reason::NearLimit(near) => Self::NearLimit {
                 node: NodeId(near.node),
                 resource: match near.resource() {

@@ -101,9 +101,10 @@ fn code_of(why: &NotAttempted) -> Code {
         NotAttempted::Invalid(Invalid::AlreadyExists(_)) => Code::AlreadyExists,
         // An unknown table is not `NotFound`, which a caller could take for an absent key.
         NotAttempted::Invalid(_) => Code::InvalidArgument,
-        NotAttempted::Busy { .. } | NotAttempted::DiskFull | NotAttempted::NearLimit { .. } => {
-            Code::ResourceExhausted
-        }
+        NotAttempted::Busy { .. }
+        | NotAttempted::DiskFull
+        | NotAttempted::NearLimit { .. }
+        | NotAttempted::StreamFull { .. } => Code::ResourceExhausted,
         _ => Code::Unavailable,
     }
 }

@@ -131,6 +131,9 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
         }
         NotAttempted::DiskFull => "Make room on the nodes' disks, and try again.",
         NotAttempted::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
+        NotAttempted::StreamFull { .. } => {
+            "See `kore stream list`. Lower its --retention or raise its --quota with `kore stream alter`."
+        }
         NotAttempted::Invalid(invalid) => match invalid {
             Invalid::UnknownTable(_) => "See `kore table list` and `kore table create`.",
             Invalid::UnknownStream(_) => "See `kore stream list` and `kore stream create`.",

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use kore_model::{Add, Batch, Expect, Mutation, Name, Retention, Version};
+use bytesize::ByteSize;
+use kore_model::{Add, Batch, Collection, Expect, Mutation, Name, Retention, Version};
 use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
@@ -42,7 +43,7 @@ Examples:
         #[arg(long)]
         yes: bool,
     },
-    /// List the tables
+    /// List the tables, with the size of one copy of each
     #[command(after_help = "Example:\n  kore table list --json")]
     List,
     /// Read keys, all at one instant
@@ -149,14 +150,19 @@ impl Verb {
                 names::Change { outcome: "dropped", kind: "table", name }.report(result, output)
             }
             Self::List => {
-                let catalog = &connection.open().await?.latest_map().await?.catalog;
+                let client = connection.open().await?;
+                let (catalog, sizes) = (&client.latest_map().await?.catalog, client.sizes().await);
+                let size =
+                    |id| Some(sizes.as_ref()?.get(&Collection::Table(id)).copied().unwrap_or(0));
+                let size_bytes =
+                    catalog.tables.iter().map(|(name, &id)| (name.clone(), size(id))).collect();
                 let with_stream = |(name, id): (&Name, _)| {
                     Some((name.clone(), catalog.change_stream_of(id)?.clone()))
                 };
                 let tables = catalog.tables.iter().map(|(name, id)| (name, *id));
                 let change_streams = tables.filter_map(with_stream).collect();
                 let tables = catalog.tables.keys().cloned().collect();
-                Ok(output.print(&Tables { tables, change_streams })?)
+                Ok(output.print(&Tables { tables, change_streams, size_bytes })?)
             }
             Self::Get { table, keys, routing_key } => {
                 let keys: Vec<_> = keys
@@ -211,6 +217,8 @@ struct Tables {
     tables: Vec<Name>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     change_streams: BTreeMap<Name, Name>,
+    /// They are unknown while some partition's leader does not answer.
+    size_bytes: BTreeMap<Name, Option<u64>>,
 }
 
 #[derive(Serialize)]
@@ -220,10 +228,10 @@ struct Reads {
 
 impl fmt::Display for Tables {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.tables.iter().try_for_each(|name| match self.change_streams.get(name) {
-            Some(stream) => writeln!(f, "{name}  (changes in {stream})"),
-            None => writeln!(f, "{name}"),
-        })
+        let row = |(name, bytes): (&Name, &Option<u64>)| {
+            [name.to_string(), or_dash(bytes.map(ByteSize)), or_dash(self.change_streams.get(name))]
+        };
+        columns(f, ["NAME", "SIZE", "CHANGES IN"], self.size_bytes.iter().map(row))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kore_control::{ClusterMap, MetadataProposal};
-use kore_model::{Instant, RaftGroupId, Resource};
+use kore_model::{Instant, RaftGroupId, Resource, StreamId};
 use kore_time::ClockReport;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,8 @@ pub(crate) struct Pressure {
     /// The partitions that must not grow while this node is short of disk, whatever room their other
     /// replicas have. It keeps their checkpoint files for a peer, or they have no quorum without it.
     pub full_partitions: BTreeSet<RaftGroupId>,
+    /// The streams that have reached this node's share of their quotas.
+    pub full_streams: BTreeSet<StreamId>,
 }
 
 /// Consecutive changes to the map, of which the first applies to the version `after`.

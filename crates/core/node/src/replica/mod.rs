@@ -375,6 +375,7 @@ impl RaftGroup {
             lagging_voters: self.lagging_voters(),
             bytes: 0,
             keys: 0,
+            table_bytes: Vec::new(),
             request_ids: 0,
             intents: 0,
             oldest_intent: None,

@@ -323,6 +323,7 @@ impl Shard {
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
             | Input::NearLimit(_)
+            | Input::FullStreams(_)
             | Input::PacketLoss { .. }
             | Input::Stopping
             | Input::Stop

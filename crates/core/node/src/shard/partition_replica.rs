@@ -408,6 +408,7 @@ impl PartitionReplica {
         LocalReplicaStatus {
             bytes: stats.bytes as u64,
             keys: stats.keys as u64,
+            table_bytes: partition.table_bytes(),
             request_ids: stats.request_ids as u64,
             intents: stats.intents as u64,
             oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),

@@ -1,8 +1,8 @@
 //! What a worker knows of how near its node and the others are to their limits on disk and memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kore_model::NodeId;
+use kore_model::{NodeId, StreamId};
 
 use crate::local_message::LocalMessage;
 use crate::memory::{MemoryBudget, MemoryRoom};
@@ -17,6 +17,8 @@ pub(crate) struct Limits {
     pub memory: MemoryBudget,
     /// The nodes that are near a limit, this one included.
     pub near_limit: BTreeMap<NodeId, Pressure>,
+    /// The streams that each node reports as full.
+    pub full_streams: BTreeSet<(NodeId, StreamId)>,
 }
 
 impl Limits {
@@ -27,6 +29,7 @@ impl Limits {
             rewrite_room: RewriteRoom::Ample,
             memory: MemoryBudget::new(MemoryRoom::UNLIMITED, config.shards),
             near_limit: BTreeMap::new(),
+            full_streams: BTreeSet::new(),
         }
     }
 
@@ -36,12 +39,12 @@ impl Limits {
     }
 
     pub fn learn(&mut self, message: &LocalMessage) {
-        match message {
-            LocalMessage::NearLimit(node, pressure) if pressure.short_of.is_some() => {
-                _ = self.near_limit.insert(*node, pressure.clone())
-            }
-            LocalMessage::NearLimit(node, _) => _ = self.near_limit.remove(node),
-            _ => {}
-        }
+        let LocalMessage::NearLimit(node, pressure) = message else { return };
+        match pressure.short_of {
+            Some(_) => self.near_limit.insert(*node, pressure.clone()),
+            None => self.near_limit.remove(node),
+        };
+        self.full_streams.retain(|(reporter, _)| reporter != node);
+        self.full_streams.extend(pressure.full_streams.iter().map(|&stream| (*node, stream)));
     }
 }

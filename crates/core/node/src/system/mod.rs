@@ -285,6 +285,7 @@ impl SystemWorker {
                 cx.send(to, GroupId::Control, PeerMessage::Compaction(progress))
             }
             Input::NearLimit(resource) => self.pressure.broadcast(resource, cx),
+            Input::FullStreams(streams) => self.pressure.set_full_streams(streams, cx),
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
             Input::TrustDisk => {

@@ -1,5 +1,5 @@
-//! Pressure reports tell every node which nodes are near their memory or disk limit, so that a
-//! coordinator can refuse a batch for which there is no room.
+//! Pressure reports tell every node which nodes are near their memory or disk limit, and which
+//! streams are full there, so that a coordinator can refuse a batch for which there is no room.
 //!
 //! A replica cannot decline what its group has committed, and any node may coordinate a batch that
 //! writes to it. So a node that is near a limit reports that to every node, and repeats the report.
@@ -7,11 +7,11 @@
 //!
 //! See `journal/limits.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Instant, NodeId, RaftGroupId, Resource};
+use kore_model::{Instant, NodeId, RaftGroupId, Resource, StreamId};
 
 use super::announce;
 use crate::Effect;
@@ -34,9 +34,10 @@ pub(super) struct PressureReports {
     ours: Option<Resource>,
     /// Until when each of our [`Pressure::full_partitions`] is listed.
     full_until: BTreeMap<RaftGroupId, Instant>,
+    full_streams: BTreeSet<StreamId>,
     repeats: Interval,
-    /// When each node that is near a limit last said so.
-    heard: BTreeMap<NodeId, Instant>,
+    /// The last report of each node that has anything to report, and when it came.
+    heard: BTreeMap<NodeId, (Pressure, Instant)>,
 }
 
 impl PressureReports {
@@ -46,11 +47,17 @@ impl PressureReports {
         let is_at_disk_limit = short_of.is_some() && cx.state.limits.is_at_disk_limit;
         let full_partitions =
             self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
-        let pressure = Pressure { short_of, is_at_disk_limit, full_partitions };
+        let full_streams = self.full_streams.clone();
+        let pressure = Pressure { short_of, is_at_disk_limit, full_partitions, full_streams };
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
         for node in nodes {
             cx.send(node, GroupId::Control, PeerMessage::PressureReport(pressure.clone()));
         }
+    }
+
+    pub fn set_full_streams(&mut self, streams: BTreeSet<StreamId>, cx: &mut Context) {
+        self.full_streams = streams;
+        self.broadcast(self.ours, cx);
     }
 
     /// Sends our report again, if we are near a limit.
@@ -73,12 +80,12 @@ impl PressureReports {
     }
 
     pub fn hear(&mut self, node: NodeId, pressure: Pressure, cx: &mut Context) {
-        match pressure.short_of {
-            Some(_) => self.heard.insert(node, cx.now.instant),
-            None => self.heard.remove(&node),
+        let last = match pressure == Pressure::default() {
+            true => self.heard.remove(&node),
+            false => self.heard.insert(node, (pressure.clone(), cx.now.instant)),
         };
         cx.effects.push(Effect::ShortOfMemory(node, pressure.short_of == Some(Resource::Memory)));
-        if cx.state.limits.near_limit.get(&node).cloned().unwrap_or_default() != pressure {
+        if last.unwrap_or_default().0 != pressure {
             announce(LocalMessage::NearLimit(node, pressure), cx);
         }
     }
@@ -88,10 +95,11 @@ impl PressureReports {
         let period = PERIOD.max(PERIOD_PER_NODE * cx.state.map.ring.len() as u32);
         let ttl = REPORT_TTL.max(3 * period);
         self.full_until.retain(|_, until| now < *until);
-        if self.reported(cx).is_some() && self.repeats.is_due(now, period) {
+        let has_report = self.reported(cx).is_some() || !self.full_streams.is_empty();
+        if has_report && self.repeats.is_due(now, period) {
             self.broadcast(self.ours, cx);
         }
-        while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > ttl) {
+        while let Some((&node, _)) = self.heard.iter().find(|&(_, &(_, heard))| now - heard > ttl) {
             self.hear(node, Pressure::default(), cx);
         }
     }

@@ -131,6 +131,11 @@ impl GrpcClient {
         self.received(status).map(Into::into)
     }
 
+    pub async fn node_sizes(mut self) -> Result<kore_wire::NodeSizes, Error> {
+        let sizes = self.grpc.node_sizes(pb::Unit {}).await;
+        self.received(sizes).map(Into::into)
+    }
+
     pub async fn node_activity(mut self) -> Result<pb::NodeActivity, Error> {
         let activity = self.grpc.node_activity(pb::Unit {}).await;
         self.received(activity)

@@ -147,7 +147,7 @@ fn cluster_right(path: &str) -> Option<Right> {
         "Inspect" | "Cancel" | "Scan" => None,
         // Every client needs it to find its leaders.
         "Describe" => None,
-        "NodeStatus" => Some(Right::Read),
+        "NodeStatus" | "NodeSizes" => Some(Right::Read),
         _ => Some(Right::Admin),
     }
 }

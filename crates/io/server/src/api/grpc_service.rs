@@ -221,6 +221,10 @@ impl Kore for GrpcService {
         reply(self.0.status().await.encode(self.0.node.layout))
     }
 
+    async fn node_sizes(&self, _: Request<pb::Unit>) -> Reply<pb::NodeSizes> {
+        reply(self.0.sizes().await)
+    }
+
     async fn node_activity(&self, _: Request<pb::Unit>) -> Reply<pb::NodeActivity> {
         reply(self.0.activity().await)
     }

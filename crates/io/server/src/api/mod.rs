@@ -32,6 +32,7 @@ mod lag;
 mod offset_allowance;
 mod offset_fetches;
 mod pipeline;
+mod sizes;
 mod snapshots;
 mod status;
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
 use kore_model::RaftGroupId;
 use kore_node::WorkerStatus;
 use kore_wire::{NodeStatus, ReplicaStatus};
@@ -14,7 +13,8 @@ use crate::os::machine;
 impl Api {
     pub async fn status(&self) -> NodeStatus {
         let node = &self.node;
-        let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
+        let statuses = self.worker_statuses().await;
+        let largest = self.largest(&statuses);
         // Read this after the statuses, so that a replica that has just finished restoring has its
         // holes counted.
         let mut missing = BTreeMap::new();
@@ -55,6 +55,8 @@ impl Api {
             slowness,
             synced_map_version,
             tier: self.fanout.tier.as_ref().map(|tier| tier.status()),
+            largest,
+            full_streams: self.gauges.full_streams.lock().iter().copied().collect(),
         }
     }
 }

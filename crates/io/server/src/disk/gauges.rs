@@ -4,10 +4,11 @@
 //! The last part of each limit is reserved for work that must go on regardless: batches in
 //! progress, deletes, and the checkpoints without which the log could never be trimmed.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_model::Resource;
+use kore_model::{Resource, StreamId};
 use kore_node::{Input, MemoryRoom, RewriteRoom, WorkerId};
 use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
@@ -43,7 +44,10 @@ const PAUSE_PER_READING: u32 = 100;
 
 /// The latest [`GaugeReadings`], for any thread to read.
 #[derive(Debug, Default)]
-pub struct ResourceGauges(Mutex<GaugeReadings>);
+pub struct ResourceGauges {
+    readings: Mutex<GaugeReadings>,
+    pub full_streams: Mutex<BTreeSet<StreamId>>,
+}
 
 /// The node's use of memory and disk, with their limits.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,7 +59,7 @@ pub struct GaugeReadings {
 
 impl ResourceGauges {
     pub fn read(&self) -> GaugeReadings {
-        *self.0.lock()
+        *self.readings.lock()
     }
 }
 
@@ -123,7 +127,7 @@ pub fn monitor_memory(
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
         let room = memory_room(used, resident, exempt, limit, machine);
         node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
-        let mut readings = gauges.0.lock();
+        let mut readings = gauges.readings.lock();
         let is_near = is_near(used, exempt, limit, readings.memory.is_near);
         readings.record(node, Resource::Memory, ResourceUsage { used, limit, is_near });
     });
@@ -148,7 +152,7 @@ pub fn monitor_disk(
             if std::mem::replace(&mut room, assessment.room) != assessment.room {
                 node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
             }
-            let (mut readings, is_near) = (gauges.0.lock(), is_large || assessment.is_near);
+            let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
             readings.update_disk_limit(node, used, limit);
             readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
         },

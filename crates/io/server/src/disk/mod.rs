@@ -8,6 +8,7 @@ pub mod flusher;
 pub mod gauges;
 mod log_reserve;
 pub mod maintenance;
+pub mod quotas;
 pub mod retention;
 pub mod rewrite_room;
 pub mod space;

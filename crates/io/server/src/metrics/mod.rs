@@ -22,7 +22,7 @@ pub use self::threads::{all_threads, local, total, total_distribution};
 pub const OUTCOMES: [&str; 4] = ["ok", "aborted", "not_attempted", "unknown"];
 pub const KINDS: [&str; 8] =
     ["batch", "get", "end_offset", "admin", "coordinator", "term", "inspect", "scan"];
-pub const REASONS: [&str; 9] = [
+pub const REASONS: [&str; 10] = [
     "not_leader",
     "busy",
     "contended",
@@ -32,6 +32,7 @@ pub const REASONS: [&str; 9] = [
     "near_disk_limit",
     "invalid",
     "clocks_in_doubt",
+    "stream_full",
 ];
 pub const SOCKET_KINDS: [&str; 3] = ["peer", "client", "tail"];
 
@@ -85,6 +86,7 @@ fn reason_index(why: &NotAttempted) -> usize {
         NotAttempted::NearLimit { resource: Resource::Disk, .. } => 6,
         NotAttempted::Invalid(_) => 7,
         NotAttempted::ClocksInDoubt { .. } => 8,
+        NotAttempted::StreamFull { .. } => 9,
     }
 }
 

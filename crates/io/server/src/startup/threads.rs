@@ -15,7 +15,7 @@ use crate::disk::flusher::Flusher;
 use crate::disk::maintenance::{self, TrimPoints};
 use crate::disk::rewrite_room::RewriteLedger;
 use crate::disk::space::DiskSpace;
-use crate::disk::{gauges, retention, wal_scrub};
+use crate::disk::{gauges, quotas, retention, wal_scrub};
 use crate::os::machine;
 use crate::os::poller::Poller;
 use crate::os::threads::{Runtimes, spawn, spawn_background};
@@ -142,6 +142,10 @@ fn start_gauges(
         let (node, limit, clients) = (node.clone(), options.memory_limit, api.memory.clone());
         let gauges = api.gauges.clone();
         move || gauges::monitor_memory(&node, &gauges, limit, || clients.held() as u64)
+    })?;
+    spawn("quotas", {
+        let (node, gauges) = (node.clone(), api.gauges.clone());
+        move || quotas::monitor(&node, &gauges)
     })?;
     spawn_background("disk-gauge", {
         let (node, gauges, options) = (node.clone(), api.gauges.clone(), options.clone());

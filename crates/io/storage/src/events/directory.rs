@@ -11,6 +11,7 @@ use super::EventStoreConfig;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
 use super::logs::ChangedLogs;
 use super::salt::Salt;
+use super::sizes::StreamSizes;
 use super::tiered::TierLists;
 use crate::{Disk, Error, Result, file_number};
 
@@ -28,6 +29,7 @@ pub struct EventDirectory {
     pub truncations: AtomicU64,
     pub changed: Arc<ChangedLogs>,
     pub tier: TierLists,
+    pub sizes: StreamSizes,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -59,6 +61,7 @@ impl EventDirectory {
                 truncations: 0.into(),
                 changed: Arc::default(),
                 tier: TierLists::default(),
+                sizes: StreamSizes::default(),
                 next_serial,
                 tagged: names
                     .iter()

@@ -32,6 +32,7 @@ mod salt;
 mod salvage;
 mod segment;
 mod segment_list;
+mod sizes;
 mod tail;
 mod tiered;
 

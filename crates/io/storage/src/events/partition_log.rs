@@ -85,7 +85,8 @@ impl PartitionLog {
         directory.remove(start_offset_files)?;
         let start_offset = start_offset_file.map_or(Offset(0), |name| name.file_id().first);
         let flag = ChangeFlag::new(id, &directory.changed);
-        let segment_list = SegmentList::new(segments, flag.clone());
+        let size = directory.sizes.new_part(id.stream);
+        let segment_list = SegmentList::new(segments, flag.clone(), size.sibling());
         Ok(Self {
             id,
             directory: directory.clone(),
@@ -93,7 +94,7 @@ impl PartitionLog {
             file_lock: start_offset_file.into(),
             write_lock: Some(Retention::default()).into(),
             truncated_at: directory.truncations.load(SeqCst).into(),
-            tail: MemoryTail::new(segment_list.end().max(start_offset), usage.clone()).into(),
+            tail: MemoryTail::new(segment_list.end().max(start_offset), usage.clone(), size).into(),
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),

@@ -12,6 +12,7 @@ use kore_model::{Offset, Timestamp};
 use super::hold::overlaps_any;
 use super::logs::ChangeFlag;
 use super::segment::EventSegment;
+use super::sizes::CountedBytes;
 
 /// A partition log's segments, each of them either intact or quarantined.
 #[derive(Debug)]
@@ -20,6 +21,8 @@ pub struct SegmentList {
     flag: ChangeFlag,
     /// The segments with no known damage, in offset order. They never overlap.
     intact: VecDeque<Arc<EventSegment>>,
+    /// The size of the intact segments.
+    bytes: CountedBytes,
     /// The segments that are damaged, stale, or overlapped by a later file. Their offsets count as a
     /// hole. What can still be read from them is served unless it is stale, because it may be the
     /// last copy.
@@ -31,10 +34,15 @@ pub struct SegmentList {
 impl SegmentList {
     /// If two segments overlap, the earlier file is quarantined: the later one was written to
     /// replace it.
-    pub fn new(mut segments: Vec<EventSegment>, flag: ChangeFlag) -> Self {
+    pub fn new(mut segments: Vec<EventSegment>, flag: ChangeFlag, bytes: CountedBytes) -> Self {
         segments.sort_unstable_by_key(|segment| std::cmp::Reverse(segment.file_id.serial));
-        let mut segment_list =
-            Self { flag, intact: VecDeque::new(), quarantined: Vec::new(), purged_to: Offset(0) };
+        let mut segment_list = Self {
+            flag,
+            intact: VecDeque::new(),
+            bytes,
+            quarantined: Vec::new(),
+            purged_to: Offset(0),
+        };
         for segment in segments {
             let Range { start, end } = segment.offsets();
             if segment_list.at_or_after(start).is_some_and(|next| next.file_id.first < end) {
@@ -48,6 +56,10 @@ impl SegmentList {
 
     pub fn intact(&self) -> impl DoubleEndedIterator<Item = &Arc<EventSegment>> {
         self.intact.iter()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.get()
     }
 
     /// See [`super::consistency`].
@@ -134,14 +146,18 @@ impl SegmentList {
         self.flag.raise();
         let (purged_to, is_stale) = (segment.purged_to(), segment.clean_to() < self.purged_to);
         let index = self.index_of(segment.file_id.first);
+        let mut bytes = self.bytes() + segment.summary.bytes;
         match self.intact.get_mut(index) {
-            Some(old) if old.file_id == segment.file_id => *old = segment.into(),
+            Some(old) if old.file_id == segment.file_id => {
+                bytes -= std::mem::replace(old, segment.into()).summary.bytes
+            }
             next => {
                 let fits = next.is_none_or(|next| segment.summary.end <= next.file_id.first);
                 assert!(fits, "intact segments must not overlap");
                 self.intact.insert(index, segment.into())
             }
         }
+        self.bytes.set(bytes);
         if is_stale || purged_to > self.purged_to {
             self.quarantine_stale(purged_to);
         }
@@ -152,6 +168,7 @@ impl SegmentList {
         let Range { start, end } = segment.offsets();
         self.intact.drain(self.index_of(start)..self.index_of(end));
         self.put(segment);
+        self.recount();
     }
 
     fn quarantine_stale(&mut self, purged_to: Offset) {
@@ -159,6 +176,11 @@ impl SegmentList {
         let is_stale = |it: &Arc<EventSegment>| it.clean_to() < self.purged_to;
         self.quarantined.extend(self.intact.iter().filter(|it| is_stale(it)).cloned());
         self.intact.retain(|it| !is_stale(it));
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        self.bytes.set(self.intact.iter().map(|it| it.summary.bytes).sum());
     }
 
     /// Whether this file is among the intact segments, under this name.
@@ -192,6 +214,7 @@ impl SegmentList {
         if is_current {
             self.flag.raise();
             self.quarantined.extend(self.intact.remove(self.index_of(segment.file_id.first)));
+            self.recount();
         }
         is_current
     }
@@ -227,6 +250,7 @@ impl SegmentList {
         let (kept, mut dropped): (Vec<_>, Vec<_>) =
             before.partition(|it| overlaps_any(held, it.offsets()));
         kept.into_iter().rev().for_each(|it| self.intact.push_front(it));
+        self.recount();
         dropped.extend(self.quarantined.extract_if(.., |it| it.summary.end <= start_offset));
         dropped
     }
@@ -240,6 +264,7 @@ impl SegmentList {
         let (dropped, kept): (VecDeque<_>, _) =
             self.intact.drain(..).partition(|it| is_needless(it));
         self.intact = kept;
+        self.recount();
         dropped.into_iter().chain(self.quarantined.extract_if(.., |it| is_needless(it))).collect()
     }
 
@@ -249,7 +274,9 @@ impl SegmentList {
         self.purged_to = self.purged_to.min(end);
         let intact = self.intact.drain(self.index_of(end)..).map(|it| (it, true));
         let quarantined = self.quarantined.extract_if(.., |it| it.summary.end > end);
-        intact.chain(quarantined.map(|it| (it, false))).collect()
+        let dropped = intact.chain(quarantined.map(|it| (it, false))).collect();
+        self.recount();
+        dropped
     }
 
     /// Removes and returns the quarantined segments whose retained offsets are all in intact ones.

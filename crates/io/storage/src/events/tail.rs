@@ -19,6 +19,7 @@ use kore_model::{Event, Offset, Timestamp};
 
 use super::FetchedEvents;
 use super::record_set::RecordSet;
+use super::sizes::CountedBytes;
 
 /// A new block's size is the tail's size divided by this, so a quiet log wastes little memory.
 const BLOCKS_PER_TAIL: usize = 4;
@@ -46,12 +47,12 @@ pub struct MemoryTail {
     /// How many of the first `sets` have been written to segments.
     written: usize,
     allocated_bytes: usize,
-    unwritten_bytes: usize,
+    unwritten_bytes: CountedBytes,
     usage: Arc<TailMemory>,
 }
 
 impl MemoryTail {
-    pub fn new(end: Offset, usage: Arc<TailMemory>) -> Self {
+    pub fn new(end: Offset, usage: Arc<TailMemory>, unwritten_bytes: CountedBytes) -> Self {
         Self {
             end,
             block: BytesMut::new(),
@@ -60,7 +61,7 @@ impl MemoryTail {
             sets: VecDeque::new(),
             written: 0,
             allocated_bytes: 0,
-            unwritten_bytes: 0,
+            unwritten_bytes,
             usage,
         }
     }
@@ -143,12 +144,12 @@ impl MemoryTail {
     }
 
     pub fn unwritten_bytes(&self) -> usize {
-        self.unwritten_bytes
+        self.unwritten_bytes.get() as usize
     }
 
     /// Records that the first `sets` of [`Self::unwritten`] have been written.
     pub fn mark_written(&mut self, sets: usize) {
-        let allocated_bytes = self
+        let allocated_bytes: usize = self
             .sets
             .range(self.written..)
             .take(sets)
@@ -156,20 +157,19 @@ impl MemoryTail {
             .sum();
         self.written += sets;
         assert!(self.written <= self.sets.len(), "only sets that are in memory can be written");
-        self.unwritten_bytes -= allocated_bytes;
+        self.unwritten_bytes.set(self.unwritten_bytes.get() - allocated_bytes as u64);
         self.usage.unwritten.fetch_sub(allocated_bytes, Relaxed);
     }
 
     /// Removes the sets that have been written. They are returned so that the caller can free them
     /// after it releases the lock.
     pub fn evict(&mut self) -> Self {
-        let mut evicted = Self::new(self.end, self.usage.clone());
+        let mut evicted = Self::new(self.end, self.usage.clone(), self.unwritten_bytes.sibling());
         if self.written > 0 {
             let kept = self.sets.split_off(std::mem::take(&mut self.written));
             evicted.sets = std::mem::replace(&mut self.sets, kept);
-            evicted.allocated_bytes =
-                std::mem::replace(&mut self.allocated_bytes, self.unwritten_bytes)
-                    - self.allocated_bytes;
+            evicted.allocated_bytes = self.allocated_bytes - self.unwritten_bytes();
+            self.allocated_bytes = self.unwritten_bytes();
         }
         evicted
     }
@@ -179,7 +179,7 @@ impl MemoryTail {
         self.block = BytesMut::with_capacity(bytes);
         self.pending_bytes += bytes;
         self.allocated_bytes += bytes;
-        self.unwritten_bytes += bytes;
+        self.unwritten_bytes.set(self.unwritten_bytes.get() + bytes as u64);
         self.usage.held.fetch_add(bytes, Relaxed);
         self.usage.unwritten.fetch_add(bytes, Relaxed);
     }
@@ -200,6 +200,6 @@ impl MemoryTail {
 impl Drop for MemoryTail {
     fn drop(&mut self) {
         self.usage.held.fetch_sub(self.allocated_bytes, Relaxed);
-        self.usage.unwritten.fetch_sub(self.unwritten_bytes, Relaxed);
+        self.usage.unwritten.fetch_sub(self.unwritten_bytes(), Relaxed);
     }
 }

@@ -52,6 +52,7 @@ pub struct Process {
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
     pub(super) deletions: Option<PlannedDeletions>,
+    pub(super) full_streams: BTreeSet<kore_model::StreamId>,
     pub(super) keepers: super::tier::Keepers,
     /// The system worker's connections.
     pub(super) connections: BTreeMap<NodeId, SystemConnection>,
@@ -357,6 +358,7 @@ impl Cluster {
             checkpointer,
             events: events::open(&self[host].events_disk),
             deletions: None,
+            full_streams: BTreeSet::new(),
             keepers: BTreeMap::new(),
             connections: BTreeMap::new(),
             planning: Planning::default(),
@@ -537,6 +539,7 @@ impl Cluster {
                     self.note_doubt(host);
                     self[host].heartbeats_without_time.get_or_insert(heartbeats);
                     self.plan_deletions(host, time, age);
+                    self.check_quotas(host);
                     self.fill_holes(host);
                     self.scrub(host);
                     if self.shape.scrubs_log && self.rng.percent(20) {

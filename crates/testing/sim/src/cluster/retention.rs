@@ -1,8 +1,9 @@
-//! Retention and compaction, as the server's threads apply them: a host plans, asks whether its map
+//! Quotas, retention and compaction, as the server's threads apply them: a host plans, asks whether its map
 //! is current, and only then deletes.
 
 use std::collections::BTreeMap;
 
+use kore_control::QuotaShares;
 use kore_model::{Instant, PartitionId, Retention, StreamId, Timestamp};
 use kore_node::{Input, WorkerId};
 use kore_storage::{CompactionPass, RetentionPlan, StoreTime};
@@ -19,6 +20,15 @@ pub(super) struct PlannedDeletions {
 }
 
 impl Cluster {
+    pub(super) fn check_quotas(&mut self, host: HostId) {
+        let process = self.running(host);
+        let shares = QuotaShares::new(&process.map, process.node);
+        let full = shares.full_streams(&process.events.stream_sizes(), 0, u64::MAX);
+        if std::mem::replace(&mut process.full_streams, full.clone()) != full {
+            self.post(host, WorkerId::SYSTEM, Input::FullStreams(full));
+        }
+    }
+
     pub(super) fn plan_deletions(&mut self, host: HostId, date: Timestamp, age: Option<Timestamp>) {
         let instant = self.clocks(host).instant;
         let now = StoreTime { date, age: age.unwrap_or_default(), instant };

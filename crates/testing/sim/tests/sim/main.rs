@@ -42,6 +42,7 @@ mod old_disk;
 mod order;
 mod overload;
 mod queues;
+mod quotas;
 mod restarts;
 mod resumed_machine;
 mod retention;

@@ -1,6 +1,7 @@
 //! `kore stream`.
 
 pub mod gaps;
+mod list;
 mod read;
 mod replay;
 mod retention;
@@ -8,15 +9,13 @@ mod retention;
 use std::fmt;
 
 use kore_control::StreamChange;
-use kore_model::{
-    Append, Batch, Event, Header, KeyPlacement, Name, Offset, StreamInfo, StreamPartition,
-};
+use kore_model::{Append, Batch, Event, Header, KeyPlacement, Name, Offset, StreamPartition};
 use serde::Serialize;
 
 use self::read::Reading;
 pub use self::read::{Line, Selection, parse_time};
 use self::replay::Replay;
-use self::retention::{RetentionFlags, format_age};
+use self::retention::RetentionFlags;
 use crate::batch::Retry;
 use crate::confirm::confirm;
 use crate::connection::Connection;
@@ -24,7 +23,7 @@ use crate::data::JsonBytes;
 use crate::failure::Failure;
 use crate::input::Value;
 use crate::names;
-use crate::output::{Output, columns, or_dash};
+use crate::output::{Output, columns};
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -38,7 +37,7 @@ pub enum Verb {
         #[command(flatten)]
         retention: RetentionFlags,
     },
-    /// Change a live stream's retention or key placement, or add partitions to it
+    /// Change a live stream's retention, quota or key placement, or add partitions to it
     #[command(after_help = "\
 Examples:
   kore stream alter payments --retention forever
@@ -67,7 +66,7 @@ another partition than its earlier ones, and so be read before them.")]
         #[arg(long)]
         yes: bool,
     },
-    /// List the streams
+    /// List the streams, with the size of one copy of each
     #[command(after_help = "Example:\n  kore stream list --json")]
     List,
     /// Append one event
@@ -136,20 +135,26 @@ impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
             Self::Create { stream: name, partitions, retention } => {
-                let retention = retention.for_new_stream();
-                let client = connection.open().await?;
-                let result = client.create_stream(name.clone(), partitions, retention).await;
+                let (quota, retention) = (retention.quota(), retention.for_new_stream());
+                let (client, stream) = (connection.open().await?, name.clone());
+                let result = match quota.and_then(|it| it.0) {
+                    None => client.create_stream(stream, partitions, retention).await,
+                    Some(bytes) => {
+                        client.create_stream_with_quota(stream, partitions, retention, bytes).await
+                    }
+                };
                 names::Change { outcome: "created", kind: "stream", name }.report(result, output)
             }
             Self::Alter { stream: name, partitions, key_placement, retention } => {
                 let client = connection.open().await?;
-                let stream = client.stream(&name).await?;
+                let (stream, quota) = (client.stream(&name).await?, retention.quota());
                 let (retention, if_revision) =
                     (Some(retention.over(stream.retention)), Some(stream.revision));
-                let configs = key_placement.map(|placement| {
+                let configs = (key_placement.is_some() || quota.is_some()).then(|| {
                     let stored = client.map().catalog.topic_configs.get(&stream.id).cloned();
                     let mut configs = stored.unwrap_or_default();
-                    placement.store_in(&mut configs);
+                    key_placement.inspect(|it| it.store_in(&mut configs));
+                    quota.inspect(|it| it.store_in(&mut configs));
                     configs
                 });
                 let change = StreamChange { partitions, retention, configs, if_revision };
@@ -164,11 +169,7 @@ impl Verb {
                 let result = connection.open().await?.drop_stream(name.clone()).await;
                 names::Change { outcome: "dropped", kind: "stream", name }.report(result, output)
             }
-            Self::List => {
-                let streams = connection.open().await?.streams().await?;
-                Ok(output
-                    .print(&Streams { streams: streams.into_iter().map(Listed::from).collect() })?)
-            }
+            Self::List => list::print(&connection.open().await?, output).await,
             Self::Append { stream, value, key, partition, headers, retry } => {
                 let (key, value) = (key.map(Into::into), Some(value.read()?.into()));
                 let (partition, event) =
@@ -196,21 +197,6 @@ fn header(text: &str) -> Result<Header, &'static str> {
 }
 
 #[derive(Serialize)]
-struct Streams {
-    streams: Vec<Listed>,
-}
-
-#[derive(Serialize)]
-struct Listed {
-    name: Name,
-    partitions: u32,
-    retention: String,
-    retention_bytes: Option<u64>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    compacted: bool,
-}
-
-#[derive(Serialize)]
 struct Ends {
     ends: Vec<End>,
 }
@@ -219,23 +205,6 @@ struct Ends {
 struct End {
     partition: StreamPartition,
     offset: Offset,
-}
-
-impl From<(Name, StreamInfo)> for Listed {
-    fn from((name, StreamInfo { partitions, retention, .. }): (Name, StreamInfo)) -> Self {
-        let (age, compacted) = (format_age(retention.age), retention.compaction.is_some());
-        Self { name, partitions, retention: age, retention_bytes: retention.bytes, compacted }
-    }
-}
-
-impl fmt::Display for Streams {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let row = |Listed { name, partitions, retention, retention_bytes, compacted }: &Listed| {
-            let retention = format!("{retention}{}", if *compacted { ", compacted" } else { "" });
-            [name.to_string(), partitions.to_string(), retention, or_dash(*retention_bytes)]
-        };
-        columns(f, ["NAME", "PARTITIONS", "RETENTION", "BYTES"], self.streams.iter().map(row))
-    }
 }
 
 impl fmt::Display for Ends {

@@ -1,10 +1,10 @@
-//! The flags that set a stream's retention.
+//! The flags that set a stream's retention and its quota.
 
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use humantime::{DurationError, format_duration, parse_duration};
-use kore_model::{Retention, limits};
+use kore_model::{Retention, StreamQuota, limits};
 
 const FOR_EVER: &str = "forever";
 
@@ -21,12 +21,20 @@ pub struct RetentionFlags {
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
     #[arg(default_missing_value = "true")]
     compact: Option<bool>,
+    /// Refuse its new events while the whole stream takes this much disk, such as 50GiB, or `none`.
+    /// A quota deletes nothing
+    #[arg(long, value_name = "SIZE", value_parser = parse_limit)]
+    quota: Option<ByteLimit>,
 }
 
 #[derive(Clone, Copy)]
 struct ByteLimit(Option<u64>);
 
 impl RetentionFlags {
+    pub fn quota(&self) -> Option<StreamQuota> {
+        self.quota.map(|limit| StreamQuota(limit.0))
+    }
+
     pub fn for_new_stream(&self) -> Retention {
         self.over(if self.compact == Some(true) {
             Retention::FOR_EVER

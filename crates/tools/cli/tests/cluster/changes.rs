@@ -95,7 +95,12 @@ async fn thousands_of_large_timers_that_fire_together_can_all_be_read() {
 async fn nobody_else_writes_to_it_and_it_outlives_its_table() {
     let kore = with_holds(1).await;
     let client = &kore.client;
-    assert!(kore.run("table list").text().contains("holds  (changes in hold-changes)"));
+    assert!(
+        kore.run("table list")
+            .text()
+            .lines()
+            .any(|it| it.starts_with("holds") && it.ends_with("hold-changes"))
+    );
     assert!(is_malformed(&client.append(CHANGES, Event::new("k", "forged")).await.unwrap_err()));
     let mut held = Batch::new().put(Key::new(HOLDS, "k"), "v");
     let (stream, partition) = (CHANGES.into(), StreamPartition(0));

@@ -17,7 +17,10 @@ fn lines(text: &str) -> Vec<Value> {
 async fn tables_are_made_written_read_and_dropped() {
     let kore = Kore::start(1).await;
     assert_eq!(kore.run("table create stock").text(), "created table stock\n");
-    assert_eq!(kore.run("table list").text(), "orders\nstock\n");
+    assert_eq!(
+        kore.run("table list").text(),
+        "NAME    SIZE  CHANGES IN\norders  0 B   -\nstock   0 B   -\n"
+    );
 
     let put = kore.run("table put stock pears 5 --if-absent --ttl 1h --json").json();
     let version = &put["writes"][0]["version"];
@@ -38,15 +41,17 @@ async fn tables_are_made_written_read_and_dropped() {
     assert!(kore.run("table get stock pears").text().contains("absent"));
     kore.run("table drop stock").failed(2, &["needs --yes", "Nothing was changed."]);
     kore.run("table drop stock --yes").text();
-    assert_eq!(kore.run("--json table list").json(), json!({"tables": ["orders"]}));
+    assert_eq!(
+        kore.run("--json table list").json(),
+        json!({"tables": ["orders"], "size_bytes": {"orders": 0}})
+    );
 }
 
 #[tokio::test]
 async fn streams_are_made_written_read_and_dropped() {
     let kore = Kore::start(1).await;
     kore.run("stream create audit --partitions 2 --retention 1h --retention-bytes 4KiB").text();
-    let audit =
-        json!({"name": "audit", "partitions": 2, "retention": "1h", "retention_bytes": 4096});
+    let audit = json!({"name": "audit", "partitions": 2, "retention": "1h", "retention_bytes": 4096, "size_bytes": 0, "quota_bytes": null});
     assert_eq!(kore.run("stream list --json").json()["streams"][0], audit);
     for (partition, value) in [(1, "a"), (1, "b"), (0, "c"), (1, "d")] {
         kore.run(&format!("stream append audit {value} --partition {partition} --header h=1"))

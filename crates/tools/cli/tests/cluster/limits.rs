@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::{Batch, Event, NotAttempted, Outcome, Resource};
 
-use crate::support::{Kore, STREAM, committed, key, until};
+use crate::support::{Kore, STREAM, committed, key, noise, until};
 
 const VALUE: [u8; 1000] = [7; 1000];
 const KEYS_PER_BATCH: usize = 500;
@@ -75,8 +75,9 @@ async fn deleting_two_keys_in_five_gives_disk_back() {
 #[tokio::test]
 async fn dropping_a_stream_gives_disk_back() {
     let kore = start("--disk-limit=64MiB").await;
+    kore.run("stream alter payments --quota 1TB").text();
     let append =
-        |batch: Batch, n: usize| batch.append(STREAM, Event::new(n.to_string(), &VALUE[..]));
+        |batch: Batch, n: usize| batch.append(STREAM, Event::new(n.to_string(), noise(1000)));
     committed(kore.client.commit_outcome(Batch::new().put(key("early"), "kept")).await);
     fill(&kore, Resource::Disk, |_| (0..KEYS_PER_BATCH).fold(Batch::new(), append)).await;
 

@@ -58,6 +58,7 @@ mod scans;
 mod security;
 mod stale_replicas;
 mod stored_data;
+mod stream_quotas;
 mod streams;
 mod tables;
 mod threads;

@@ -147,7 +147,7 @@ class NotAttempted(_message.Message):
         events_missing: str
         def __init__(self, partition: _Optional[int] = ..., clocks_in_doubt: _Optional[str] = ..., events_missing: _Optional[str] = ...) -> None: ...
     class NearLimit(_message.Message):
-        __slots__ = ("node", "resource")
+        __slots__ = ("node", "resource", "full_stream", "detail")
         class Resource(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
             __slots__ = ()
             RESOURCE_MEMORY: _ClassVar[NotAttempted.NearLimit.Resource]
@@ -156,9 +156,13 @@ class NotAttempted(_message.Message):
         RESOURCE_DISK: NotAttempted.NearLimit.Resource
         NODE_FIELD_NUMBER: _ClassVar[int]
         RESOURCE_FIELD_NUMBER: _ClassVar[int]
+        FULL_STREAM_FIELD_NUMBER: _ClassVar[int]
+        DETAIL_FIELD_NUMBER: _ClassVar[int]
         node: int
         resource: NotAttempted.NearLimit.Resource
-        def __init__(self, node: _Optional[int] = ..., resource: _Optional[_Union[NotAttempted.NearLimit.Resource, str]] = ...) -> None: ...
+        full_stream: str
+        detail: str
+        def __init__(self, node: _Optional[int] = ..., resource: _Optional[_Union[NotAttempted.NearLimit.Resource, str]] = ..., full_stream: _Optional[str] = ..., detail: _Optional[str] = ...) -> None: ...
     NOT_LEADER_FIELD_NUMBER: _ClassVar[int]
     BUSY_FIELD_NUMBER: _ClassVar[int]
     CONTENDED_FIELD_NUMBER: _ClassVar[int]

@@ -99,9 +99,9 @@ impl From<NotAttempted> for HttpError {
             NotAttempted::Busy { retry_after } => {
                 (StatusCode::TOO_MANY_REQUESTS, Some(retry_after))
             }
-            NotAttempted::DiskFull | NotAttempted::NearLimit { .. } => {
-                (StatusCode::INSUFFICIENT_STORAGE, None)
-            }
+            NotAttempted::DiskFull
+            | NotAttempted::NearLimit { .. }
+            | NotAttempted::StreamFull { .. } => (StatusCode::INSUFFICIENT_STORAGE, None),
             _ => (StatusCode::SERVICE_UNAVAILABLE, Some(Duration::ZERO)),
         };
         let error = Self::not_attempted(status, metrics::reason(&why), &why);

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use kore_wire::{NodeStatus, ReplicaStatus, TierStatus};
+use kore_control::QuotaShares;
+use kore_model::Collection;
+use kore_wire::{CollectionSizes, NodeStatus, ReplicaStatus, TierStatus};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
@@ -37,7 +39,11 @@ pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
         .value(u8::from(probes::readiness(gateway.api().ok()).is_ok()));
     if let Ok(api) = gateway.api() {
         let status = timeout(STATUS_TIMEOUT, api.status());
-        let (status, lags) = tokio::join!(status, api.group_lags());
+        let workers = timeout(STATUS_TIMEOUT, api.worker_statuses());
+        let (status, workers, lags) = tokio::join!(status, workers, api.group_lags());
+        if let Ok(workers) = workers {
+            sizes(&mut out, api, &api.held_sizes(&workers));
+        }
         cluster(&mut out, api);
         if let Ok(status) = &status {
             replicas(&mut out, status);
@@ -208,6 +214,26 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
         .value(sum(|it| it.missing_events));
     out.counter("kore_snapshot_received_bytes_total", "Bytes of snapshots fetched from peers.")
         .value(status.transferred_bytes);
+}
+
+fn sizes(out: &mut Exposition, api: &Api, held: &CollectionSizes) {
+    let (map, full) = (api.node.view.map(), api.gauges.full_streams.lock().clone());
+    let size = |collection| held.get(&collection).copied().unwrap_or(0);
+    out.gauge("kore_table_size_bytes", "The size of a table's rows on this node.");
+    for (name, &id) in &map.catalog.tables {
+        out.labelled(&[("table", name)], size(Collection::Table(id)));
+    }
+    let (streams, shares) = (&map.catalog.streams, QuotaShares::new(&map, api.node.id));
+    out.gauge("kore_stream_size_bytes", "What a stream's events take on this node's disk.");
+    for (name, stream) in streams {
+        out.labelled(&[("stream", name)], size(Collection::Stream(stream.id)));
+    }
+    out.gauge("kore_stream_quota_bytes", "This node's share of a stream's quota.");
+    for (name, share) in streams.iter().filter_map(|(name, it)| Some((name, shares.get(it.id)?))) {
+        out.labelled(&[("stream", name)], share);
+    }
+    out.gauge("kore_streams_full", "Streams that have reached their quotas on this node.")
+        .value(full.len());
 }
 
 fn tier(out: &mut Exposition, tier: &TierStatus) {

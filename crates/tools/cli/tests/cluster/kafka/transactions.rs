@@ -539,3 +539,16 @@ async fn a_reset_fences_a_pending_offset() {
     assert_eq!(producer.end(true).await, Err(Code::ProducerFenced));
     assert_eq!((kore.end(0).await, committed(&mut wire).await), (Offset(0), 2));
 }
+
+#[tokio::test]
+async fn a_full_stream_refuses_a_transactions_new_records_but_not_its_commit() {
+    let kore = Kore::start(1).await;
+    let mut producer = Producer::new(&kore, true).await;
+    producer.send(0, &events(["staged"])).await.unwrap();
+    kore.run("stream alter payments --quota 0").text();
+    let append = "stream append payments x --partition 1 --timeout 1s";
+    until("the quota holds", async || kore.run(append).stderr.contains("disk quota")).await;
+    assert_eq!(producer.send_at(1, &events(["refused"])).await, Err(Code::KafkaStorageError));
+    producer.end(true).await.unwrap();
+    assert_eq!(kore.values(0).await, ["staged"]);
+}

@@ -47,6 +47,7 @@ enum Rpc {
     Describe,
     ListUsers,
     NodeStatus,
+    NodeSizes,
     NodeActivity,
     TrustDisk,
     AcceptClocks,
@@ -137,6 +138,7 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Describe, None),
         (Rpc::ListUsers, admin),
         (Rpc::NodeStatus, Some("read:cluster")),
+        (Rpc::NodeSizes, Some("read:cluster")),
         (Rpc::NodeActivity, admin),
         (Rpc::TrustDisk, admin),
         (Rpc::AcceptClocks, admin),
@@ -197,6 +199,7 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
             Rpc::Describe => grpc.describe(pb::DescribeRequest::default()).await.map(|_| None)?,
             Rpc::ListUsers => grpc.list_users(unit).await.map(|_| None)?,
             Rpc::NodeStatus => grpc.node_status(unit).await.map(|_| None)?,
+            Rpc::NodeSizes => grpc.node_sizes(unit).await.map(|_| None)?,
             Rpc::NodeActivity => grpc.node_activity(unit).await.map(|_| None)?,
             Rpc::TrustDisk => {
                 grpc.trust_disk(pb::TrustDiskRequest::default()).await.map(|_| None)?

@@ -25,6 +25,13 @@ pub fn key(name: impl ToString) -> Key {
     Key::new(TABLE, name.to_string())
 }
 
+/// Bytes that do not compress, and so take their size on disk.
+pub fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    rand::fill(&mut noise[..]);
+    noise
+}
+
 #[track_caller]
 pub fn committed(outcome: Outcome) -> Receipt {
     match outcome {

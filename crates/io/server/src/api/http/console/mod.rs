@@ -59,6 +59,7 @@ struct ClusterSample {
     began: Instant,
     status: ClusterStatus,
     activity: BTreeMap<NodeId, NodeActivity>,
+    sizes: Option<kore_wire::CollectionSizes>,
 }
 
 pub fn routes() -> Router<Arc<HttpGateway>> {
@@ -121,7 +122,7 @@ impl ClusterSample {
             );
         }
         let activity = stream::iter(asked).buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>();
-        let (status, activity) = tokio::join!(client.status(), activity);
-        Self { began, status, activity: activity.into_iter().flatten().collect() }
+        let (status, sizes, activity) = tokio::join!(client.status(), client.sizes(), activity);
+        Self { began, status, sizes, activity: activity.into_iter().flatten().collect() }
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use kore_control::{ClusterMap, NodeState};
 use kore_health::{ClusterHealth, Problem, ProblemCause};
-use kore_model::{Key, Name, NodeId, RaftGroupId};
+use kore_model::{Collection, Key, Name, NodeId, RaftGroupId};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::{NodeStatus, ReplicaStatus, ResourceUsage};
 use serde::Serialize;
@@ -36,6 +36,16 @@ pub struct ConsoleOverview {
     pub groups: Vec<GroupRow>,
     undecided: Vec<UndecidedRow>,
     catching_up: Vec<CatchUpRow>,
+    streams: Vec<SizeRow>,
+    tables: Vec<SizeRow>,
+}
+
+/// A table or a stream. Its size is unknown while a partition has no leader.
+#[derive(Clone, Serialize)]
+struct SizeRow {
+    name: Name,
+    bytes: Option<u64>,
+    quota: Option<u64>,
 }
 
 #[derive(Clone, Serialize)]
@@ -148,6 +158,8 @@ impl ConsoleOverview {
             hot_keys: index.hot_keys(),
             groups: index.groups(),
             undecided: index.undecided(),
+            streams: index.sizes(|it| matches!(it, Collection::Stream(_))),
+            tables: index.sizes(|it| matches!(it, Collection::Table(_))),
             catching_up: statuses(sample).filter_map(|it| index.catch_up(it)).collect(),
         }
     }
@@ -322,6 +334,20 @@ impl<'a> SampleIndex<'a> {
         });
         let mut rows: Vec<_> = rows.collect();
         rows.sort_by_key(|row| Reverse(row.lag));
+        rows
+    }
+
+    fn sizes(&self, is_wanted: fn(Collection) -> bool) -> Vec<SizeRow> {
+        let wanted = self.map.catalog.collections().filter(|it| is_wanted(it.1));
+        let mut rows = Vec::from_iter(wanted.map(|(name, collection)| SizeRow {
+            name: name.clone(),
+            bytes: self.sample.sizes.as_ref().map(|it| it.get(&collection).copied().unwrap_or(0)),
+            quota: match collection {
+                Collection::Stream(id) => self.map.catalog.quota(id),
+                Collection::Table(_) => None,
+            },
+        }));
+        rows.sort_by_key(|row| Reverse(row.bytes));
         rows
     }
 

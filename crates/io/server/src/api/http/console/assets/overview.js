@@ -13,7 +13,7 @@ let pointedPartition = null;
 
 export function render(overview) {
   latest = overview;
-  for (const draw of [health, charts, nodes, heatMap, hotKeys, groups, undecided, catchingUp]) {
+  for (const draw of [health, charts, nodes, heatMap, hotKeys, groups, undecided, catchingUp, sizes]) {
     draw(overview);
   }
 }
@@ -180,6 +180,16 @@ function catchingUp({ catching_up }) {
     ['Replicas done', '', ({ replicas, behind }) => meter(1 - behind / replicas, `${replicas - behind} of ${replicas}`)],
     ['Still to come', 'wrap', left],
   ], catching_up, { empty: 'No node that answers is behind.' });
+}
+
+function sizes({ streams, tables }) {
+  const columns = [
+    ['Name', 'clip', (it) => it.name],
+    ['Size', 'number', (it) => (it.bytes === null ? '–' : bytes(it.bytes))],
+  ];
+  const quota = (it) => (it.quota === null ? '–' : meter(Math.min(1, it.bytes / (it.quota || 1)), bytes(it.quota)));
+  table('stream-sizes', [...columns, ['Quota', '', quota]], streams, { empty: 'There are no streams.' });
+  table('table-sizes', columns, tables, { empty: 'There are no tables.' });
 }
 
 const redraw = (draw) => latest && draw(latest);

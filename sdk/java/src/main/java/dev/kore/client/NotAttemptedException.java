@@ -45,7 +45,9 @@ public final class NotAttemptedException extends KoreException {
     if (!refusal.hasInvalid()) {
       return new NotAttemptedException(
           Reason.of(refusal.getReasonCase()),
-          refusal.getUnavailable().getClocksInDoubt() + refusal.getUnavailable().getEventsMissing(),
+          refusal.getUnavailable().getClocksInDoubt()
+              + refusal.getUnavailable().getEventsMissing()
+              + refusal.getNearLimit().getDetail(),
           true,
           Duration.ofMillis(refusal.getBusy().getRetryAfterMs()));
     }

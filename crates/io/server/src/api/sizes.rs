@@ -1,0 +1,61 @@
+//! Serves `NodeSizes`: what each table and stream takes on this node.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use kore_model::{Collection, RaftGroupId, StreamId};
+use kore_node::{LocalReplicaStatus, WorkerStatus};
+use kore_wire::{CollectionSizes, NodeSizes};
+
+use super::Api;
+
+type Replicas<'a> = BTreeMap<RaftGroupId, &'a LocalReplicaStatus>;
+
+impl Api {
+    pub async fn sizes(&self) -> NodeSizes {
+        let (statuses, node) = (self.worker_statuses().await, self.node.clone());
+        let mut led = replicas(&statuses);
+        led.retain(|_, replica| replica.leader == Some(node.id));
+        let led_groups = Vec::from_iter(led.keys().copied());
+        let groups = led_groups.clone();
+        let streams = tokio::task::spawn_blocking(move || {
+            node.events
+                .stream_sizes_on(|it| groups.binary_search(&node.layout.group_of(it)).is_ok())
+        });
+        let led = add_tables(streams.await.unwrap_or_default(), &led);
+        NodeSizes { held: self.held_sizes(&statuses), led, led_groups }
+    }
+
+    pub(super) async fn worker_statuses(&self) -> Vec<WorkerStatus> {
+        join_all(self.node.inboxes.iter().map(|inbox| inbox.status())).await
+    }
+
+    pub(super) fn held_sizes(&self, statuses: &[WorkerStatus]) -> CollectionSizes {
+        add_tables(self.node.events.stream_sizes(), &replicas(statuses))
+    }
+
+    /// See [`kore_wire::NodeStatus::largest`].
+    pub(super) fn largest(&self, statuses: &[WorkerStatus]) -> Vec<(Collection, u64)> {
+        let least = self.gauges.read().disk.used / 10;
+        let sizes = self.held_sizes(statuses).into_iter();
+        let mut largest = Vec::from_iter(sizes.filter(|&(_, bytes)| least > 0 && bytes >= least));
+        largest.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        largest
+    }
+}
+
+/// Two shards report a replica while it migrates from one to the other, and it counts once.
+fn replicas(statuses: &[WorkerStatus]) -> Replicas<'_> {
+    let all = statuses.iter().flat_map(|it| &it.replicas);
+    all.filter_map(|it| Some((it.group.data_group()?, it))).collect()
+}
+
+fn add_tables(streams: BTreeMap<StreamId, u64>, replicas: &Replicas) -> CollectionSizes {
+    let streams = streams.into_iter().map(|(id, bytes)| (Collection::Stream(id), bytes));
+    let mut sizes = CollectionSizes::from_iter(streams);
+    for &(table, bytes) in replicas.values().flat_map(|it| &it.table_bytes) {
+        *sizes.entry(Collection::Table(table)).or_default() += bytes;
+    }
+    sizes
+}

@@ -1,0 +1,121 @@
+//! One stream cannot stop the others, and an operator can see what takes the space.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError as Code;
+use kore_model::{Batch, Event, Key, NotAttempted, Outcome};
+use serde_json::{Value, json};
+
+use crate::kafka::wire::{self, PRODUCE, Wire};
+use crate::support::{Kore, STREAM, committed, key, noise, until};
+
+const EVENTS_PER_BATCH: usize = 100;
+
+/// Appends until the stream is refused, and returns how many events committed.
+async fn fill(kore: &Kore) -> usize {
+    for batches in 0..2000 {
+        let events = (0..EVENTS_PER_BATCH).map(|n| Event::new(n.to_string(), noise(1000)));
+        if is_full(kore, events.fold(Batch::new(), |it, event| it.append(STREAM, event))).await {
+            return batches * EVENTS_PER_BATCH;
+        }
+    }
+    panic!("200 MB were taken");
+}
+
+/// Sends the batch until it commits, or is refused for a full stream.
+async fn is_full(kore: &Kore, batch: Batch) -> bool {
+    let id = kore.client.generate_id(&batch);
+    let (batch, hasty) = (batch.with_id(id), kore.client.with_timeout(Duration::from_secs(2)));
+    let mut is_full = false;
+    until("it commits or its stream is full", async || {
+        let outcome = hasty.commit_outcome(batch.clone()).await;
+        is_full = matches!(outcome, Outcome::NotAttempted(NotAttempted::StreamFull { .. }));
+        is_full || matches!(outcome, Outcome::Committed(_))
+    })
+    .await;
+    is_full
+}
+
+async fn listed(kore: &Kore, noun: &str, size: impl Fn(&Value) -> &Value) -> u64 {
+    let mut bytes = None;
+    until("the size is known", async || {
+        bytes = size(&kore.run(&format!("{noun} list --json")).json()).as_u64();
+        bytes.is_some()
+    })
+    .await;
+    bytes.unwrap()
+}
+
+#[tokio::test]
+async fn a_stream_at_its_quota_is_refused_by_name_on_every_interface_and_loses_nothing() {
+    let mut kore = Kore::start_with_http(3).await;
+    kore.settle().await;
+    kore.run("stream alter payments --quota 2MB").text();
+    kore.run("stream create audit --quota 1GB").text();
+    let events = fill(&kore).await;
+
+    let why = "the stream `payments` has reached its disk quota";
+    kore.run("stream append payments x --timeout 3s").failed(4, &[why, "--quota"]);
+    let batch = json!({"parts": [{"append": {"stream": STREAM, "value": "x"}}]});
+    let refusal = kore.http(0).send("POST", "/v1/batch?timeout=3s", Some(&batch)).await.unwrap();
+    assert!(refusal.json(507)["reason"] == "stream_full" && refusal.text.contains(why));
+    let unkeyed = Event { value: Some("x".into()), ..Event::default() };
+    let request = wire::produce(0, wire::batch(&[unkeyed])).with_timeout_ms(3000);
+    let response = Wire::to(&kore, 0).await.call(PRODUCE, &request).await;
+    let message = response.responses[0].partition_responses[0].error_message.clone();
+    assert_eq!(wire::appended(response), Err(Code::KafkaStorageError));
+    assert!(message.unwrap().contains(why));
+
+    let beside = Batch::new().put(key("order"), noise(5000)).append("audit", Event::new("k", "v"));
+    committed(kore.client.commit_outcome(beside).await);
+    let size = listed(&kore, "stream", |it| &it["streams"][1]["size_bytes"]).await;
+    assert!(size >= 2_000_000 && (1000..1400).contains(&(size / events as u64)), "{size}");
+    let size = listed(&kore, "table", |it| &it["size_bytes"]["orders"]).await;
+    assert!((5000..5200).contains(&size), "{size}");
+    assert!(kore.run("cluster status").stdout.contains("`payments` has reached its quota"));
+    let http = kore.http(1);
+    until("it reports the stream", async || http.metric("kore_streams_full").await == 1.0).await;
+    assert_eq!(http.metric(r#"kore_stream_quota_bytes{stream="payments"}"#).await, 2e6);
+    assert!(http.metric(r#"kore_stream_size_bytes{stream="payments"}"#).await >= 2e6);
+    until("the console has the size", async || {
+        let largest = &http.get("/console/overview").await.json(200)["streams"][0];
+        largest["name"] == STREAM && largest["bytes"].as_u64() >= largest["quota"].as_u64()
+    })
+    .await;
+
+    let mut stored = 0;
+    for partition in 0..Kore::PARTITIONS {
+        stored += kore.replay(partition).await.len();
+    }
+    assert_eq!(stored, events);
+    kore.run("stream alter payments --quota none").text();
+    kore.client.append(STREAM, Event::new("k", "v")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_with_no_quota_is_stopped_before_it_stops_the_others() {
+    let mut options = Kore::options(3);
+    options.flags.extend(["--disk-limit=96MiB".into(), "--log-size=4MiB".into()]);
+    let kore = Kore::start_with(options).await;
+    kore.run("stream create audit").text();
+    fill(&kore).await;
+
+    let beside = Batch::new().put(key("order"), "paid").append("audit", Event::new("k", "v"));
+    committed(kore.client.commit_outcome(beside).await);
+    let warning = "disk is over 60% full. The largest on it: stream payments.";
+    until("the status names it", async || kore.run("cluster status").stdout.contains(warning))
+        .await;
+    kore.run("stream alter payments --retention 1s").text();
+    until("the space is free", async || !kore.run("cluster status").stdout.contains(warning)).await;
+    kore.client.append(STREAM, Event::new("k", "v")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_full_change_stream_refuses_puts_to_its_table_but_no_delete() {
+    let (kore, hold) = (Kore::start(1).await, Key::new("holds", "7"));
+    kore.run("table create holds --changes hold-changes").text();
+    kore.run("stream alter hold-changes --quota 10KB").text();
+    let put = || Batch::new().put(hold.clone(), noise(5000));
+    until("a put is refused", async || is_full(&kore, put()).await).await;
+    committed(kore.client.commit_outcome(Batch::new().delete(hold)).await);
+}
