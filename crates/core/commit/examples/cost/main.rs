@@ -1,7 +1,7 @@
 //! What an order update costs the partitions and their leaders, with nothing else in the way.
 //!
 //! ```sh
-//! cargo run --release -p kore-commit --example cost [GROUPS [LIFETIME_SECONDS]]
+//! cargo run --release -p kore-commit --example cost [GROUPS [LIFETIME_SECONDS [STEADY_ROWS]]]
 //! ```
 //!
 //! One thread plays a quarter of the main job in simulated time: 60,000 updates a second on 12 Raft groups
@@ -91,5 +91,5 @@ fn main() {
         "planning  gets  hot leader  other leaders  followers  checkpoints  shards  hot batch  longest round"
     );
     run(LIFETIME.div_duration_f64(ROUND) as u32);
-    (0..3).for_each(|_| run(ROUNDS_PER_CHECKPOINT));
+    (0..argument(3).unwrap_or(3)).for_each(|_| run(ROUNDS_PER_CHECKPOINT));
 }

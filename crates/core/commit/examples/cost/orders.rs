@@ -17,19 +17,27 @@ use crate::{GROUPS, LIFETIME};
 pub const HOT: f64 = 0.3;
 /// An order's four states are this many updates apart.
 const OPEN_ORDERS: u64 = 60_000;
+/// A quarter of a cluster's, unless there are more groups than that.
+const PARTITIONS: u32 = 128;
 pub const TABLE: TableId = TableId(1);
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (RaftGroupId(0), Retention::default());
+    let (partitions, raft_groups) = (PARTITIONS.max(*GROUPS), Some(*GROUPS));
     let stream = StreamInfo {
         id: StreamId(2),
         first: first.first_partition(),
-        partitions: *GROUPS,
+        partitions,
         retention,
         revision: 0,
     };
     let (tables, streams) = ([("orders".into(), TABLE)], [("payments".into(), stream)]);
-    Catalog { tables: tables.into(), streams: streams.into(), ..Catalog::new(*GROUPS) }
+    Catalog {
+        tables: tables.into(),
+        streams: streams.into(),
+        raft_groups,
+        ..Catalog::new(partitions)
+    }
 });
 
 pub struct Orders {
