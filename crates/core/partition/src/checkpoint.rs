@@ -20,6 +20,7 @@ use kore_model::{
 use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Codec;
 use crate::event_ages::EventAging;
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
@@ -135,7 +136,7 @@ impl CheckpointSlice {
         }
         let block = self.blocks.last_mut().expect("there is a block with room");
         let before = block.len();
-        crate::encode(item, block);
+        item.write(block);
         block.len() - before
     }
 }

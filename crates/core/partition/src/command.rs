@@ -32,7 +32,7 @@ pub struct Attempt {
 /// leader of another partition (a remote coordinator). The low 16 bits are that partition, and the
 /// high 16 count its sessions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SessionId(u32);
+pub struct SessionId(pub(crate) u32);
 
 impl Attempt {
     /// Whether its coordinator is the leader of a partition other than its home.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use kore_model::{Term, Timestamp};
 use smallvec::SmallVec;
 
+use crate::codec::{Codec, Reader};
 use crate::output::Outputs;
 use crate::prefetch::{PREFETCH_MAX, prefetch};
 use crate::sub_batch::SubBatchRef;
@@ -13,6 +14,7 @@ use crate::{ApplyOutput, Decide, Partition, PartitionCommand, TimeBounds, Vote, 
 const TIME_BOUNDS_BYTES: usize = 16;
 /// Enough for a typical command, not counting its sub-batch.
 const COMMAND_BYTES: usize = 64;
+const MALFORMED: postcard::Error = postcard::Error::DeserializeBadEncoding;
 
 /// A log entry that is being filled with commands.
 #[derive(Debug)]
@@ -20,7 +22,13 @@ pub struct EntryBuilder(Vec<u8>);
 
 impl EntryBuilder {
     pub fn new(first: &PartitionCommand) -> Self {
-        let mut builder = Self(Vec::with_capacity(TIME_BOUNDS_BYTES + estimated_bytes(first)));
+        Self::with_capacity(first, 0)
+    }
+
+    /// Like [`Self::new`], for an entry that is expected to reach this size.
+    pub fn with_capacity(first: &PartitionCommand, bytes: usize) -> Self {
+        let mut builder =
+            Self(Vec::with_capacity(bytes.max(TIME_BOUNDS_BYTES + estimated_bytes(first))));
         builder.0.extend([0; TIME_BOUNDS_BYTES]);
         builder.push(first);
         builder
@@ -28,7 +36,7 @@ impl EntryBuilder {
 
     pub fn push(&mut self, command: &PartitionCommand) {
         self.0.reserve(estimated_bytes(command));
-        crate::encode(command, &mut self.0);
+        command.write(&mut self.0);
     }
 
     pub fn bytes(&self) -> usize {
@@ -68,7 +76,7 @@ impl Partition {
         entry: &Bytes,
         mut observe: impl FnMut(ApplyOutput, &Self),
     ) -> postcard::Result<()> {
-        let (time_bounds, mut rest) =
+        let (time_bounds, rest) =
             entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let time_bounds = u128::from_le_bytes(*time_bounds);
         let (earliest, latest) =
@@ -77,12 +85,11 @@ impl Partition {
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
         let (mut commands, mut out) = (SmallVec::<[_; PREFETCH_MAX]>::new(), Outputs::new());
-        while !rest.is_empty() {
-            prefetch(&rest[..rest.len().min(PREFETCH_MAX * 256)]);
-            while !rest.is_empty() && commands.len() < PREFETCH_MAX {
-                let command;
-                (command, rest) = postcard::take_from_bytes(rest)?;
-                commands.push(command);
+        let mut rest = Reader(rest);
+        while !rest.0.is_empty() {
+            prefetch(&rest.0[..rest.0.len().min(PREFETCH_MAX * 256)]);
+            while !rest.0.is_empty() && commands.len() < PREFETCH_MAX {
+                commands.push(rest.read().ok_or(MALFORMED)?);
             }
             if commands.len() > 1 {
                 self.prefetch_for(&commands, entry);
@@ -103,13 +110,14 @@ impl Partition {
         entry: &Bytes,
         out: &mut Outputs,
     ) -> postcard::Result<()> {
+        let open = |sub_batch| SubBatchRef::open(sub_batch, entry).ok_or(MALFORMED);
         match command {
             PartitionCommand::Prepare { attempt, priority, sub_batch } => {
-                let vote = self.prepare(attempt, priority, &SubBatchRef::open(sub_batch, entry)?);
+                let vote = self.prepare(attempt, priority, &open(sub_batch)?);
                 out.push(ApplyOutput::Prepared { attempt, vote });
             }
             PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
-                let sub_batch = &SubBatchRef::open(sub_batch, entry)?;
+                let sub_batch = &open(sub_batch)?;
                 let vote = match !self.has_intent(attempt) && self.depends_on_time(sub_batch) {
                     true => Some(Vote::Conflict),
                     false => self.prepare(attempt, priority, sub_batch),
@@ -117,7 +125,7 @@ impl Partition {
                 out.push(ApplyOutput::Prepared { attempt, vote });
             }
             PartitionCommand::Decide(decide @ Decide { attempt, sub_batch, .. }) => {
-                let result = self.decide(decide, &SubBatchRef::open(sub_batch, entry)?, out);
+                let result = self.decide(decide, &open(sub_batch)?, out);
                 out.push(ApplyOutput::Decided { attempt, result });
             }
             PartitionCommand::Complete { attempt, offsets } => {

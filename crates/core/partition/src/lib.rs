@@ -11,7 +11,7 @@
 
 mod changes;
 mod checkpoint;
-mod codec;
+pub mod codec;
 mod command;
 mod counter;
 mod entry;
@@ -73,8 +73,7 @@ pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;
 
 fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
-    let flavor = codec::Bytewise(postcard::ser_flavors::io::WriteFlavor::new(out));
-    postcard::serialize_with_flavor(value, flavor).expect("memory has no limit");
+    postcard::to_io(value, out).expect("memory has no limit");
 }
 
 /// Marks a code path that few runs reach. The simulator counts these marks, and reports any that it

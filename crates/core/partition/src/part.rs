@@ -8,13 +8,12 @@ use kore_model::forgetting::FORGETTING_ID;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::transaction::{self, TransactionTable};
 use kore_model::{
-    Add, Collection, Event, EventLogId, Expect, Header, Layout, Mutation, Offset, PartitionId,
-    RaftGroupId, StreamId, StreamPartition, TableId, Timestamp, Version,
+    Add, Collection, Event, EventLogId, Expect, Header, Layout, Mutation, Offset, RaftGroupId,
+    StreamId, StreamPartition, TableId, Timestamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::StagedRows;
-use crate::codec::Reader;
 
 /// One condition, read, write, event or offset commit of a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,37 +85,15 @@ pub enum ChangeRef<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]
 pub struct EventRef<'a> {
-    key: Field<'a>,
-    value: Field<'a>,
-    headers: Vec<(&'a str, Field<'a>)>,
-    created: Option<Timestamp>,
+    pub(crate) key: Field<'a>,
+    pub(crate) value: Field<'a>,
+    pub(crate) headers: Vec<(&'a str, Field<'a>)>,
+    pub(crate) created: Option<Timestamp>,
 }
 
 type Field<'a> = Option<&'a serde_bytes::Bytes>;
 
 impl<'a> BatchPart<'a> {
-    /// Decodes a condition, a put or an event without headers. Returns `None` for any other part.
-    #[inline(always)]
-    pub(crate) fn read_common(from: &mut Reader<'a>) -> Option<Self> {
-        Some(match from.varint::<u32>()? {
-            0 => Self::Expect(KeyRef::read(from)?, ExpectRef::read(from)?),
-            3 => Self::Write(KeyRef::read(from)?, ChangeRef::read_put(from)?),
-            4 => Self::Event(
-                StreamId(from.varint()?),
-                StreamPartition(from.varint()?),
-                EventRef::read_plain(from)?,
-            ),
-            8 => {
-                let log = EventLogId {
-                    stream: StreamId(from.varint()?),
-                    partition: PartitionId(from.varint()?),
-                };
-                Self::EventIn(log, StreamPartition(from.varint()?), EventRef::read_plain(from)?)
-            }
-            _ => return None,
-        })
-    }
-
     /// The condition that the log's next event gets this offset.
     pub fn next_offset(log: EventLogId, offset: Offset, layout: Layout) -> Self {
         match layout.rank(log.partition) {
@@ -209,44 +186,7 @@ impl<'a> BatchPart<'a> {
     }
 }
 
-impl<'a> KeyRef<'a> {
-    #[inline(always)]
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
-        Some(Self { table: TableId(from.varint()?), bytes: from.bytes()? })
-    }
-}
-
-impl<'a> ExpectRef<'a> {
-    #[inline(always)]
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
-        match from.varint::<u32>()? {
-            0 => Some(Self::Absent),
-            1 => Some(Self::Present),
-            2 => Some(Self::Version(Version(from.varint()?))),
-            3 => from.bytes().map(Self::Value),
-            _ => None,
-        }
-    }
-}
-
-impl<'a> ChangeRef<'a> {
-    #[inline(always)]
-    fn read_put(from: &mut Reader<'a>) -> Option<Self> {
-        from.varint::<u32>().filter(|&variant| variant == 0)?;
-        Some(Self::Put { value: from.bytes()?, ttl: from.option(Reader::duration)? })
-    }
-}
-
-impl<'a> EventRef<'a> {
-    #[inline(always)]
-    fn read_plain(from: &mut Reader<'a>) -> Option<Self> {
-        let field = |from: &mut Reader<'a>| from.bytes().map(serde_bytes::Bytes::new);
-        let (key, value) = (from.option(field)?, from.option(field)?);
-        from.varint::<usize>().filter(|&headers| headers == 0)?;
-        let created = from.option(|from| from.varint().map(Timestamp))?;
-        Some(Self { key, value, headers: Vec::new(), created })
-    }
-
+impl EventRef<'_> {
     /// The event as slices of `buffer`, from which it was decoded.
     pub(crate) fn to_shared(&self, buffer: &Bytes) -> Event {
         let keep = |field: Field| field.map(|field| buffer.slice_ref(field));
@@ -290,29 +230,5 @@ impl<'a> From<&'a Event> for EventRef<'a> {
         let headers = event.headers.iter().map(|it| (it.name.as_str(), field(&it.value)));
         let (key, value) = (field(&event.key), field(&event.value));
         Self { key, value, headers: headers.collect(), created: event.created }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(50_000))]
-
-        /// Small bytes make valid parts of every kind, and the rest make long and malformed numbers.
-        #[test]
-        fn any_bytes_are_read_as_the_derived_code_reads_them(
-            variant in 0..12u8,
-            rest in prop::collection::vec(prop_oneof![12 => 0..2u8, 3 => 0..5u8, 2 => any::<u8>()], 0..24),
-        ) {
-            let bytes = [&[variant], &rest[..]].concat();
-            let (mut ours, mut derived) = (Reader(&bytes), Reader(&bytes));
-            let ours = BatchPart::read_common(&mut ours).map(|part| (part, ours));
-            let derived = derived.derived::<BatchPart>().map(|part| (part, derived));
-            if ours.is_some() { prop_assert_eq!(format!("{ours:?}"), format!("{derived:?}")); }
-        }
     }
 }

@@ -51,7 +51,7 @@ impl Partition {
             PartitionCommand::Prepare { sub_batch, .. }
             | PartitionCommand::UncheckedPrepare { sub_batch, .. }
             | PartitionCommand::Decide(Decide { sub_batch, .. }) => {
-                SubBatchRef::open(sub_batch, entry).ok()
+                SubBatchRef::open(sub_batch, entry)
             }
             PartitionCommand::Resolve { attempt, .. } => {
                 Some(self.intents.get(attempt)?.sub_batch.open())

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 /// The results of some of a batch's parts, each with its number among the parts of its kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PartResults(SmallVec<[(u32, PartResult); 2]>);
+pub struct PartResults(pub(crate) SmallVec<[(u32, PartResult); 2]>);
 
 /// The result of one read, write or event.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use kore_model::{Catalog, CopyDate, RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::BatchPart;
-use crate::codec::Reader;
+use crate::codec::{Codec, Reader};
 use crate::locks::{AddLocking, Lock, PackedLock};
 
 /// An encoded sub-batch. The bytes are always valid: they were either encoded in this process, or
@@ -81,14 +81,9 @@ pub(crate) struct Parts<'a>(Reader<'a>);
 impl<'a> Iterator for Parts<'a> {
     type Item = (u32, BatchPart<'a>);
 
-    /// Inlined, it is slower: callers then copy each part just after it is written, which stalls them.
-    #[inline(never)]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = self.0;
-        let number = rest.varint()?;
-        let Some(part) = BatchPart::read_common(&mut rest) else { return self.0.derived() };
-        self.0 = rest;
-        Some((number, part))
+        self.0.read()
     }
 }
 
@@ -142,10 +137,10 @@ impl SubBatchHeader {
     ) -> Range<usize> {
         let start = out.len();
         let locks = Lock::all(self.id, parts.clone().into_iter().map(|(_, part)| part), adds);
-        crate::encode(&(self, locks.len()), out);
+        (*self, locks.len()).write(out);
         locks.iter().for_each(|lock| out.extend_from_slice(&lock.pack()));
         for part in parts {
-            crate::encode(part, out);
+            part.write(out);
         }
         start..out.len()
     }
@@ -171,6 +166,15 @@ impl SubBatch {
     /// The sub-batch that [`SubBatchHeader::encode`] wrote at this range of `bytes`.
     pub fn encoded(bytes: &Bytes, at: Range<usize>) -> Self {
         Self(bytes.slice(at))
+    }
+
+    /// The sub-batch that another process encoded in these bytes, unless they are malformed.
+    pub fn checked(bytes: Bytes) -> Option<Self> {
+        let mut rest = SubBatchRef::open(&bytes, &bytes)?.parts().0;
+        while !rest.0.is_empty() {
+            rest.read::<(u32, BatchPart)>()?;
+        }
+        Some(Self(bytes))
     }
 
     /// A sub-batch with only the request ID, which is all that an aborted batch writes.
@@ -219,25 +223,37 @@ impl SubBatch {
 
 impl<'de> Deserialize<'de> for SubBatch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = Bytes::deserialize(deserializer)?;
-        SubBatchRef::open(&bytes, &bytes).and_then(|it| it.check()).map_err(de::Error::custom)?;
-        Ok(Self(bytes))
+        Self::checked(Bytes::deserialize(deserializer)?)
+            .ok_or_else(|| de::Error::custom("a sub-batch is malformed"))
+    }
+}
+
+impl Codec<'_> for SubBatch {
+    fn read(from: &mut Reader) -> Option<Self> {
+        Self::checked(Bytes::copy_from_slice(from.read()?))
+    }
+
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        <&[u8]>::write(&&self.0[..], out);
     }
 }
 
 impl<'a> SubBatchRef<'a> {
-    pub fn open(bytes: &'a [u8], buffer: &'a Bytes) -> postcard::Result<Self> {
-        let ((header, locks), rest) = match *bytes {
-            // A participant's sub-batch usually has an empty header.
-            [0, 0, locks @ ..0x80, ref rest @ ..] => {
-                ((SubBatchHeader::default(), locks.into()), rest)
-            }
-            _ => postcard::take_from_bytes::<(SubBatchHeader, usize)>(bytes)?,
-        };
-        let locks =
-            rest.as_chunks().0.get(..locks).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    #[inline(always)]
+    pub fn open(bytes: &'a [u8], buffer: &'a Bytes) -> Option<Self> {
+        let mut rest = Reader(bytes);
+        let (header, locks): (SubBatchHeader, usize) = rest.read()?;
+        let locks = rest.0.as_chunks().0.get(..locks)?;
         let (id, read_bytes_max) = (header.id, header.read_bytes_max());
-        Ok(Self { id, read_bytes_max, locks, parts: &rest[size_of_val(locks)..], bytes, buffer })
+        Some(Self {
+            id,
+            read_bytes_max,
+            locks,
+            parts: &rest.0[size_of_val(locks)..],
+            bytes,
+            buffer,
+        })
     }
 
     pub fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
@@ -246,14 +262,6 @@ impl<'a> SubBatchRef<'a> {
 
     pub fn parts(&self) -> Parts<'a> {
         Parts(Reader(self.parts))
-    }
-
-    fn check(&self) -> postcard::Result<()> {
-        let mut parts = self.parts();
-        while !parts.0.0.is_empty() {
-            parts.next().ok_or(postcard::Error::DeserializeBadEncoding)?;
-        }
-        Ok(())
     }
 
     /// An owned sub-batch. This copies nothing, so it keeps the whole buffer alive.

@@ -1,0 +1,143 @@
+//! The order of the fields, and the numbers of the common variants, of each type that has a [`Codec`].
+
+use kore_model::{
+    AbortReason, EventLogId, EventOffset, FinalOutcome, Offset, PartitionId, RaftGroupId, Receipt,
+    Row, StreamId, StreamPartition, TableId, Term, Timestamp, Version, WriteResult,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Codec, Reader};
+use crate::checkpoint::Item;
+use crate::part::{EventRef, ExpectRef};
+use crate::results::PartResult;
+use crate::table::RowRef;
+use crate::{
+    Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, Decide, Decision, IdLifetime, KeyRef,
+    PartResults, Participant, PartitionCommand, Priority, RequestIdPart, SessionId, SubBatchHeader,
+    Vote,
+};
+
+macro_rules! structs {
+    ($($(impl[$($generics:tt)*])? struct $type:ty { $($field:tt),* })*) => {$(
+        impl<'a, $($($generics)*)?> Codec<'a> for $type {
+            #[inline(always)]
+            fn read(from: &mut Reader<'a>) -> Option<Self> {
+                Some(Self { $($field: from.read()?),* })
+            }
+
+            #[inline]
+            fn write(&self, out: &mut Vec<u8>) {
+                $(self.$field.write(out);)*
+            }
+        }
+    )*};
+}
+
+/// A variant that is not listed is left to the derived code.
+macro_rules! enums {
+    ($($(impl[$($generics:tt)*])? enum $type:ty {
+        $($number:literal => $variant:ident { $($field:tt $(: $name:ident)?),* }),* $(,)?
+    })*) => {$(
+        impl<'a, $($($generics)*)?> Codec<'a> for $type {
+            #[inline(always)]
+            fn read(from: &mut Reader<'a>) -> Option<Self> {
+                match from.0 {
+                    $([$number, rest @ ..] => {
+                        from.0 = rest;
+                        Some(Self::$variant { $($field: from.read()?),* })
+                    })*
+                    _ => from.derived(),
+                }
+            }
+
+            #[inline]
+            fn write(&self, out: &mut Vec<u8>) {
+                $(if let Self::$variant { $($field $(: $name)?),* } = self {
+                    out.push($number);
+                    $(first!($($name)? $field).write(out);)*
+                    return;
+                })*
+                crate::encode(self, out);
+            }
+        }
+    )*};
+}
+
+macro_rules! first {
+    ($first:tt $($rest:tt)?) => {
+        $first
+    };
+}
+
+structs! {
+    struct ApplyPosition { 0 }
+    struct Offset { 0 }
+    struct PartResults { 0 }
+    struct PartitionId { 0 }
+    struct RaftGroupId { 0 }
+    struct SessionId { 0 }
+    struct StreamId { 0 }
+    struct StreamPartition { 0 }
+    struct TableId { 0 }
+    struct Term { 0 }
+    struct Timestamp { 0 }
+    struct Version { 0 }
+    struct Attempt { home, term, session, sequence }
+    struct EventLogId { stream, partition }
+    struct EventOffset { partition, offset }
+    struct EventRef<'a> { key, value, headers, created }
+    struct KeyRef<'a> { table, bytes }
+    struct Participant { partition, position, has_id, has_events }
+    struct Priority { arrived, first }
+    struct Receipt { reads, writes, events }
+    struct RequestIdPart { digest, fingerprint, lifetime }
+    struct RowRef<'a> { key, version, expires, value }
+    struct SubBatchHeader { id, read_limit }
+    impl[S: Codec<'a>] struct Decide<S> { attempt, priority, sub_batch, votes, participants }
+}
+
+enums! {
+    enum Ack { 1 => Resolved {} }
+    enum BatchPart<'a> {
+        0 => Expect { 0: key, 1: expect },
+        2 => Read { 0: key },
+        3 => Write { 0: key, 1: change },
+        4 => Event { 0: stream, 1: partition, 2: event },
+        8 => EventIn { 0: log, 1: partition, 2: event },
+    }
+    enum ChangeRef<'a> { 0 => Put { value, ttl }, 1 => Delete {} }
+    enum Decision { 0 => Abort {}, 2 => Commit { 0: receipt } }
+    enum ExpectRef<'a> { 0 => Absent {}, 1 => Present {}, 2 => Version { 0: version } }
+    enum FinalOutcome { 0 => Ok { 0: receipt } }
+    enum IdLifetime { 0 => Generated { created } }
+    enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key } }
+    enum PartResult { 1 => Write { 0: written }, 2 => Event { 0: offset } }
+    impl[S: Codec<'a> + Serialize + Deserialize<'a>] enum PartitionCommand<S> {
+        0 => Prepare { attempt, priority, sub_batch },
+        1 => Decide { 0: decide },
+        3 => Resolve { attempt, position, decision },
+        4 => Forget { 0: attempts },
+        14 => UncheckedPrepare { attempt, priority, sub_batch },
+    }
+    enum Result<PartResults, AbortReason> { 0 => Ok { 0: results } }
+    enum Vote { 0 => Yes { position, results } }
+    enum WriteResult { 0 => Version { 0: version }, 2 => Added {} }
+}
+
+/// These are left wholly to the derived code.
+macro_rules! derived {
+    ($($type:ty),*) => {$(
+        impl<'a> Codec<'a> for $type {
+            #[inline(always)]
+            fn read(from: &mut Reader<'a>) -> Option<Self> {
+                from.derived()
+            }
+
+            fn write(&self, out: &mut Vec<u8>) {
+                crate::encode(self, out);
+            }
+        }
+    )*};
+}
+
+derived!(Row, &'a str);
