@@ -82,6 +82,7 @@ Read these five first:
 | [disk-footprint](disk-footprint.md) | Why did only long runs stall? | Runs overflowed the host's disk cache. The log is now kept to 2 GiB, and checkpoints are smaller. | Stands. |
 | [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
+| [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
 | [waiting-for-memory](waiting-for-memory.md) | Why does everything cost five times what it should? | TLB misses are much of it, so a busy node uses huge pages, and a background thread takes their page faults. | Stands. It reverses a choice in `rounds`. |
 | [stream-quotas](stream-quotas.md) | How is one stream kept from filling the disks? | Each node enforces its share of a quota, through the pressure reports. A stream with none is stopped at half of a crowded disk. | Stands. |
 | [limits](limits.md) | Who refuses writes when a node is nearly full? | The node tells all others, and a batch's home refuses before anything is logged. | Stands. |

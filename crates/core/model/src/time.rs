@@ -160,6 +160,7 @@ macro_rules! saturating_arithmetic {
         impl Add<Duration> for $time {
             type Output = Self;
 
+            #[inline]
             fn add(self, span: Duration) -> Self {
                 Self(self.0.saturating_add(span.$as_units().try_into().unwrap_or(u64::MAX)))
             }

@@ -58,7 +58,13 @@ pub fn replay(
 ) -> Result<impl Iterator<Item = EventsChange> + use<>, Corrupt> {
     let (index, mut effects) = (state.index().next().0, Vec::new());
     let entry = LogEntry { term: term.0, index, is_membership: false, payload };
-    crate::shard::entry::apply(&entry, state, &mut effects, |_, _| {})?;
+    crate::shard::entry::apply(
+        kore_partition::ApplyRole::Follower,
+        &entry,
+        state,
+        &mut effects,
+        |_, _| {},
+    )?;
     let change = |effect| if let Effect::Events(it) = effect { Some(it) } else { None };
     Ok(effects.into_iter().filter_map(change))
 }

@@ -21,6 +21,11 @@ use crate::{Collection, KeyRef, Partition};
 pub(crate) struct PendingChanges(Vec<(StreamId, Change)>);
 
 impl PendingChanges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
     pub fn put(&mut self, table: TableId, row: RowRef) {
         self.note(KeyRef { table, bytes: row.key }, row.version, || ChangeKind::Put {
             value: Bytes::copy_from_slice(row.value),
@@ -40,6 +45,7 @@ impl PendingChanges {
         });
     }
 
+    #[inline]
     fn note(&mut self, key: KeyRef, version: Version, kind: impl FnOnce() -> ChangeKind) {
         let Some(stream) = key.table.change_stream() else { return };
         let (key, routing_key) = unqualify(key.bytes);
@@ -51,10 +57,8 @@ impl PendingChanges {
 
 impl Partition {
     /// Publishes the changes that the current command has made.
+    #[inline(never)]
     pub(crate) fn publish_changes(&mut self, out: &mut Outputs) {
-        if self.changes.0.is_empty() {
-            return;
-        }
         for (stream, change) in std::mem::take(&mut self.changes.0) {
             // The stream is dropped only after its table, but the table's last intents may still
             // be resolved after that.

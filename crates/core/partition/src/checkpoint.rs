@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use kore_model::{
     EndOffsets, EventLogId, Layout, LogIndex, Offset, RaftGroupId, Reservations, StreamId, TableId,
     Term,
@@ -25,11 +24,10 @@ use crate::event_ages::EventAging;
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
 use crate::request_ids::RequestIdDelta;
+use crate::slab_map::SlabMap;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::time::Timeline;
-use crate::{
-    ApplyPosition, Attempt, Collection, EpochStart, Partition, TimeBounds, TxnRecord, Unordered,
-};
+use crate::{ApplyPosition, Attempt, Collection, EpochStart, Partition, TimeBounds, TxnRecord};
 
 /// A block is closed at this size, so only a large item makes it outgrow its capacity.
 const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);
@@ -111,7 +109,7 @@ pub struct CheckpointLoader {
     /// its end is loaded.
     intents: Intents,
     locks: Locks,
-    records: Unordered<HashMap<Attempt, TxnRecord>>,
+    records: SlabMap<Attempt, TxnRecord>,
     next_offsets: EndOffsets,
     reservations: Reservations,
     delays: DeletionDelays,
@@ -256,7 +254,7 @@ impl CheckpointLoader {
             next_offsets: EndOffsets::new(),
             intents: Intents::default(),
             locks: Locks::default(),
-            records: Unordered::default(),
+            records: SlabMap::default(),
             reservations: Reservations::default(),
             delays: DeletionDelays::default(),
             is_complete: true,
@@ -282,7 +280,7 @@ impl CheckpointLoader {
                 Item::Lock(target, attempt, mode) => {
                     self.locks.enqueue(attempt, Lock { target, mode })
                 }
-                Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
+                Item::TxnRecord(attempt, record) => _ = self.records.insert_new(attempt, || record),
                 Item::Membership(entry) => self.partition.set_membership(entry),
                 Item::TermHistory(history) => self.partition.set_term_history(history.into()),
                 Item::FirstPartitionEpochStarts(starts) => {

@@ -1,20 +1,30 @@
 //! Encoding and applying a log entry, which is a [`TimeBounds`] followed by commands.
 
+use std::mem::replace;
+
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use kore_model::{Term, Timestamp};
-use smallvec::SmallVec;
 
 use crate::codec::{Codec, Reader};
 use crate::output::Outputs;
-use crate::prefetch::{PREFETCH_MAX, prefetch};
+use crate::prefetch::{PREFETCH_MAX, prefetch_bytes};
 use crate::sub_batch::SubBatchRef;
-use crate::{ApplyOutput, Decide, Partition, PartitionCommand, TimeBounds, Vote, epoch};
+use crate::{ApplyOutput, Decide, Decision, Partition, PartitionCommand, TimeBounds, epoch};
 
 /// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;
 /// Enough for a typical command, not counting its sub-batch.
 const COMMAND_BYTES: usize = 64;
 const MALFORMED: postcard::Error = postcard::Error::DeserializeBadEncoding;
+
+/// Who applies an entry. It affects the outputs, and never the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ApplyRole {
+    Leader,
+    /// It need not be told the results of Prepares, Decides and Resolves.
+    Follower,
+}
 
 /// A log entry that is being filled with commands.
 #[derive(Debug)]
@@ -76,6 +86,17 @@ impl Partition {
         entry: &Bytes,
         mut observe: impl FnMut(ApplyOutput, &Self),
     ) -> postcard::Result<()> {
+        self.apply_as(ApplyRole::Leader, term, entry, &mut observe)
+    }
+
+    /// Like [`Self::apply`], with only the outputs that the role needs.
+    pub fn apply_as(
+        &mut self,
+        role: ApplyRole,
+        term: Term,
+        entry: &Bytes,
+        observe: &mut dyn FnMut(ApplyOutput, &Self),
+    ) -> postcard::Result<()> {
         let (time_bounds, rest) =
             entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let time_bounds = u128::from_le_bytes(*time_bounds);
@@ -84,20 +105,32 @@ impl Partition {
         let earliest = earliest.max(self.time_bounds.earliest);
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
-        let (mut commands, mut out) = (SmallVec::<[_; PREFETCH_MAX]>::new(), Outputs::new());
+        let (mut commands, mut out) = (ArrayVec::<_, PREFETCH_MAX>::new(), Outputs::new());
         let mut rest = Reader(rest);
         while !rest.0.is_empty() {
-            prefetch(&rest.0[..rest.0.len().min(PREFETCH_MAX * 256)]);
-            while !rest.0.is_empty() && commands.len() < PREFETCH_MAX {
-                commands.push(rest.read().ok_or(MALFORMED)?);
+            prefetch_bytes(rest.0.as_ptr(), rest.0.len().min(PREFETCH_MAX * 192));
+            while !rest.0.is_empty() && !commands.is_full() {
+                PartitionCommand::read_then(
+                    &mut rest,
+                    #[inline(always)]
+                    |it| commands.push(it),
+                )
+                .ok_or(MALFORMED)?;
             }
-            if commands.len() > 1 {
-                self.prefetch_for(&commands, entry);
+            self.prefetch_for(&commands, entry);
+            for command in &mut commands {
+                self.apply_command(role, command, entry, &mut out)?;
+                if !self.wake_candidates.is_empty() {
+                    self.wake_queued(&mut out);
+                }
+                if !self.changes.is_empty() {
+                    self.publish_changes(&mut out);
+                }
+                if !out.is_empty() {
+                    out.drain(..).for_each(|output| observe(output, self));
+                }
             }
-            for command in commands.drain(..) {
-                self.apply_command(command, entry, &mut out)?;
-                out.drain(..).for_each(|output| observe(output, self));
-            }
+            commands.clear();
         }
         // This is the cheap case of the invariant. A checkpoint checks every lock.
         assert!(self.locks.is_empty() || !self.intents.all.is_empty(), "every lock has an intent");
@@ -106,42 +139,60 @@ impl Partition {
 
     fn apply_command(
         &mut self,
-        command: PartitionCommand<&[u8]>,
+        role: ApplyRole,
+        command: &mut PartitionCommand<&[u8]>,
         entry: &Bytes,
         out: &mut Outputs,
     ) -> postcard::Result<()> {
-        let open = |sub_batch| SubBatchRef::open(sub_batch, entry).ok_or(MALFORMED);
-        match command {
-            PartitionCommand::Prepare { attempt, priority, sub_batch } => {
-                let vote = self.prepare(attempt, priority, &open(sub_batch)?);
-                out.push(ApplyOutput::Prepared { attempt, vote });
-            }
-            PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
-                let sub_batch = &open(sub_batch)?;
-                let vote = match !self.has_intent(attempt) && self.depends_on_time(sub_batch) {
-                    true => Some(Vote::Conflict),
-                    false => self.prepare(attempt, priority, sub_batch),
+        let is_leader = role == ApplyRole::Leader;
+        let is_checked = matches!(command, PartitionCommand::Prepare { .. });
+        match *command {
+            PartitionCommand::Prepare { attempt, priority, sub_batch }
+            | PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
+                let sub_batch = &SubBatchRef::open(sub_batch, entry).ok_or(MALFORMED)?;
+                let vote = match is_checked {
+                    true => self.prepare(attempt, priority, sub_batch),
+                    false => self.prepare_unchecked(attempt, priority, sub_batch),
                 };
-                out.push(ApplyOutput::Prepared { attempt, vote });
+                if is_leader {
+                    out.push(ApplyOutput::Prepared { attempt, vote });
+                }
             }
-            PartitionCommand::Decide(decide @ Decide { attempt, sub_batch, .. }) => {
-                let result = self.decide(decide, &open(sub_batch)?, out);
-                out.push(ApplyOutput::Decided { attempt, result });
+            PartitionCommand::Decide(ref mut decide) => {
+                let sub_batch = &SubBatchRef::open(decide.sub_batch, entry).ok_or(MALFORMED)?;
+                let result = self.decide(decide, sub_batch, out);
+                if is_leader {
+                    out.push(ApplyOutput::Decided { attempt: decide.attempt, result });
+                }
             }
-            PartitionCommand::Complete { attempt, offsets } => {
-                let result = self.complete(attempt, offsets, out);
-                out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
-            }
-            PartitionCommand::Resolve { attempt, position, decision } => {
-                let ack = self.resolve(attempt, position, decision, out);
-                if !matches!(out.last(), Some(ApplyOutput::Unfinished(_))) {
+            PartitionCommand::Resolve { attempt, position, ref mut decision } => {
+                let ack = self.resolve(attempt, position, replace(decision, Decision::Abort), out);
+                if is_leader && !matches!(out.last(), Some(ApplyOutput::Unfinished(_))) {
                     out.push(ApplyOutput::Resolved { attempt, ack });
                 }
             }
-            PartitionCommand::Forget(attempts) => {
-                for attempt in &attempts {
+            PartitionCommand::Forget(ref attempts) => {
+                for attempt in attempts {
                     self.records.remove(attempt);
                 }
+            }
+            _ => self.apply_rare_command(replace(command, PartitionCommand::Sweep), out),
+        }
+        Ok(())
+    }
+
+    /// Applies any command but those that every batch has.
+    #[inline(never)]
+    fn apply_rare_command(&mut self, command: PartitionCommand<&[u8]>, out: &mut Outputs) {
+        match command {
+            PartitionCommand::Prepare { .. }
+            | PartitionCommand::UncheckedPrepare { .. }
+            | PartitionCommand::Decide(_)
+            | PartitionCommand::Resolve { .. }
+            | PartitionCommand::Forget(_) => unreachable!("it is applied in place"),
+            PartitionCommand::Complete { attempt, offsets } => {
+                let result = self.complete(attempt, offsets, out);
+                out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
             }
             PartitionCommand::Expire => self.expire_unlocked(),
             PartitionCommand::Sweep => self.sweep(out),
@@ -160,9 +211,6 @@ impl Partition {
                 out.push(ApplyOutput::Snapshot(command));
             }
         }
-        self.wake_queued(out);
-        self.publish_changes(out);
-        Ok(())
     }
 }
 

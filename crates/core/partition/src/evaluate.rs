@@ -14,11 +14,14 @@ use kore_model::{
 
 use crate::output::Outputs;
 use crate::part::{ChangeRef, ExpectRef};
+use crate::precheck::Precheck;
 use crate::results::PartResult;
 use crate::staged::PublishStep;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
-use crate::{Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, rare};
+use crate::{
+    Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, RequestIdPart, rare,
+};
 
 /// Why a sub-batch cannot be applied.
 #[derive(Debug, From)]
@@ -35,28 +38,15 @@ pub(crate) enum EvalError {
 
 impl Partition {
     /// Checks the sub-batch's conditions, and returns the results of its reads and writes. The only
-    /// rows that it changes are expired ones, which it deletes.
+    /// rows that it changes are expired ones, which it deletes. Its request ID must have no stored duplicate.
     pub(crate) fn evaluate(
         &mut self,
         attempt: Attempt,
         sub_batch: &SubBatchRef,
+        precheck: &Precheck,
     ) -> Result<PartResults, EvalError> {
-        if let Some(duplicate) = sub_batch.id.and_then(|id| self.stored_duplicate(&id)) {
-            return Err(duplicate.into());
-        }
-        if sub_batch.id.is_some_and(|id| self.is_misdated(&id)) {
-            return Err(Duplicate::TooOld.into());
-        }
-        // A lookup gets its answer only here, under the ID's lock, because only then is it known
-        // that no earlier copy of the batch is about to commit.
-        if sub_batch.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
-            return Err(Duplicate::FromFuture.into());
-        }
-        if sub_batch.id.is_some_and(|id| id.is_cancellation()) {
-            return Err(AbortReason::Cancelled.into());
-        }
-        if sub_batch.id.is_some_and(|id| self.may_be_too_old(&id)) {
-            return Err(EvalError::InDoubt);
+        if let Some(id) = sub_batch.id {
+            self.check_id(id)?;
         }
         if !self.dropped.is_empty()
             && sub_batch.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
@@ -64,7 +54,43 @@ impl Partition {
             rare!("a batch met a dropped table or stream");
             return Err(AbortReason::Dropped.into());
         }
-        self.expire_for(sub_batch)?;
+        if precheck.meets_ttl {
+            self.expire_for(sub_batch)?;
+        }
+        if precheck.meets_ttl || precheck.has_more_to_evaluate {
+            return self.evaluate_parts(attempt, sub_batch);
+        }
+        let mut results = PartResults::default();
+        for &number in &precheck.blind_writes {
+            results.push(number, PartResult::Write(WriteResult::Version(self.next_version())));
+        }
+        Ok(results)
+    }
+
+    fn check_id(&self, id: RequestIdPart) -> Result<(), EvalError> {
+        if self.is_misdated(&id) {
+            return Err(Duplicate::TooOld.into());
+        }
+        // A lookup gets its answer only here, under the ID's lock, because only then is it known
+        // that no earlier copy of the batch is about to commit.
+        if matches!(id.lifetime, IdLifetime::Lookup { .. }) {
+            return Err(Duplicate::FromFuture.into());
+        }
+        if id.is_cancellation() {
+            return Err(AbortReason::Cancelled.into());
+        }
+        if self.may_be_too_old(&id) {
+            return Err(EvalError::InDoubt);
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn evaluate_parts(
+        &mut self,
+        attempt: Attempt,
+        sub_batch: &SubBatchRef,
+    ) -> Result<PartResults, EvalError> {
         let (mut results, mut read_bytes) = (PartResults::default(), 0);
         for (number, part) in sub_batch.parts() {
             let failed = |found| AbortReason::ConditionFailed { condition: number, found };
@@ -129,12 +155,10 @@ impl Partition {
     }
 
     fn check(&self, key: KeyRef, expect: ExpectRef) -> Result<(), FoundState> {
-        match (self.row(key), expect) {
-            (None, ExpectRef::Absent) | (Some(_), ExpectRef::Present) => Ok(()),
-            (Some(row), ExpectRef::Version(version)) if row.version == version => Ok(()),
-            (Some(row), ExpectRef::Value(value)) if row.value == value => Ok(()),
-            (None, _) => Err(FoundState::Absent),
-            (Some(row), _) => Err(FoundState::Present {
+        match self.row(key) {
+            row if expect.holds_for(row) => Ok(()),
+            None => Err(FoundState::Absent),
+            Some(row) => Err(FoundState::Present {
                 version: row.version,
                 value: (expect == ExpectRef::Absent
                     && row.value.len() <= limits::STORED_OUTCOME_BYTES)
@@ -161,52 +185,56 @@ impl Partition {
         let mut step = PublishStep::default();
         let (mut writes, mut offsets) = (evaluated.writes(), PartResults::default());
         let (mut producer, mut first_offset) = (None, None);
-        for (number, part) in sub_batch.parts() {
-            match part {
-                BatchPart::Write(key, change) => {
-                    let version = match writes.next().expect("each write was evaluated") {
-                        WriteResult::Version(version) | WriteResult::Counter { version, .. } => {
-                            version
+        sub_batch.try_for_each_part(
+            #[inline(always)]
+            |number, part| {
+                match *part {
+                    BatchPart::Write(key, change) => {
+                        let version = match writes.next().expect("each write was evaluated") {
+                            WriteResult::Version(version)
+                            | WriteResult::Counter { version, .. } => version,
+                            WriteResult::Added => self.next_version_of_add(key),
+                        };
+                        if key.table == kore_model::PRODUCERS_ID {
+                            producer = Some((key, change));
                         }
-                        WriteResult::Added => self.next_version_of_add(key),
-                    };
-                    if key.table == kore_model::PRODUCERS_ID {
-                        producer = Some((key, change));
-                    }
-                    if key.table == START_OFFSETS_ID {
-                        self.raise_start_offset(key, change, version, out);
-                    } else if key.table == FORGETTING_ID {
-                        if let ChangeRef::Put { value, .. } = change
-                            && let Some(order) = ForgetOrder::decode(value)
-                        {
-                            self.request_ids.forget(order, self.time_bounds.latest);
+                        if key.table == START_OFFSETS_ID {
+                            self.raise_start_offset(key, change, version, out);
+                        } else if key.table == FORGETTING_ID {
+                            if let ChangeRef::Put { value, .. } = change
+                                && let Some(order) = ForgetOrder::decode(value)
+                            {
+                                self.request_ids.forget(order, self.time_bounds.latest);
+                            }
+                        } else {
+                            self.write(key, change, version);
                         }
-                    } else {
-                        self.write(key, change, version);
                     }
+                    BatchPart::Event(_, partition, ref event)
+                    | BatchPart::EventIn(_, partition, ref event) => {
+                        let log = part.event_log(self.id).expect("it names a log");
+                        let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
+                        first_offset.get_or_insert(offset);
+                        offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
+                    }
+                    BatchPart::Publish(rows) => {
+                        self.publish_staged(rows, &mut step, out).then_some(())?
+                    }
+                    BatchPart::CommitOffset(key, _, to) => {
+                        let value =
+                            &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
+                        let version = self.next_version();
+                        self.write(key, ChangeRef::Put { value, ttl: None }, version);
+                    }
+                    BatchPart::Expect(..)
+                    | BatchPart::NextOffset(..)
+                    | BatchPart::NextOffsetIn(..)
+                    | BatchPart::Read(_)
+                    | BatchPart::CheckOwner(..) => {}
                 }
-                BatchPart::Event(_, partition, ref event)
-                | BatchPart::EventIn(_, partition, ref event) => {
-                    let log = part.event_log(self.id).expect("it names a log");
-                    let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
-                    first_offset.get_or_insert(offset);
-                    offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
-                }
-                BatchPart::Publish(rows) => {
-                    self.publish_staged(rows, &mut step, out).then_some(())?
-                }
-                BatchPart::CommitOffset(key, _, to) => {
-                    let value = &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
-                    let version = self.next_version();
-                    self.write(key, ChangeRef::Put { value, ttl: None }, version);
-                }
-                BatchPart::Expect(..)
-                | BatchPart::NextOffset(..)
-                | BatchPart::NextOffsetIn(..)
-                | BatchPart::Read(_)
-                | BatchPart::CheckOwner(..) => {}
-            }
-        }
+                Some(())
+            },
+        )?;
         if let Some(((key, change), first)) = producer.zip(first_offset) {
             self.keep_producer_offset(key, change, first);
         }

@@ -20,7 +20,7 @@ use crate::staged::is_being_published;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::time::{delays_of, has_ended, may_have_expired};
-use crate::{ApplyOutput, BatchPart, KeyRef, Partition, SubBatch, rare};
+use crate::{ApplyOutput, BatchPart, KeyRef, Partition, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
 /// This affects the replicated state, so all replicas must use the same value.
@@ -35,16 +35,6 @@ impl Partition {
     pub fn has_ttl(&self, key: KeyRef) -> bool {
         let rows = self.tables.get(&key.table);
         rows.is_some_and(|rows| rows.is_expired(key.bytes, Timestamp(u64::MAX)))
-    }
-
-    /// Whether a Prepare of the sub-batch needs an entry whose time a quorum has checked.
-    pub fn needs_checked_time(&self, sub_batch: &SubBatch) -> bool {
-        self.depends_on_time(&sub_batch.open())
-    }
-
-    pub(crate) fn depends_on_time(&self, sub_batch: &SubBatchRef) -> bool {
-        let mut observed = sub_batch.parts().filter_map(|(_, part)| row_observed(&part));
-        sub_batch.id.is_some() || observed.any(|key| self.has_ttl(key))
     }
 
     /// The tables with rows that a sweep would delete.
@@ -129,7 +119,8 @@ fn is_held(table: TableId, row: RowRef, locks: &Locks, intents: &Intents) -> boo
 }
 
 /// The row whose current state the part depends on. A put or a delete depends on none.
-fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
+#[inline(always)]
+pub(crate) fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
     match *part {
         BatchPart::Expect(key, _)
         | BatchPart::Read(key)

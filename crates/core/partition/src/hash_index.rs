@@ -10,9 +10,8 @@ use std::hash::{BuildHasher, Hash};
 use std::num::NonZeroU32;
 
 use hashbrown::DefaultHashBuilder;
-use smallvec::{SmallVec, smallvec};
 
-use crate::prefetch::prefetch;
+use crate::prefetch::prefetch_bytes;
 
 /// No part has more than about twice this many entries, so no insert moves more.
 const AVERAGE_MAX: usize = if cfg!(test) { 32 } else { 8192 };
@@ -25,18 +24,27 @@ pub(crate) struct KeyHash(NonZeroU32);
 /// Finds small values by the hashes of their keys. The caller tells apart those with the same hash.
 #[derive(Clone, Debug)]
 pub(crate) struct HashIndex<T> {
-    parts: SmallVec<[Part<T>; 1]>,
+    parts: Vec<ProbeTable<T>>,
+    /// The bits that number the parts.
+    mask: usize,
     len: usize,
     /// It is seeded at random to resist crafted keys, so the order of the entries must never affect
     /// state or output.
     hasher: DefaultHashBuilder,
 }
 
-/// It always has a free slot, which ends every search.
+/// An array with linear probing. It always has a free slot, which ends every search.
 #[derive(Clone, Debug)]
-struct Part<T> {
+pub(crate) struct ProbeTable<T> {
     slots: Box<[Option<(KeyHash, T)>]>,
     len: usize,
+}
+
+impl KeyHash {
+    #[inline]
+    pub fn new(hasher: &DefaultHashBuilder, key: impl Hash) -> Self {
+        Self(NonZeroU32::new(hasher.hash_one(key) as u32).unwrap_or(NonZeroU32::MIN))
+    }
 }
 
 impl<T: Copy> Default for HashIndex<T> {
@@ -48,32 +56,32 @@ impl<T: Copy> Default for HashIndex<T> {
 impl<T: Copy> HashIndex<T> {
     pub fn with_capacity(len: usize) -> Self {
         let count = len.div_ceil(AVERAGE_MAX).next_power_of_two();
-        let parts = smallvec![Part::for_len(len / count * 3 / 4); count];
-        Self { parts, len: 0, hasher: DefaultHashBuilder::default() }
+        let parts = vec![ProbeTable::for_len(len / count * 3 / 4); count];
+        Self { parts, mask: count - 1, len: 0, hasher: DefaultHashBuilder::default() }
     }
 
     pub fn len(&self) -> usize {
         self.len
     }
 
+    #[inline]
     pub fn hash(&self, key: impl Hash) -> KeyHash {
-        KeyHash(NonZeroU32::new(self.hasher.hash_one(key) as u32).unwrap_or(NonZeroU32::MIN))
+        KeyHash::new(&self.hasher, key)
     }
 
     pub fn values(&self) -> impl Iterator<Item = T> {
-        self.parts.iter().flat_map(Part::entries).map(|(_, value)| value)
+        self.parts.iter().flat_map(ProbeTable::entries).map(|(_, value)| value)
     }
 
+    #[inline]
     pub fn prefetch(&self, hash: KeyHash) {
-        let part = &self.parts[self.part_of(hash)];
-        let home = part.home(hash);
-        prefetch(&part.slots[home..part.slots.len().min(home + 4)]);
+        self.parts[self.part_of(hash)].prefetch(hash);
     }
 
     #[inline]
     pub fn find(&self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> Option<T> {
         let part = &self.parts[self.part_of(hash)];
-        part.slots[part.search(hash, is_match)].map(|(_, value)| value)
+        part.get(part.search(hash, is_match))
     }
 
     #[inline]
@@ -103,26 +111,28 @@ impl<T: Copy> HashIndex<T> {
     fn split_next(&mut self) {
         let next = self.parts.len() - (1 << self.parts.len().ilog2());
         let half = self.parts[next].len / 2;
-        let whole = std::mem::replace(&mut self.parts[next], Part::for_len(half));
-        self.parts.push(Part::for_len(half));
+        let whole = std::mem::replace(&mut self.parts[next], ProbeTable::for_len(half));
+        self.parts.push(ProbeTable::for_len(half));
+        self.mask = self.parts.len().next_power_of_two() - 1;
         whole.entries().for_each(|(hash, value)| self.part_mut(hash).insert(hash, value));
     }
 
-    fn part_mut(&mut self, hash: KeyHash) -> &mut Part<T> {
+    #[inline]
+    fn part_mut(&mut self, hash: KeyHash) -> &mut ProbeTable<T> {
         let part = self.part_of(hash);
         &mut self.parts[part]
     }
 
+    #[inline]
     fn part_of(&self, hash: KeyHash) -> usize {
-        let mask = self.parts.len().next_power_of_two() - 1;
-        let once_split = hash.0.get() as usize & mask;
-        if once_split < self.parts.len() { once_split } else { once_split & (mask >> 1) }
+        let once_split = hash.0.get() as usize & self.mask;
+        if once_split < self.parts.len() { once_split } else { once_split & (self.mask >> 1) }
     }
 }
 
-impl<T: Copy> Part<T> {
+impl<T: Copy> ProbeTable<T> {
     /// An empty part that this many entries would half fill.
-    fn for_len(len: usize) -> Self {
+    pub fn for_len(len: usize) -> Self {
         Self { slots: vec![None; SLOTS_MIN.max(2 * len)].into(), len: 0 }
     }
 
@@ -130,17 +140,19 @@ impl<T: Copy> Part<T> {
         self.slots.iter().flatten().copied()
     }
 
+    #[inline]
     fn home(&self, hash: KeyHash) -> usize {
-        ((u64::from(hash.0.get()) * self.slots.len() as u64) >> 32) as usize
+        (u64::from(hash.0.get()).wrapping_mul(self.slots.len() as u64) >> 32) as usize
     }
 
+    #[inline]
     fn after(&self, slot: usize) -> usize {
         if slot + 1 == self.slots.len() { 0 } else { slot + 1 }
     }
 
     /// The slot of the matching entry, or else the free one that it would take.
     #[inline]
-    fn search(&self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> usize {
+    pub fn search(&self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> usize {
         let mut slot = self.home(hash);
         while self.slots[slot].is_some_and(|it| it.0 != hash || !is_match(it.1)) {
             slot = self.after(slot);
@@ -148,25 +160,44 @@ impl<T: Copy> Part<T> {
         slot
     }
 
+    #[inline]
+    pub fn get(&self, slot: usize) -> Option<T> {
+        self.slots[slot].map(|(_, value)| value)
+    }
+
+    /// Prefetches the slots that most searches read.
+    #[inline]
+    pub fn prefetch(&self, hash: KeyHash) {
+        prefetch_bytes(self.slots.as_ptr().wrapping_add(self.home(hash)), 40);
+    }
+
+    #[inline]
     fn insert(&mut self, hash: KeyHash, value: T) {
-        self.slots[self.search(hash, |_| false)] = Some((hash, value));
+        self.fill(self.search(hash, |_| false), hash, value);
+    }
+
+    /// Fills the free slot at which a search has ended.
+    #[inline]
+    pub fn fill(&mut self, slot: usize, hash: KeyHash, value: T) {
+        self.slots[slot] = Some((hash, value));
         self.len += 1;
         if self.len * 10 > self.slots.len() * 7 {
             self.resize();
         }
     }
 
-    fn remove(&mut self, mut hole: usize) -> Option<T> {
-        let (_, value) = self.slots[hole].take()?;
+    pub fn remove(&mut self, mut hole: usize) -> Option<T> {
+        let (_, value) = self.slots[hole]?;
         let mut next = self.after(hole);
-        while let Some((hash, _)) = self.slots[next] {
+        while let entry @ Some((hash, _)) = self.slots[next] {
             // An entry may move back only as far as its home. Wrapping keeps the order round the end.
             if next.wrapping_sub(hole) <= next.wrapping_sub(self.home(hash)) {
-                self.slots.swap(hole, next);
+                self.slots[hole] = entry;
                 hole = next;
             }
             next = self.after(next);
         }
+        self.slots[hole] = None;
         self.len -= 1;
         // The margin keeps a small index from shrinking and growing with every round of batches.
         if 8 * self.len + 1024 < self.slots.len() {

@@ -36,13 +36,15 @@ impl Partition {
         written
             .map_or(self.id.first_partition(), |key| self.layout.partition_of_stored_key(key.bytes))
     }
+
     pub(crate) fn decide(
         &mut self,
-        decide: Decide<&[u8]>,
+        decide: &mut Decide<&[u8]>,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
     ) -> DecideResult {
-        let Decide { attempt, priority, votes, participants, .. } = decide;
+        let Decide { attempt, priority, ref votes, ref mut participants, .. } = *decide;
+        let participants = take(participants);
         // Rule 1: once a later term has begun, home may already have reported this attempt as
         // aborted.
         if attempt.term != self.term {
@@ -50,14 +52,17 @@ impl Partition {
         }
         // Rule 4: check the request ID before the votes, because a retry of a committed batch fails
         // its own conditions.
-        if let Some(duplicate) = sub_batch.id.and_then(|id| self.duplicate(&id)) {
+        if let Some(id) = &sub_batch.id
+            && let Some(duplicate) = self.stored_duplicate(id)
+        {
             self.release(attempt);
-            return DecideResult::Duplicate(duplicate);
-        }
-        // The ID is too old, and an earlier copy of the batch may still commit.
-        if sub_batch.id.is_some_and(|id| self.stored_duplicate(&id).is_some()) {
-            self.release(attempt);
-            return DecideResult::Conflict;
+            // If it is not, the ID is too old, and an earlier copy of the batch may still commit.
+            let is_settled = self.is_settled(id, &duplicate);
+            return if is_settled {
+                DecideResult::Duplicate(duplicate)
+            } else {
+                DecideResult::Conflict
+            };
         }
         match self.wait_die(attempt, priority, sub_batch) {
             WaitDie::Proceed => {}
@@ -71,13 +76,13 @@ impl Partition {
             }
         }
         // Another copy of a late one may have committed, so a vote against it is no outcome.
-        let on_abort = |reason| match sub_batch.id {
+        let on_abort = |reason: &AbortReason| match sub_batch.id {
             Some(id) if self.is_misdated(&id) => EvalError::Duplicate(Duplicate::TooOld),
             Some(id) if self.may_be_too_old(&id) => EvalError::InDoubt,
-            _ => EvalError::Abort(reason),
+            _ => EvalError::Abort(reason.clone()),
         };
-        let evaluated = votes.map_err(on_abort).and_then(|away| {
-            let own = self.evaluate(attempt, sub_batch)?;
+        let evaluated = votes.as_ref().map_err(on_abort).and_then(|away| {
+            let own = self.evaluate(attempt, sub_batch, &self.precheck(sub_batch))?;
             if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max {
                 return Err(AbortReason::ReadsTooLarge.into());
             }
@@ -103,13 +108,13 @@ impl Partition {
                         self.hold_write_locks(attempt, intent, PartResults::default());
                     }
                     own.merge(&offsets);
-                    own.merge(&away);
+                    own.merge(away);
                     let record =
                         TxnRecord { participants, phase: Phase::AwaitingOffsets(own.into()) };
                     self.insert_record(attempt, record);
                     return DecideResult::AwaitingOffsets;
                 }
-                Ok(PartResults::receipt(&[&own, &offsets, &away]))
+                Ok(PartResults::receipt(&[&own, &offsets, away]))
             }
             Err(EvalError::Abort(reason)) => Err(reason),
             Err(EvalError::Duplicate(duplicate)) => {
@@ -172,9 +177,12 @@ impl Partition {
     }
 
     fn insert_record(&mut self, attempt: Attempt, record: TxnRecord) {
-        let old = self.records.insert(attempt, record);
+        let mut record = Some(record);
+        let mut new = || record.take().expect("it goes to one place");
+        let Some(old) = self.records.insert_new(attempt, &mut new) else { return };
         // A remote coordinator's Decide is another node's input, so it must not be able to stop us.
         // The gate at home's leader admits only one for each attempt (rule 13).
-        assert!(old.is_none() || attempt.is_remote(), "{attempt} is decided once");
+        assert!(attempt.is_remote(), "{attempt} is decided once");
+        *old = new();
     }
 }

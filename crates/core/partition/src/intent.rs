@@ -10,23 +10,23 @@
 
 use std::collections::BTreeSet;
 
-use hashbrown::HashMap;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::locks::Lock;
 use crate::output::Outputs;
+use crate::slab_map::SlabMap;
 use crate::sub_batch::SubBatchRef;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Partition, Priority, SubBatch,
-    Unordered, Vote, rare,
+    Vote, rare,
 };
 
 /// A partition's intents. A command takes out the one that it works on, and puts it back if it is
 /// to remain.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Intents {
-    pub all: Unordered<HashMap<Attempt, Intent>>,
+    pub all: SlabMap<Attempt, Intent>,
     /// The intents that are [`IntentState::Queued`]. There are nearly always none, and then
     /// releasing a lock has nobody to wake.
     queued: BTreeSet<Attempt>,
@@ -84,18 +84,36 @@ impl Intents {
         self.all.get(&attempt)
     }
 
+    #[inline]
     pub fn put(&mut self, attempt: Attempt, intent: Intent) {
         if matches!(intent.state, IntentState::Queued) {
             self.queued.insert(attempt);
         }
         self.read_bytes += intent.read_bytes();
-        let old = self.all.insert(attempt, intent);
+        let old = self.all.insert_new(attempt, || intent);
         assert!(old.is_none(), "{attempt} has one intent here at a time");
     }
 
     pub fn take(&mut self, attempt: Attempt) -> Option<Intent> {
-        self.queued.remove(&attempt);
-        self.all.remove(&attempt).inspect(|intent| self.read_bytes -= intent.read_bytes())
+        self.take_if(attempt, |_| true)
+    }
+
+    #[inline]
+    pub fn take_if(
+        &mut self,
+        attempt: Attempt,
+        is_wanted: impl FnOnce(&Intent) -> bool,
+    ) -> Option<Intent> {
+        self.all.remove_if(&attempt, |intent| {
+            let is_wanted = is_wanted(intent);
+            if is_wanted {
+                if matches!(intent.state, IntentState::Queued) {
+                    self.queued.remove(&attempt);
+                }
+                self.read_bytes -= intent.read_bytes();
+            }
+            is_wanted
+        })
     }
 }
 
@@ -148,18 +166,22 @@ impl Partition {
     /// is `None` if the sub-batch would read nothing whatever the rows were.
     pub fn bytes_to_read(&self, sub_batch: &SubBatch) -> Option<usize> {
         let (sub_batch, mut bytes) = (sub_batch.open(), None);
-        for (_, part) in sub_batch.parts() {
-            if let crate::BatchPart::Read(key) = part
-                && bytes <= Some(sub_batch.read_bytes_max)
-            {
-                *bytes.get_or_insert(0) += self.row(key).map_or(0, |row| row.value.len());
-            }
-        }
+        sub_batch.for_each_part(
+            #[inline(always)]
+            |_, part| {
+                if let crate::BatchPart::Read(key) = *part
+                    && bytes <= Some(sub_batch.read_bytes_max)
+                {
+                    *bytes.get_or_insert(0) += self.row(key).map_or(0, |row| row.value.len());
+                }
+            },
+        );
         // Rule 4: a retry reads nothing, and is told its outcome.
         bytes.filter(|_| sub_batch.id.is_none_or(|id| self.duplicate(&id).is_none()))
     }
 
     /// Creates an intent, and adds it to the back of the queue of each lock that it needs.
+    #[inline(always)]
     pub(crate) fn enqueue(
         &mut self,
         attempt: Attempt,
@@ -211,6 +233,7 @@ impl Partition {
     }
 
     /// Lets queued intents proceed if the last command released the locks that they waited for.
+    #[cold]
     pub(crate) fn wake_queued(&mut self, out: &mut Outputs) {
         while let Some(attempt) = self.wake_candidates.pop_first() {
             let is_clear = |intent: &&Intent| {
@@ -228,7 +251,12 @@ impl Partition {
                 out.push(ApplyOutput::Decided { attempt, result: DecideResult::Reserved });
             } else {
                 rare!("a queued prepare got its locks");
-                let vote = self.vote(attempt, intent.clone(), &intent.sub_batch.open());
+                let sub_batch = &intent.sub_batch.open();
+                let evaluated = match sub_batch.id.and_then(|id| self.stored_duplicate(&id)) {
+                    Some(duplicate) => Err(duplicate.into()),
+                    None => self.evaluate(attempt, sub_batch, &self.precheck(sub_batch)),
+                };
+                let vote = self.vote(attempt, intent.clone(), sub_batch, evaluated);
                 out.push(ApplyOutput::Prepared { attempt, vote: Some(vote) });
             }
         }
@@ -259,6 +287,6 @@ impl Partition {
     }
 
     pub fn has_intent(&self, attempt: Attempt) -> bool {
-        self.intents.all.contains_key(&attempt)
+        self.intents.get(attempt).is_some()
     }
 }

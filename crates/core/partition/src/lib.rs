@@ -28,6 +28,7 @@ mod output;
 mod part;
 mod participant;
 mod partition;
+mod precheck;
 mod prefetch;
 mod regroup;
 mod request_ids;
@@ -35,6 +36,7 @@ mod reservations;
 mod restore;
 mod results;
 mod scan;
+mod slab_map;
 mod snapshots;
 mod staged;
 mod start_offsets;
@@ -52,7 +54,7 @@ pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId,
 };
-pub use entry::EntryBuilder;
+pub use entry::{ApplyRole, EntryBuilder};
 pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};

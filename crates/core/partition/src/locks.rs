@@ -5,15 +5,15 @@
 
 use std::cmp::Reverse;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
 use kore_model::{EventLogId, Layout, StreamId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::hash_index::KeyHash;
 use crate::part::ChangeRef;
-use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows, Unordered};
+use crate::slab_map::SlabMap;
+use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows};
 
 /// The hash of the key, stream or request ID that is locked. A collision only causes a needless
 /// conflict.
@@ -68,7 +68,7 @@ pub(crate) type PackedLock = [u8; 17];
 /// The queue of holders and waiters for each target that is locked.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
-    queues: Unordered<HashMap<LockTarget, Queue>>,
+    queues: SlabMap<LockTarget, Queue>,
 }
 
 type Queue = SmallVec<[(Attempt, LockMode); 1]>;
@@ -104,7 +104,8 @@ impl Lock {
         parts: impl Iterator<Item = &'a BatchPart<'a>>,
         adds: AddLocking,
     ) -> SmallVec<[Self; 4]> {
-        let mut locks = SmallVec::<[_; 4]>::from_iter(id.map(Self::of_id));
+        let mut locks = SmallVec::<[_; 4]>::new();
+        id.into_iter().for_each(|id| locks.push(Self::of_id(id)));
         for part in parts {
             // A change stream publishes each sum, so its adds must be applied in their serial order.
             if let BatchPart::Write(key, change) = *part
@@ -121,7 +122,7 @@ impl Lock {
                 continue;
             }
             locks.push(Self::of_part(part));
-            locks.extend(Self::of_bounds(part));
+            Self::push_bounds(part, &mut locks);
         }
         locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
         locks.dedup_by(|it, kept| {
@@ -163,17 +164,18 @@ impl Lock {
         Self { target, mode }
     }
 
-    /// The locks that guard an escrow add's bounds. The least possible value counts the add's own
+    /// Adds the locks that guard an escrow add's bounds. The least possible value counts the add's own
     /// delta only if that is negative, so a positive one lowers the floor. A ceiling is the reverse.
-    fn of_bounds(part: &BatchPart) -> SmallVec<[Self; 2]> {
+    #[inline]
+    fn push_bounds(part: &BatchPart, locks: &mut SmallVec<[Self; 4]>) {
         let BatchPart::Write(key, ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add)) = *part
         else {
-            return SmallVec::new();
+            return;
         };
         let floor = add.floor.map(|it| LockMode::Floor(it.saturating_sub(add.delta.max(0))));
         let ceiling = add.ceiling.map(|it| LockMode::Ceiling(it.saturating_sub(add.delta.min(0))));
         let target = LockTarget::row(key);
-        floor.into_iter().chain(ceiling).map(|mode| Self { target, mode }).collect()
+        locks.extend(floor.into_iter().chain(ceiling).map(|mode| Self { target, mode }));
     }
 
     pub fn pack(self) -> PackedLock {
@@ -192,6 +194,7 @@ impl Lock {
         packed
     }
 
+    #[inline]
     pub fn unpack(packed: &PackedLock) -> Self {
         let word = |at: usize| *packed[at..].first_chunk().expect("it is within the lock");
         let mode = match packed[8] {
@@ -246,6 +249,7 @@ impl Locks {
         self.is_empty() || self.queue(LockTarget::row(key)).is_empty()
     }
 
+    #[inline]
     pub fn queue(&self, target: LockTarget) -> &[(Attempt, LockMode)] {
         self.queues.get(&target).map_or(&[], |queue| queue)
     }
@@ -257,8 +261,23 @@ impl Locks {
         ahead.filter(move |(_, mode)| mode.conflicts_with(lock.mode)).map(|(other, _)| *other)
     }
 
+    #[inline]
     pub fn enqueue(&mut self, attempt: Attempt, lock: Lock) {
-        self.queues.entry(lock.target).or_default().push((attempt, lock.mode));
+        let entry = (attempt, lock.mode);
+        if let Some(queue) = self.queues.insert_new(lock.target, || Queue::from_buf([entry])) {
+            queue.push(entry);
+        }
+    }
+
+    /// The first step of prefetching a queue, and all that a new lock needs.
+    #[inline]
+    pub fn prefetch_index(&self, lock: Lock) -> KeyHash {
+        self.queues.prefetch_index(&lock.target)
+    }
+
+    #[inline]
+    pub fn prefetch_queue(&self, hash: KeyHash) {
+        self.queues.prefetch_value(hash);
     }
 
     /// The entries of all queues, each queue in its order.
@@ -269,14 +288,14 @@ impl Locks {
         })
     }
 
+    #[inline]
     pub fn release(&mut self, attempt: Attempt, lock: Lock) {
-        if let Entry::Occupied(mut queue) = self.queues.entry(lock.target) {
-            if queue.get().iter().all(|entry| *entry == (attempt, lock.mode)) {
-                queue.remove();
-                self.queues.trim();
-            } else {
-                queue.get_mut().retain(|entry| *entry != (attempt, lock.mode));
+        self.queues.remove_if(&lock.target, |queue| {
+            let is_last = queue.iter().all(|entry| *entry == (attempt, lock.mode));
+            if !is_last {
+                queue.retain(|entry| *entry != (attempt, lock.mode));
             }
-        }
+            is_last
+        });
     }
 }

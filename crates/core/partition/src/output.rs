@@ -5,12 +5,11 @@ use kore_model::{
     AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, TierObject, Timestamp,
 };
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::{ApplyPosition, Attempt, Duplicate, PartResults, PartitionCommand, SnapshotCommand};
 
 /// The outputs of one command.
-pub(crate) type Outputs = SmallVec<[ApplyOutput; 2]>;
+pub(crate) type Outputs = Vec<ApplyOutput>;
 
 /// Something that happened as a command was applied.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -14,6 +14,7 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::StagedRows;
+use crate::table::RowRef;
 
 /// One condition, read, write, event or offset commit of a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -186,12 +187,28 @@ impl<'a> BatchPart<'a> {
     }
 }
 
+impl ExpectRef<'_> {
+    #[inline]
+    pub(crate) fn holds_for(self, row: Option<RowRef>) -> bool {
+        match self {
+            Self::Absent => row.is_none(),
+            Self::Present => row.is_some(),
+            Self::Version(version) => row.is_some_and(|row| row.version == version),
+            Self::Value(value) => row.is_some_and(|row| row.value == value),
+        }
+    }
+}
+
 impl EventRef<'_> {
     /// The event as slices of `buffer`, from which it was decoded.
     pub(crate) fn to_shared(&self, buffer: &Bytes) -> Event {
         let keep = |field: Field| field.map(|field| buffer.slice_ref(field));
         let header = |&(name, value): &(&str, _)| Header { name: name.into(), value: keep(value) };
-        let headers = self.headers.iter().map(header).collect();
+        let headers = if self.headers.is_empty() {
+            Vec::new()
+        } else {
+            self.headers.iter().map(header).collect()
+        };
         Event { key: keep(self.key), value: keep(self.value), headers, created: self.created }
     }
 }

@@ -7,6 +7,7 @@ use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
 use crate::locks::Lock;
 use crate::output::Outputs;
+use crate::precheck::Precheck;
 use crate::sub_batch::SubBatchRef;
 use crate::{
     Ack, ApplyPosition, Attempt, Decision, PartResults, Partition, PartitionCommand, Priority,
@@ -35,6 +36,30 @@ impl Partition {
         priority: Priority,
         sub_batch: &SubBatchRef,
     ) -> Option<Vote> {
+        self.lock_and_vote(attempt, priority, sub_batch, &self.precheck(sub_batch))
+    }
+
+    /// Like [`Self::prepare`], in an entry whose time no quorum has checked.
+    pub(crate) fn prepare_unchecked(
+        &mut self,
+        attempt: Attempt,
+        priority: Priority,
+        sub_batch: &SubBatchRef,
+    ) -> Option<Vote> {
+        let precheck = &self.precheck(sub_batch);
+        if precheck.depends_on_time && !self.has_intent(attempt) {
+            return Vote::Conflict.into();
+        }
+        self.lock_and_vote(attempt, priority, sub_batch, precheck)
+    }
+
+    fn lock_and_vote(
+        &mut self,
+        attempt: Attempt,
+        priority: Priority,
+        sub_batch: &SubBatchRef,
+        precheck: &Precheck,
+    ) -> Option<Vote> {
         if self.has_intent(attempt) {
             return self.pending_vote(attempt).cloned();
         }
@@ -53,18 +78,21 @@ impl Partition {
             self.intents.put(attempt, intent);
             return None;
         }
-        Some(self.vote(attempt, intent, sub_batch))
+        let evaluated = self.evaluate(attempt, sub_batch, precheck);
+        Some(self.vote(attempt, intent, sub_batch, evaluated))
     }
 
-    /// Evaluates an intent that holds its locks, and keeps only the locks that its vote needs.
+    /// Casts the vote of an intent that holds its locks, and keeps only the locks that the vote needs.
+    #[inline(always)]
     pub(crate) fn vote(
         &mut self,
         attempt: Attempt,
         mut intent: Intent,
         sub_batch: &SubBatchRef,
+        evaluated: Result<PartResults, EvalError>,
     ) -> Vote {
         let position = intent.position;
-        let vote = match self.evaluate(attempt, sub_batch) {
+        let vote = match evaluated {
             Ok(results) => Vote::Yes { position, results },
             Err(EvalError::Abort(reason)) => {
                 Vote::No { position: sub_batch.id.map(|_| position), reason }
@@ -101,7 +129,7 @@ impl Partition {
     ) -> Option<Ack> {
         let is_commit = matches!(decision, Decision::Commit(_) | Decision::AssignOffsets);
         let ours = |at: &ApplyPosition| position.is_none_or(|position| position == *at);
-        if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
+        let Some(intent) = &mut self.intents.take_if(attempt, |it| ours(&it.position)) else {
             rare!("a resolve found its intent gone");
             let is_lost = |named| self.tears.was_never_made(attempt, named, self.position);
             if is_commit && position.is_some_and(is_lost) {
@@ -120,8 +148,7 @@ impl Partition {
                 Decision::AssignOffsets => Some(Ack::OffsetsAssigned(PartResults::default())),
                 Decision::Abort => None,
             };
-        }
-        let mut intent = self.intents.take(attempt).expect("it is there");
+        };
         if is_commit && matches!(intent.state, IntentState::Voted(Vote::No { .. })) {
             // The log lost our vote for the batch, and the intent has voted again. It now has only
             // the request ID, which must still get the outcome, or a retry would run again.
@@ -131,7 +158,7 @@ impl Partition {
         let sub_batch = &intent.sub_batch.open();
         match decision {
             Decision::Abort => {
-                if self.has_begun_to_apply(&intent) {
+                if self.has_begun_to_apply(intent) {
                     // This happens only if home continued from a trusted disk that had lost
                     // entries. A participant cannot check whether it did.
                     rare!("a home had lost the record of a committed batch");
@@ -153,16 +180,16 @@ impl Partition {
                 self.resolve(attempt, position, decision, out)
             }
             Decision::AssignOffsets => {
-                let Some(offsets) = self.apply_intent(&intent, sub_batch, out) else {
+                let Some(offsets) = self.apply_intent(intent, sub_batch, out) else {
                     let again = PartitionCommand::Resolve { attempt, position, decision };
-                    return self.leave_unfinished(attempt, &intent, again, out);
+                    return self.leave_unfinished(attempt, intent, again, out);
                 };
                 self.hold_write_locks(attempt, intent.clone(), offsets.clone());
                 Some(Ack::OffsetsAssigned(offsets))
             }
             Decision::Commit(receipt) => {
                 // No step is left, unless an old disk has lost some that home was told of.
-                while self.apply_intent(&intent, sub_batch, out).is_none() {}
+                while self.apply_intent(intent, sub_batch, out).is_none() {}
                 self.finish_intent(attempt, sub_batch, receipt.map(Ok).as_ref());
                 Some(Ack::Resolved)
             }
@@ -182,6 +209,7 @@ impl Partition {
 
     /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.
     /// Returns `None` if it has more staged rows to publish.
+    #[inline(always)]
     pub(crate) fn apply_intent(
         &mut self,
         Intent { state, position, .. }: &Intent,

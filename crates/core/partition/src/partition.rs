@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use itertools::Itertools;
 use kore_model::{
     EndOffsets, Event, EventLogId, FinalOutcome, GroupTable, Layout, LogIndex, Offset, PartitionId,
@@ -17,6 +16,7 @@ use crate::intent::{IntentState, Intents};
 use crate::locks::{Lock, Locks};
 use crate::output::Outputs;
 use crate::request_ids::RequestIds;
+use crate::slab_map::SlabMap;
 use crate::snapshots::Snapshots;
 use crate::table::{RowRef, Table};
 use crate::tears::TearDetector;
@@ -24,7 +24,7 @@ use crate::time::Timeline;
 use crate::unload::LoadedSize;
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, BatchPart, ChangeRef, Collection, Duplicate, EpochStart,
-    KeyRef, RequestIdPart, SubBatch, TimeBounds, TxnRecord, Unordered, Vote, rare,
+    KeyRef, RequestIdPart, SubBatch, TimeBounds, TxnRecord, Vote, rare,
 };
 
 /// The replicated state of one Raft group, with the data of all its partitions. It changes only by applying committed entries.
@@ -52,7 +52,7 @@ pub struct Partition {
     pub(crate) locks: Locks,
     /// The queued intents that the current command may have unblocked.
     pub(crate) wake_candidates: BTreeSet<Attempt>,
-    pub(crate) records: Unordered<HashMap<Attempt, TxnRecord>>,
+    pub(crate) records: SlabMap<Attempt, TxnRecord>,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
     /// See [`Self::term_history`].
@@ -104,7 +104,7 @@ impl Partition {
             intents: Intents::default(),
             locks: Locks::default(),
             wake_candidates: BTreeSet::new(),
-            records: Unordered::default(),
+            records: SlabMap::default(),
             membership: Vec::new(),
             term_history: Vec::new(),
             epoch_starts: Vec::new(),
@@ -175,7 +175,7 @@ impl Partition {
 
     /// Like [`Self::recorded`], but cheaper. The order differs between replicas.
     pub fn recorded_in_any_order(&self) -> impl Iterator<Item = Attempt> {
-        self.records.keys().copied()
+        self.records.keys()
     }
 
     pub fn next_offsets(&self) -> &EndOffsets {
@@ -300,6 +300,7 @@ impl Partition {
         self.position
     }
 
+    #[inline]
     pub(crate) fn row(&self, key: KeyRef) -> Option<RowRef<'_>> {
         self.tables.get(&key.table)?.get(key.bytes)
     }
@@ -338,6 +339,7 @@ impl Partition {
             rare!("a drop waited for intents");
             return;
         }
+        drop(sub_batches);
         match collection {
             Collection::Table(table) => drop(self.tables.remove(&table)),
             Collection::Stream(stream) => {

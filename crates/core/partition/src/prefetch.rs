@@ -1,75 +1,116 @@
 //! Asks for the memory that commands will read, before they are applied.
 //!
-//! A lookup in a large table waits for memory three times: for the index, the page and the row. Those waits
-//! overlap if several keys take each step together. Nothing here changes any state.
+//! A Resolve waits for memory six times in a row: for the index of intents, the intent, its sub-batch, the table's
+//! index, the page and the row. Those waits overlap if several commands take each step together. Nothing here changes
+//! any state. See `journal/apply-path.md`.
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
-use smallvec::SmallVec;
 
+use crate::hash_index::KeyHash;
+use crate::intent::Intent;
 use crate::sub_batch::SubBatchRef;
-use crate::{Decide, Partition, PartitionCommand};
+use crate::table::Table;
+use crate::{KeyRef, Partition, PartitionCommand};
 
-/// A processor has only about this many loads under way at once.
-pub(crate) const PREFETCH_MAX: usize = 16;
+/// How many commands, or expired rows, take each step together.
+pub(crate) const PREFETCH_MAX: usize = 32;
+/// More rows or locks than this would push each other out of the nearest cache, so the rest are left out.
+const LOOKUPS_MAX: usize = 96;
+const LINE_BYTES: usize = 64;
+
+type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
 
 impl Partition {
-    /// Prefetches the rows and request IDs of these commands, which are slices of `entry`.
+    /// Prefetches all that these commands will read. They are slices of `entry`.
+    #[inline(never)]
     pub(crate) fn prefetch_for(&self, commands: &[PartitionCommand<&[u8]>], entry: &Bytes) {
+        let (mut rows, mut resolved) = (Rows::new(), ArrayVec::<_, PREFETCH_MAX>::new());
+        let mut records = ArrayVec::<_, LOOKUPS_MAX>::new();
         for command in commands {
-            if let PartitionCommand::Resolve { attempt, .. } = *command
-                && let Some(intent) = self.intents.get(attempt)
-            {
-                prefetch(std::slice::from_ref(intent));
-                intent.sub_batch.prefetch();
-            }
-        }
-        let mut rows = SmallVec::<[_; PREFETCH_MAX]>::new();
-        for command in commands {
-            let Some(sub_batch) = self.sub_batch_of(command, entry) else { continue };
-            if let Some(id) = &sub_batch.id {
-                self.request_ids.prefetch(id);
-            }
-            let mut last = None;
-            for key in sub_batch.parts().filter_map(|(_, part)| part.key()) {
-                if last.replace(key) != Some(key)
-                    && let Some(table) = self.tables.get(&key.table)
-                {
-                    rows.push((table, table.prefetch_index(key.bytes)));
+            let (attempt, sub_batch) = match command {
+                PartitionCommand::Prepare { attempt, sub_batch, .. }
+                | PartitionCommand::UncheckedPrepare { attempt, sub_batch, .. } => {
+                    (attempt, sub_batch)
                 }
+                PartitionCommand::Decide(decide) => {
+                    self.records.prefetch_index(&decide.attempt);
+                    (&decide.attempt, &decide.sub_batch)
+                }
+                PartitionCommand::Resolve { attempt, .. } => {
+                    resolved.push(self.intents.all.prefetch_index(attempt));
+                    continue;
+                }
+                PartitionCommand::Forget(attempts) => {
+                    attempts
+                        .iter()
+                        .for_each(|it| _ = records.try_push(self.records.prefetch_index(it)));
+                    continue;
+                }
+                _ => continue,
+            };
+            self.intents.all.prefetch_index(attempt);
+            if let Some(sub_batch) = &SubBatchRef::open(sub_batch, entry) {
+                sub_batch.locks().for_each(|lock| _ = self.locks.prefetch_index(lock));
+                self.prefetch_indexes(sub_batch, &mut rows);
             }
         }
-        rows.iter().for_each(|&(table, hash)| table.prefetch_page(hash));
-        rows.iter().for_each(|&(table, hash)| table.prefetch_row(hash));
+
+        let mut intents = ArrayVec::<&Intent, PREFETCH_MAX>::new();
+        intents.extend(resolved.iter().filter_map(|&hash| self.intents.all.prefetch_value(hash)));
+        records.iter().for_each(|&hash| _ = self.records.prefetch_value(hash));
+        intents.iter().for_each(|intent| intent.sub_batch.prefetch());
+        let mut locks = ArrayVec::<_, LOOKUPS_MAX>::new();
+        for intent in &intents {
+            let sub_batch = &intent.sub_batch.open();
+            sub_batch.locks().for_each(|lock| _ = locks.try_push(self.locks.prefetch_index(lock)));
+            self.prefetch_indexes(sub_batch, &mut rows);
+        }
+        locks.iter().for_each(|&hash| self.locks.prefetch_queue(hash));
+
+        let mut slots = ArrayVec::<_, LOOKUPS_MAX>::new();
+        slots.extend(rows.iter().filter_map(|&(table, hash)| table.prefetch_page(hash)));
+        slots.iter().for_each(|slot| slot.prefetch());
     }
 
-    fn sub_batch_of<'a>(
-        &'a self,
-        command: &PartitionCommand<&'a [u8]>,
-        entry: &'a Bytes,
-    ) -> Option<SubBatchRef<'a>> {
-        match *command {
-            PartitionCommand::Prepare { sub_batch, .. }
-            | PartitionCommand::UncheckedPrepare { sub_batch, .. }
-            | PartitionCommand::Decide(Decide { sub_batch, .. }) => {
-                SubBatchRef::open(sub_batch, entry)
-            }
-            PartitionCommand::Resolve { attempt, .. } => {
-                Some(self.intents.get(attempt)?.sub_batch.open())
-            }
-            _ => None,
+    #[inline(always)]
+    fn prefetch_indexes<'a>(&'a self, sub_batch: &SubBatchRef, rows: &mut Rows<'a>) {
+        if let Some(id) = &sub_batch.id {
+            self.request_ids.prefetch(id);
         }
+        // Each row has a lock, so the parts after that many rows are mostly about the same ones.
+        let mut left = sub_batch.locks().len().checked_sub(sub_batch.id.iter().len() + 1);
+        sub_batch.try_for_each_part(
+            #[inline(always)]
+            |_, part| {
+                self.prefetch_row_index(part.key()?, rows)?;
+                left = Some(left?.checked_sub(1)?);
+                Some(())
+            },
+        );
+    }
+
+    #[inline(never)]
+    fn prefetch_row_index<'a>(&'a self, key: KeyRef, rows: &mut Rows<'a>) -> Option<()> {
+        let table = self.tables.get(&key.table)?;
+        rows.try_push((table, table.prefetch_index(key.bytes))).ok()
     }
 }
 
-/// Begins to load the items into the cache, and does not wait for them.
-#[inline]
-pub(crate) fn prefetch<T>(items: &[T]) {
-    const LINE_BYTES: usize = 64;
-    let start = items.as_ptr().cast::<i8>();
-    let lead = start.addr() % LINE_BYTES;
-    for line in 0..(lead + size_of_val(items)).div_ceil(LINE_BYTES) {
+/// Begins to load the value into the cache, and does not wait for it.
+#[inline(always)]
+pub(crate) fn prefetch_value<T>(value: &T) {
+    prefetch_bytes(value, size_of::<T>());
+}
+
+/// The same for `len` bytes at any address.
+#[inline(always)]
+pub(crate) fn prefetch_bytes<T>(start: *const T, len: usize) {
+    let (start, last) = (start.cast::<i8>(), len.saturating_sub(1));
+    for line in 0..last / LINE_BYTES + 1 {
         prefetch_line(start.wrapping_add(line * LINE_BYTES));
     }
+    prefetch_line(start.wrapping_add(last));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::hash_index::HashIndex;
+use crate::prefetch::prefetch_bytes;
 use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
 
 const BUCKET_MILLIS: u64 = 250;
@@ -212,12 +213,12 @@ impl RequestIds {
 
     pub fn prefetch(&self, id: &RequestIdPart) {
         let IdLifetime::Generated { created } = id.lifetime else {
-            return self.chosen.prefetch(self.chosen.hash(id.digest));
+            return self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(id.digest)));
         };
         if let Some(TimeBucket { index, .. }) =
             self.buckets.get(&BucketKey::after(created + self.window))
         {
-            index.prefetch(index.hash(id.digest));
+            index.prefetch(index.hash(u128::from_ne_bytes(id.digest)));
         }
     }
 
@@ -336,7 +337,9 @@ impl RequestIds {
     ) -> impl Iterator<Item = (StoredOutcome, bool)> {
         self.buckets[&key].outcomes[first..].iter().zip(first as u32..).map(move |(stored, at)| {
             let place =
-                self.chosen.find(self.chosen.hash(stored.digest), |it| it == OutcomePlace(key, at));
+                self.chosen.find(self.chosen.hash(u128::from_ne_bytes(stored.digest)), |it| {
+                    it == OutcomePlace(key, at)
+                });
             (stored.clone(), place.is_some())
         })
     }
@@ -422,12 +425,17 @@ impl RequestIds {
             IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } => {
                 let stored = |OutcomePlace(key, at)| &self.buckets[&key].outcomes[at as usize];
                 let is_match = |place| stored(place).digest == id.digest;
-                return self.chosen.find(self.chosen.hash(id.digest), is_match).map(stored);
+                return self
+                    .chosen
+                    .find(self.chosen.hash(u128::from_ne_bytes(id.digest)), is_match)
+                    .map(stored);
             }
         };
         let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
         let is_match = |at| outcomes[at as usize].digest == id.digest;
-        index.find(index.hash(id.digest), is_match).map(|at| &outcomes[at as usize])
+        index
+            .find(index.hash(u128::from_ne_bytes(id.digest)), is_match)
+            .map(|at| &outcomes[at as usize])
     }
 
     fn insert(
@@ -450,9 +458,13 @@ impl RequestIds {
         }
         let at = outcomes.len() as u32;
         if is_chosen {
-            self.chosen.insert(self.chosen.hash(stored.digest), OutcomePlace(key, at));
+            self.chosen.insert(
+                self.chosen.hash(u128::from_ne_bytes(stored.digest)),
+                OutcomePlace(key, at),
+            );
         }
-        index.insert(index.hash(stored.digest), at);
+        index.insert(index.hash(u128::from_ne_bytes(stored.digest)), at);
+        prefetch_bytes(outcomes.as_ptr().wrapping_add(outcomes.len() + 2), 1);
         outcomes.push(stored);
         bucket.until = bucket.until.max(until);
         bucket
@@ -474,8 +486,9 @@ impl RequestIds {
         self.bytes -= bucket.outcomes.iter().map(StoredOutcome::bytes).sum::<usize>();
         if self.chosen.len() > 0 {
             for (at, stored) in (0..).zip(&bucket.outcomes) {
-                self.chosen
-                    .remove(self.chosen.hash(stored.digest), |it| it == OutcomePlace(key, at));
+                self.chosen.remove(self.chosen.hash(u128::from_ne_bytes(stored.digest)), |it| {
+                    it == OutcomePlace(key, at)
+                });
             }
         }
         Some(bucket)

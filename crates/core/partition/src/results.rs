@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// The results of some of a batch's parts, each with its number among the parts of its kind.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartResults(pub(crate) SmallVec<[(u32, PartResult); 2]>);
 
 /// The result of one read, write or event.
@@ -16,12 +16,24 @@ pub(crate) enum PartResult {
     Event(EventOffset),
 }
 
+impl Clone for PartResults {
+    /// The derived code takes several times as long for the usual one result.
+    #[inline]
+    fn clone(&self) -> Self {
+        let mut copy = Self::default();
+        copy.merge(self);
+        copy
+    }
+}
+
 impl PartResults {
+    #[inline]
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|result| self.0.push(result.clone()));
     }
 
     /// The size of the values that were read.
+    #[inline]
     pub fn read_bytes(&self) -> usize {
         let bytes = self.0.iter().map(|(_, result)| match result {
             PartResult::Read(Some(row)) => row.value.len(),
@@ -30,6 +42,7 @@ impl PartResults {
         bytes.sum()
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, number: u32, result: PartResult) {
         self.0.push((number, result));
     }

@@ -81,9 +81,9 @@ pub(crate) struct Parts<'a>(Reader<'a>);
 impl<'a> Iterator for Parts<'a> {
     type Item = (u32, BatchPart<'a>);
 
-    #[inline(always)]
+    #[inline(never)]
     fn next(&mut self) -> Option<Self::Item> {
-        self.0.read()
+        if self.0.0.is_empty() { None } else { self.0.read() }
     }
 }
 
@@ -170,10 +170,7 @@ impl SubBatch {
 
     /// The sub-batch that another process encoded in these bytes, unless they are malformed.
     pub fn checked(bytes: Bytes) -> Option<Self> {
-        let mut rest = SubBatchRef::open(&bytes, &bytes)?.parts().0;
-        while !rest.0.is_empty() {
-            rest.read::<(u32, BatchPart)>()?;
-        }
+        SubBatchRef::open(&bytes, &bytes)?.try_for_each_part(|_, _| Some(()))?;
         Some(Self(bytes))
     }
 
@@ -213,9 +210,10 @@ impl SubBatch {
     }
 
     pub(crate) fn prefetch(&self) {
-        crate::prefetch::prefetch(&self.0[..self.len().min(512)]);
+        crate::prefetch::prefetch_bytes(self.0.as_ptr(), self.len().min(512));
     }
 
+    #[inline(always)]
     pub(crate) fn open(&self) -> SubBatchRef<'_> {
         SubBatchRef::open(&self.0, &self.0).expect("a sub-batch is valid")
     }
@@ -256,12 +254,43 @@ impl<'a> SubBatchRef<'a> {
         })
     }
 
-    pub fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
+    pub fn locks(&self) -> impl ExactSizeIterator<Item = Lock> + use<'a> {
         self.locks.iter().map(Lock::unpack)
     }
 
     pub fn parts(&self) -> Parts<'a> {
         Parts(Reader(self.parts))
+    }
+
+    /// Like [`Self::parts`], but several times as fast if `visit` is inlined, because each kind of part
+    /// then goes from its bytes straight to its own code.
+    #[inline(always)]
+    pub fn for_each_part(&self, mut visit: impl FnMut(u32, &BatchPart<'a>)) {
+        self.try_for_each_part(
+            #[inline(always)]
+            |number, part| {
+                visit(number, part);
+                Some(())
+            },
+        );
+    }
+
+    /// The same, but it stops with `None` if `visit` returns that, or if a part is malformed.
+    #[inline(always)]
+    pub fn try_for_each_part(
+        &self,
+        mut visit: impl FnMut(u32, &BatchPart<'a>) -> Option<()>,
+    ) -> Option<()> {
+        let mut rest = Reader(self.parts);
+        while !rest.0.is_empty() {
+            let number = rest.read()?;
+            BatchPart::read_then(
+                &mut rest,
+                #[inline(always)]
+                |part| visit(number, &part),
+            )??;
+        }
+        Some(())
     }
 
     /// An owned sub-batch. This copies nothing, so it keeps the whole buffer alive.

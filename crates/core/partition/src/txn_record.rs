@@ -44,8 +44,11 @@ pub(crate) enum Phase {
 
 impl TxnRecord {
     /// The record of a final outcome. It has no participants if none need be told.
+    #[inline]
     pub fn resolving(mut participants: Participants, outcome: &FinalOutcome) -> Self {
-        participants.retain(|participant| outcome.is_ok() || participant.has_id);
+        if outcome.is_err() {
+            participants.retain(|participant| participant.has_id);
+        }
         let kept = participants.iter().any(|participant| participant.has_id);
         Self { participants, phase: Phase::Resolving(kept.then(|| outcome.clone().into())) }
     }

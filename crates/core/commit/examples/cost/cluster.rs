@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
 use kore_model::{Batch, Instant, RaftGroupId, Response, Term, Timestamp};
-use kore_partition::{EntryBuilder, Partition, PartitionCommand, ReadTime, RowKey, TimeBounds};
+use kore_partition::{
+    ApplyRole, EntryBuilder, Partition, PartitionCommand, ReadTime, RowKey, TimeBounds,
+};
 
 use crate::orders::{CATALOG, TABLE, hot_partition};
 use crate::{Account, Accounts, GROUPS, LIFETIME, ROUND, ROUNDS_PER_CHECKPOINT};
@@ -104,7 +106,11 @@ impl Cluster {
             accounts.charge(Account::Followers, || {
                 for (id, entry) in work.iter().flat_map(|work| &work.entries) {
                     let replica = &mut replicas[id.0 as usize];
-                    replica.apply(TERM, entry, |it, _| drop(black_box(it))).expect("we wrote it");
+                    replica
+                        .apply_as(ApplyRole::Follower, TERM, entry, &mut |it, _| {
+                            drop(black_box(it))
+                        })
+                        .expect("we wrote it");
                 }
             });
         }

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use kore_model::{EndOffsets, EventLogId, EventsChange, LogIndex, NO_EPOCH, Term};
-use kore_partition::{ApplyOutput, Partition, epoch, first_term};
+use kore_partition::{ApplyOutput, ApplyRole, Partition, epoch, first_term};
 
 use super::entry;
 use crate::record::{EpochGap, LogEntry, LogId};
@@ -25,6 +25,7 @@ pub(super) struct Applier {
     /// Consecutive entries, up to the last that was committed.
     pub backlog: VecDeque<LogEntry>,
     pub backlog_bytes: usize,
+    role: ApplyRole,
     /// The epoch of the replica's current term.
     current_epoch: u64,
     /// The last epoch for which the store was truncated ahead of the state's entering it.
@@ -42,6 +43,7 @@ impl Applier {
             partition,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
+            role: ApplyRole::Follower,
             current_epoch: 0,
             truncated_epoch: 0,
             adopted: None,
@@ -53,6 +55,11 @@ impl Applier {
     /// Notes the replica's current term. Call it before applying entries that were committed in it.
     pub fn note_current_term(&mut self, term: Term) {
         self.current_epoch = epoch(term);
+    }
+
+    /// Notes whether a leader waits for the results of the next entries.
+    pub fn note_leadership(&mut self, is_leader: bool) {
+        self.role = if is_leader { ApplyRole::Leader } else { ApplyRole::Follower };
     }
 
     /// The last entry that the state has applied.
@@ -100,7 +107,7 @@ impl Applier {
                 self.truncate_events(effects);
             }
             self.enter_term(entry.term(), effects);
-            entry::apply(entry, &mut self.partition, effects, observe)?;
+            entry::apply(self.role, entry, &mut self.partition, effects, observe)?;
             assert_eq!(self.partition.index(), entry.index(), "an entry advances the state by one");
         } else if entry.index() > self.partition.index() {
             self.backlog_bytes += entry.payload.len();

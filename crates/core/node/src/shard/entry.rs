@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::{EventAges, EventLogId, EventsChange, Instant, Offset, PartitionId, TierUpdate};
 use kore_partition::{
-    ApplyOutput, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
+    ApplyOutput, ApplyRole, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
 };
 
 use crate::record::LogEntry;
@@ -80,6 +80,7 @@ impl PendingEntries {
 /// Applies a committed entry and publishes its events. `observe` gets each command's other outputs
 /// before the next command is applied.
 pub(crate) fn apply(
+    role: ApplyRole,
     entry: &LogEntry,
     partition: &mut Partition,
     effects: &mut Vec<Effect>,
@@ -93,7 +94,7 @@ pub(crate) fn apply(
         return Ok(());
     }
     let (mut earlier, mut change_bytes) = (effects.len(), 0);
-    Ok(partition.apply(entry.term(), &entry.payload, |output, partition| {
+    Ok(partition.apply_as(role, entry.term(), &entry.payload, &mut |output, partition| {
         if matches!(output, ApplyOutput::RecordBatchEnded) {
             earlier = effects.len();
         }

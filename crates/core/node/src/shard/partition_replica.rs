@@ -361,6 +361,7 @@ impl PartitionReplica {
                 self.applier.drop_backlog_through(index);
             }
             self.applier.note_current_term(self.raft.term());
+            self.applier.note_leadership(self.leader_state.is_some());
             for index in ready.indexes() {
                 let entry = self.raft.entry(index);
                 self.load += entry.payload.len();

@@ -41,12 +41,17 @@ macro_rules! enums {
         impl<'a, $($($generics)*)?> Codec<'a> for $type {
             #[inline(always)]
             fn read(from: &mut Reader<'a>) -> Option<Self> {
+                Self::read_then(from, |value| value)
+            }
+
+            #[inline(always)]
+            fn read_then<R>(from: &mut Reader<'a>, mut then: impl FnMut(Self) -> R) -> Option<R> {
                 match from.0 {
                     $([$number, rest @ ..] => {
                         from.0 = rest;
-                        Some(Self::$variant { $($field: from.read()?),* })
+                        Some(then(Self::$variant { $($field: from.read()?),* }))
                     })*
-                    _ => from.derived(),
+                    _ => Some(then(from.derived()?)),
                 }
             }
 

@@ -18,6 +18,12 @@ pub trait Codec<'a>: Sized {
     /// Returns `None` if the bytes are malformed.
     fn read(from: &mut Reader<'a>) -> Option<Self>;
 
+    /// Reads a value and passes it on. An enum does that in each variant's own branch.
+    #[inline(always)]
+    fn read_then<R>(from: &mut Reader<'a>, mut then: impl FnMut(Self) -> R) -> Option<R> {
+        Some(then(Self::read(from)?))
+    }
+
     fn write(&self, out: &mut Vec<u8>);
 }
 
@@ -80,7 +86,9 @@ impl<'a> Codec<'a> for &'a [u8] {
     #[inline(always)]
     fn read(from: &mut Reader<'a>) -> Option<Self> {
         let len: usize = from.read()?;
-        from.0.split_off(..len)
+        let bytes;
+        (bytes, from.0) = from.0.split_at_checked(len)?;
+        Some(bytes)
     }
 
     #[inline(always)]

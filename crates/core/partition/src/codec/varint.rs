@@ -61,7 +61,7 @@ fn decode(bytes: &[u8]) -> (u64, usize) {
     if ends == 0 {
         return decode_bytewise(bytes);
     }
-    let bytes = word & (ends ^ (ends - 1));
+    let bytes = word & (ends ^ ends.wrapping_sub(1));
     let quarters = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
     let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
     let value = halves & 0x0fff_ffff | (halves & 0x0fff_ffff_0000_0000) >> 4;

@@ -42,7 +42,11 @@ impl Expiries {
             return self.insert(expiry, hash);
         };
         let at = run.iter().rposition(|it| it.expiry() < expiry).map_or(0, |before| before + 1);
-        run.insert(at, entry);
+        if at == run.len() {
+            run.push_back(entry)
+        } else {
+            run.insert(at, entry)
+        }
         if run.len() == RUN_MAX {
             // Rows that come in order leave nearly full runs behind.
             let is_near_end = at >= RUN_MAX * 7 / 8;
@@ -64,6 +68,16 @@ impl Expiries {
         }
         if run.is_empty() {
             self.runs.remove(&key);
+        }
+    }
+
+    /// Removes this many of the oldest, a run at a time.
+    pub fn remove_first(&mut self, mut count: usize) {
+        while let Some(mut run) = self.runs.first_entry() {
+            if count < run.get().len() {
+                return drop(run.get_mut().drain(..count));
+            }
+            count -= run.remove().len();
         }
     }
 

@@ -13,9 +13,9 @@ mod tests;
 
 use std::hash::{Hash, Hasher};
 
+use arrayvec::ArrayVec;
 use kore_model::{Layout, Row, Timestamp, Version};
 use kore_time::DeletionDelays;
-use smallvec::SmallVec;
 
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
@@ -23,6 +23,7 @@ use self::old_rows::OldRows;
 pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
 use self::order::KeyOrder;
 pub(crate) use self::order::{KeyRange, OrderedKey};
+use self::page::PageSlot;
 pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
@@ -103,19 +104,17 @@ impl Table {
         self.find(key).map(|(_, slot_id)| self.store.read(slot_id))
     }
 
-    /// The first of the three steps that [prefetch](crate::prefetch) a row. The others take the hash.
+    /// The first of the three steps that [prefetch](crate::prefetch) a row.
+    #[inline]
     pub fn prefetch_index(&self, key: &[u8]) -> KeyHash {
         let hash = self.index.hash(key);
         self.index.prefetch(hash);
         hash
     }
 
-    pub fn prefetch_page(&self, hash: KeyHash) {
-        self.index.find(hash, |_| true).inspect(|&slot_id| self.store.prefetch_page(slot_id));
-    }
-
-    pub fn prefetch_row(&self, hash: KeyHash) {
-        self.index.find(hash, |_| true).inspect(|&slot_id| self.store.prefetch_row(slot_id));
+    #[inline]
+    pub fn prefetch_page(&self, hash: KeyHash) -> Option<PageSlot<'_>> {
+        self.store.prefetch_page(self.index.find(hash, |_| true)?)
     }
 
     /// The key's row, and its share of [`Self::bytes`].
@@ -188,7 +187,8 @@ impl Table {
     pub fn delete(&mut self, key: &[u8]) -> bool {
         let found = self.find(key);
         if let Some(entry) = found {
-            self.remove_with_tombstone(entry);
+            self.leave_tombstone(entry.1);
+            self.remove(entry);
         }
         self.compact();
         found.is_some()
@@ -251,16 +251,20 @@ impl Table {
         mut observe: impl FnMut(RowRef),
     ) -> usize {
         let expired: Vec<_> = self.expired(now, delays, may_expire).take(limit).collect();
-        for &(expiry, entry @ (_, slot_id)) in &expired {
+        let in_order = expired.iter().zip(self.expiries.due(now));
+        let oldest = in_order.take_while(|(row, due)| row.0 == due.0).count();
+        self.expiries.remove_first(oldest);
+        expired[oldest..].iter().for_each(|&(expiry, _)| self.expiries.remove(expiry));
+        for (nth, &(expiry, entry @ (_, slot_id))) in expired.iter().enumerate() {
             observe(self.store.get(slot_id));
             // Usually the checkpoint has this version of the row, and no row with an earlier expiry
             // remains. The shared tombstone then covers it.
-            if !self.store.is_dirty(slot_id) && self.expiries.first() == Some(expiry) {
+            if !self.store.is_dirty(slot_id) && nth < oldest {
                 self.tombstones.expired = Some(expiry);
-                self.remove(entry);
             } else {
-                self.remove_with_tombstone(entry);
+                self.leave_tombstone(slot_id);
             }
+            self.remove_row(entry);
         }
         self.compact();
         expired.len()
@@ -335,6 +339,7 @@ impl Table {
             .chain(self.store.dirty_rows().map(TableDelta::Row))
     }
 
+    #[inline]
     fn find(&self, key: &[u8]) -> Option<IndexEntry> {
         let hash = self.index.hash(key);
         self.index.find(hash, |it| self.store.key(it) == key).map(|slot_id| (hash, slot_id))
@@ -351,10 +356,10 @@ impl Table {
             .due(now)
             .filter(move |&((expires, version), _)| delays.end_of(expires, version) <= now);
         let prefetched = std::iter::from_fn(move || {
-            let next = SmallVec::<[_; PREFETCH_MAX]>::from_iter(due.by_ref().take(PREFETCH_MAX));
+            let next = ArrayVec::<_, PREFETCH_MAX>::from_iter(due.by_ref().take(PREFETCH_MAX));
             next.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
-            next.iter().for_each(|&(_, hash)| self.prefetch_page(hash));
-            next.iter().for_each(|&(_, hash)| self.prefetch_row(hash));
+            let slots = next.iter().filter_map(|&(_, hash)| self.prefetch_page(hash));
+            ArrayVec::<_, PREFETCH_MAX>::from_iter(slots).iter().for_each(|slot| slot.prefetch());
             Some(next).filter(|it| !it.is_empty())
         });
         let rows = prefetched.flatten().map(|(expiry, hash)| {
@@ -399,24 +404,28 @@ impl Table {
         slot_id
     }
 
-    /// Removes a row, and leaves a tombstone if a checkpoint has its key.
-    fn remove_with_tombstone(&mut self, entry @ (_, slot_id): IndexEntry) {
+    /// Leaves a tombstone for a row that is about to go, if a checkpoint has its key.
+    fn leave_tombstone(&mut self, slot_id: SlotId) {
         if self.store.is_saved(slot_id) {
             self.tombstones.starts.push(self.tombstones.keys.len());
             self.tombstones.keys.extend_from_slice(self.store.key(slot_id));
         }
-        self.remove(entry);
     }
 
-    fn remove(&mut self, (hash, slot_id): IndexEntry) {
+    fn remove(&mut self, entry @ (_, slot_id): IndexEntry) {
+        if let Some(expiry) = self.store.get(slot_id).expiry() {
+            self.expiries.remove(expiry);
+        }
+        self.remove_row(entry);
+    }
+
+    /// Removes a row that is not in the index of expiries.
+    fn remove_row(&mut self, (hash, slot_id): IndexEntry) {
         if let Some(old) = &mut self.old_rows {
             let row = self.store.get(slot_id);
             old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
         }
         self.index.remove(hash, |it| it == slot_id).expect("it was found");
-        if let Some(expiry) = self.store.get(slot_id).expiry() {
-            self.expiries.remove(expiry);
-        }
         if let Some(order) = &mut self.order {
             order.remove(self.store.key(slot_id));
         }
@@ -424,7 +433,11 @@ impl Table {
         self.store.remove(slot_id);
     }
 
+    #[inline]
     fn compact(&mut self) {
+        if !self.store.may_be_fragmented() {
+            return;
+        }
         self.store.compact(|key, from, to| {
             let slot_id = self.index.find_mut(self.index.hash(key), |it| it == from);
             *slot_id.expect("the moved row is in the index") = to;

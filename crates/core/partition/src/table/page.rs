@@ -7,10 +7,12 @@ use bytes::Bytes;
 use kore_model::Row;
 
 use super::RowRef;
-use crate::prefetch::prefetch;
+use crate::prefetch::prefetch_bytes;
 
 pub(super) const SLOTS_MAX: u32 = u64::BITS;
 const SMALL_BYTES: usize = 4 << 10;
+/// The processor fetches the rest of a longer row by itself, as that is read.
+const PREFETCHED_BYTES: usize = 256;
 
 /// The size of a page's slots, or `None` for large rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,8 +20,11 @@ pub(super) struct SlotSize(Option<u16>);
 
 /// A page of rows. Each mask has one bit for each slot.
 #[derive(Clone, Debug)]
+#[repr(align(64))]
 pub(super) struct Page {
     slots: Slots,
+    /// The slots that it has.
+    all: u64,
     pub used: u64,
     /// The rows that have changed since they were last saved.
     pub dirty: u64,
@@ -33,11 +38,27 @@ enum Slots {
     Large(Vec<Bytes>),
 }
 
+/// A slot whose page is being prefetched.
+#[derive(Clone, Copy)]
+pub(crate) struct PageSlot<'a>(pub(super) &'a Page, pub(super) usize);
+
+impl PageSlot<'_> {
+    /// The last step of prefetching a row.
+    #[inline]
+    pub fn prefetch(self) {
+        let row = self.0.slot(self.1);
+        prefetch_bytes(row.as_ptr(), row.len().min(PREFETCHED_BYTES));
+    }
+}
+
 impl SlotSize {
     /// Slots are multiples of 8 bytes up to 2 KiB, and of 16 above that.
     pub fn of(packed_len: usize) -> Self {
-        let step = if packed_len <= 2 << 10 { 8 } else { 16 };
-        Self((packed_len <= SMALL_BYTES).then(|| packed_len.next_multiple_of(step) as u16))
+        Self(match packed_len {
+            ..=2048 => Some(packed_len.next_multiple_of(8) as u16),
+            2049..=SMALL_BYTES => Some(packed_len.next_multiple_of(16) as u16),
+            _ => None,
+        })
     }
 
     /// The number of slots in a page. They fill a power of two of bytes, which an allocator does
@@ -56,7 +77,13 @@ impl Page {
             let bytes = Vec::with_capacity(room * usize::from(slot_bytes));
             Slots::Small { slot_bytes, bytes }
         });
-        Self { slots, used: 0, dirty: 0, saved: 0 }
+        Self {
+            slots,
+            all: u64::MAX >> (SLOTS_MAX - slot_size.slots()),
+            used: 0,
+            dirty: 0,
+            saved: 0,
+        }
     }
 
     pub fn slot_size(&self) -> SlotSize {
@@ -67,10 +94,15 @@ impl Page {
     }
 
     pub fn is_full(&self) -> bool {
-        self.used.count_ones() == self.slot_size().slots()
+        self.used == self.all
+    }
+
+    pub fn has_one_free_slot(&self) -> bool {
+        (self.all & !self.used).is_power_of_two()
     }
 
     /// The slot's bytes: the row and its padding.
+    #[inline(always)]
     pub fn slot(&self, slot: usize) -> &[u8] {
         match &self.slots {
             Slots::Small { slot_bytes, bytes } => {
@@ -83,8 +115,9 @@ impl Page {
     /// Prefetches the slot that the next new row will take.
     pub fn prefetch_free_slot(&self) {
         if let Slots::Small { slot_bytes, bytes } = &self.slots {
-            let mut slots = bytes.chunks(usize::from(*slot_bytes));
-            slots.nth(self.used.trailing_ones() as usize).into_iter().for_each(prefetch);
+            let size = usize::from(*slot_bytes);
+            let slot = bytes.as_ptr().wrapping_add(self.used.trailing_ones() as usize * size);
+            prefetch_bytes(slot, size.min(PREFETCHED_BYTES));
         }
     }
 

@@ -12,15 +12,13 @@ use kore_model::Row;
 use slab::Slab;
 
 use super::RowRef;
-use super::page::{Page, SLOTS_MAX, SlotSize};
-use crate::prefetch::prefetch;
+use super::page::{Page, PageSlot, SLOTS_MAX, SlotSize};
+use crate::prefetch::prefetch_value;
 
 /// A size class may have a page's worth of free slots, plus one for this many rows, up to
 /// [`FREE_SLOTS_MAX`].
 const ROWS_PER_FREE_SLOT: usize = 64;
 const FREE_SLOTS_MAX: usize = 4096;
-/// The processor fetches the rest of a longer row by itself, as that is read.
-const PREFETCHED_BYTES: usize = 256;
 
 /// A page's number and a slot in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,15 +59,15 @@ impl SlotId {
 
 impl SizeClass {
     fn is_fragmented(&self, slot_size: SlotSize) -> bool {
-        self.free_slots
-            > slot_size.slots() as usize + (self.rows / ROWS_PER_FREE_SLOT).min(FREE_SLOTS_MAX)
+        let spare = (self.rows / ROWS_PER_FREE_SLOT).min(FREE_SLOTS_MAX);
+        self.free_slots.checked_sub(spare).is_some_and(|over| over > slot_size.slots() as usize)
     }
 
     /// Takes the first free slot, and returns its page and its number there.
-    fn take_free_slot(&mut self, pages: &Slab<Page>, slot_size: SlotSize) -> (usize, usize) {
+    fn take_free_slot(&mut self, pages: &Slab<Page>) -> (usize, usize) {
         let number = self.partial_pages[0] as usize;
         let used = pages[number].used;
-        if used.count_ones() + 1 == slot_size.slots() {
+        if pages[number].has_one_free_slot() {
             self.partial_pages.pop_front();
         }
         self.free_slots -= 1;
@@ -87,21 +85,19 @@ impl RowStore {
         self.dirty
     }
 
+    #[inline]
     pub fn get(&self, slot_id: SlotId) -> RowRef<'_> {
         let (page, slot) = slot_id.split();
         RowRef::unpack(self.pages[page].slot(slot))
     }
 
-    pub fn prefetch_page(&self, slot_id: SlotId) {
-        prefetch(std::slice::from_ref(&self.pages[slot_id.split().0]));
-    }
-
-    pub fn prefetch_row(&self, slot_id: SlotId) {
+    #[inline]
+    pub fn prefetch_page(&self, slot_id: SlotId) -> Option<PageSlot<'_>> {
         let (page, slot) = slot_id.split();
-        let row = self.pages[page].slot(slot);
-        prefetch(&row[..row.len().min(PREFETCHED_BYTES)]);
+        self.pages.get(page).inspect(|page| prefetch_value(*page)).map(|page| PageSlot(page, slot))
     }
 
+    #[inline]
     pub fn key(&self, slot_id: SlotId) -> &[u8] {
         let (page, slot) = slot_id.split();
         RowRef::unpack_key(self.pages[page].slot(slot))
@@ -113,6 +109,7 @@ impl RowStore {
     }
 
     /// The size of the row's slot. These add up to [`Self::bytes`].
+    #[inline]
     pub fn size(&self, slot_id: SlotId) -> usize {
         let (page, slot) = slot_id.split();
         self.pages[page].slot(slot).len()
@@ -139,7 +136,7 @@ impl RowStore {
             class.free_slots = slot_size.slots() as usize;
         }
         class.rows += 1;
-        let (page, slot) = class.take_free_slot(&self.pages, slot_size);
+        let (page, slot) = class.take_free_slot(&self.pages);
         if let Some(&next) = class.partial_pages.front() {
             self.pages[next as usize].prefetch_free_slot();
         }
@@ -178,7 +175,8 @@ impl RowStore {
         (class.rows, class.free_slots) = (class.rows - 1, class.free_slots + 1);
         if page.used == 0 {
             self.pages.remove(number);
-            class.partial_pages.retain(|&other| other as usize != number);
+            let at = class.partial_pages.iter().position(|&other| other as usize == number);
+            class.partial_pages.remove(at.expect("an empty page has free slots"));
             class.free_slots -= slot_size.slots() as usize;
         }
         if class.rows == 0 {
@@ -188,8 +186,13 @@ impl RowStore {
         }
     }
 
+    pub fn may_be_fragmented(&self) -> bool {
+        !self.fragmented.is_empty()
+    }
+
     /// Empties pages until no size class has too many free slots. `moved` is called for each row
     /// that moves, with its key, its old slot and its new one.
+    #[inline(never)]
     pub fn compact(&mut self, mut moved: impl FnMut(&[u8], SlotId, SlotId)) {
         while let Some(slot_size) = self.fragmented.pop() {
             let Some(class) = self.classes.get_mut(&slot_size) else { continue };
@@ -199,7 +202,7 @@ impl RowStore {
                 let old = self.pages.remove(number);
                 class.free_slots -= (slot_size.slots() - old.used.count_ones()) as usize;
                 for from in set_bits(old.used) {
-                    let (page, slot) = class.take_free_slot(&self.pages, slot_size);
+                    let (page, slot) = class.take_free_slot(&self.pages);
                     self.pages[page].move_from(slot, &old, from);
                     let key = RowRef::unpack_key(old.slot(from));
                     moved(key, SlotId::new(number, from), SlotId::new(page, slot));
