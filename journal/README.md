@@ -99,11 +99,14 @@ Read these five first:
 | [fronts](fronts.md) | How are thousands of quiet connections served? | By a poll for each thread, with no task or buffer for a connection. | Stands. Since `cores`, the shards' threads do it. |
 | [cores](cores.md) | Why was latency high with idle cores? | Threads were waiting for a core. So each shard serves its own sockets, on one thread with a core of its own. | Shards still serve their sockets. `elastic-threads` replaced fixed threads. |
 | [ceding](ceding.md) | How does a hot partition get a thread to itself? | A busy shard migrates its other partitions to the node's other shards. | Stands. |
-| [elastic-threads](elastic-threads.md) | How many threads should a node run? | As few as keep up. Shards are tasks, dealt to threads by load. | Stands. |
+| [elastic-threads](elastic-threads.md) | How many threads should a node run? | As few as keep up. Shards are tasks, dealt to threads by load. | `fixed-threads` replaces it. |
+| [fixed-threads](fixed-threads.md) | What makes the tail under load? | Shards that wait for a core. So a busy shard has a thread and a core to itself, and a quiet node has one thread. | Stands. |
 | [one-machine](one-machine.md) | What did the work for a fleet cost on one machine? | Latency, and shedding under overload. Part of each was won back. | Capacity is still below that of `aa64b0d`. |
 | [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | `holds` replaces the hold. |
 | [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. Threads stay elastic. | Stands. |
 | [holds](holds.md) | How does a wide cluster send few packets? | Each connection keeps a gap between packets, which grows with the busy connections and the round trip. | Stands. |
+| [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | `pacing` replaces the hold. |
+| [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. | Stands. `fixed-threads` changed its figures. |
 | [pipeline-transport](pipeline-transport.md) | gRPC streams, or framed TCP? | The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve both. | Stands. |
 | [overload](overload.md) | How does a node survive twice its capacity? | Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which sheds load, as clients do too. Late votes limit a leader's batches in flight. | Stands. |
 | [cost-of-a-command](cost-of-a-command.md) | What does applying a command cost? | Cache misses, mostly. Sub-batches now stay encoded, which saved a quarter where we had aimed for two thirds. | Stands. |

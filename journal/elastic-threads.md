@@ -21,7 +21,7 @@ wake-up. An idle node with 28 shards used 26% of a core. Three plain nodes on 32
 | A work-stealing runtime | It wakes a thread whenever there is work, which is the cost to avoid. Not built. |
 | **Shards as tasks, dealt to threads by load** | Chosen (`b634fe5`). A move changes none of a worker's inputs, so no protocol rule depends on it. Each shard keeps its own epoll instance, so its connections move with it in two system calls. |
 
-`worker/scaling.rs` is a pure function of the loads. It splits a thread above 85% of a core while
+The scaler is a pure function of the loads. It splits a thread above 85% of a core while
 cores are spare, and merges after a calm second. That wait doubles whenever a merge is regretted.
 
 ## Measurements

@@ -11,7 +11,7 @@ nodes. The VMs differed, so compare only within a table. A fifth VM's host was t
 ## A share of the cores
 
 The nodes that a load reached first took more threads than the last could get. Busy nodes now count each
-other (`server/src/worker/neighbours.rs`). At 70,000 updates a second:
+other. At 70,000 updates a second:
 
 | | | | |
 |---|--:|--:|--:|

@@ -106,16 +106,8 @@ impl PeerOutbox {
         is_shared.then_some(PeerLane::Shared(0))
     }
 
-    /// Writes to the lane of this shard from now on. If the thread runs no other, its Raft messages
-    /// then arrive at the shard that they are for.
-    pub fn use_lane_of(&mut self, shard: WorkerId) {
-        self.lane = self.lane.map(|_| PeerLane::of(shard, &self.peers.node));
-    }
-
-    /// Makes one write to each connection that has envelopes, and returns how many those were. It
-    /// never blocks.
-    pub fn send(&mut self) -> usize {
-        let packets = self.filled.len();
+    /// Makes one write to each connection that has envelopes. It never blocks.
+    pub fn send(&mut self) {
         for index in self.filled.drain(..) {
             let Route { frames, is_awaited, held_until, connection } = &mut self.routes[index];
             metrics::sent(metrics::SocketKind::Peer, frames.len());
@@ -131,7 +123,6 @@ impl PeerOutbox {
             frames.shrink_to(BUFFER_BYTES_KEPT);
         }
         self.send_held();
-        packets
     }
 
     /// When [`Self::send`] must next be called, even with no new envelope.

@@ -1,9 +1,10 @@
 //! Shards move between threads as the load changes, and no client can tell.
 
+use futures::future::join_all;
 use kore_local::Options;
 
 use crate::support::load::Load;
-use crate::support::{Kore, until};
+use crate::support::{Kore, key, until};
 
 const SHARDS: usize = 12;
 
@@ -17,16 +18,21 @@ async fn threads(kore: &Kore, node: usize) -> usize {
     kore.http(node).metric("kore_shard_threads").await as usize
 }
 
-/// A node starts with a thread for each shard, so the shards of one that restarts move under load.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn shards_gather_on_fewer_threads_under_load_and_on_one_when_idle() {
+async fn shards_spread_to_their_own_threads_under_load_and_gather_on_one_when_idle() {
     let mut kore = start(3, &[]).await;
+    until("the shards are gathered", async || threads(&kore, 1).await == 1).await;
     let load = Load::start(&kore).await;
+    let client = kore.stranger().await;
+    until("the shards are spread", async || {
+        join_all((0..5000).map(|nth| client.get(key(format!("absent {nth}"))))).await;
+        threads(&kore, 1).await == SHARDS
+    })
+    .await;
     load.advance().await;
     kore.nodes.kill(0);
     kore.nodes.restart(0).unwrap();
     kore.settle().await;
-    until("shards share threads", async || threads(&kore, 0).await < SHARDS).await;
     load.advance().await;
     load.audit(&kore).await;
     until("one thread is left", async || threads(&kore, 1).await == 1).await;
@@ -35,5 +41,7 @@ async fn shards_gather_on_fewer_threads_under_load_and_on_one_when_idle() {
 #[tokio::test]
 async fn a_node_keeps_the_threads_that_it_is_told_to() {
     let kore = start(1, &["--min-threads=3"]).await;
-    until("three threads are left", async || threads(&kore, 0).await == 3).await;
+    let usual = start(1, &[]).await;
+    until("a later node has one thread left", async || threads(&usual, 0).await == 1).await;
+    assert_eq!(threads(&kore, 0).await, SHARDS);
 }

@@ -1,0 +1,78 @@
+//! Decides when one thread should run all the shards, and when each should have its own again. They
+//! are spread within tens of milliseconds, and gathered only after a calm second.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+/// Shards are gathered once they have wanted less than this much of a core for `CALM`. About half of
+/// so light a load is the threads' own wake-ups.
+const GATHER_BELOW: f64 = 0.9;
+const CALM: Duration = Duration::from_secs(1);
+/// They are spread once their one thread has worked for this share of a `WINDOW`.
+const SPREAD_ABOVE: f64 = 0.8;
+const WINDOW: Duration = Duration::from_millis(30);
+
+/// Watches shards that have a thread each.
+pub struct GatherRule {
+    calm_since: Instant,
+}
+
+impl GatherRule {
+    pub fn new(now: Instant) -> Self {
+        Self { calm_since: now }
+    }
+
+    /// `demand` is that of all the shards, in cores.
+    pub fn is_met(&mut self, demand: f64, now: Instant) -> bool {
+        if demand >= GATHER_BELOW {
+            self.calm_since = now;
+        }
+        now - self.calm_since >= CALM
+    }
+}
+
+/// Watches the thread that runs all the shards. It goes by the time that passes, because a thread's
+/// CPU clock stops while it is blocked or a hypervisor has its core.
+pub struct SpreadRule {
+    window_began: Instant,
+    worked: Duration,
+}
+
+impl SpreadRule {
+    pub fn new(now: Instant) -> Self {
+        Self { window_began: now, worked: Duration::ZERO }
+    }
+
+    pub fn is_met(&mut self, pass: Range<Instant>) -> bool {
+        self.worked += pass.end - pass.start;
+        let is_met = self.worked > WINDOW.mul_f64(SPREAD_ABOVE);
+        if pass.end - self.window_began >= WINDOW {
+            *self = Self::new(pass.end);
+        }
+        is_met
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn shards_are_not_gathered_in_the_gaps_between_bursts() {
+        let start = Instant::now();
+        let mut rule = GatherRule::new(start);
+        let demand = |ms| if ms <= 9000 && ms % 900 == 0 { 3.0 } else { 0.1 };
+        assert_eq!((0..20_000).find(|&ms| rule.is_met(demand(ms), start + MS * ms)), Some(10_000));
+    }
+
+    #[test]
+    fn shards_are_spread_soon_after_their_thread_is_saturated_and_not_before() {
+        let start = Instant::now();
+        let mut rule = SpreadRule::new(start);
+        let pass = |ms| start + MS * ms..start + MS * ms + if ms < 1000 { MS / 2 } else { MS };
+        let spread = (0..2000).find(|&ms| rule.is_met(pass(ms))).unwrap();
+        assert!((1000..1060).contains(&spread), "{spread}");
+    }
+}
