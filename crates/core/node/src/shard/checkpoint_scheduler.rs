@@ -45,7 +45,8 @@ const GIVEN_UP_PAUSE: Duration = Duration::from_secs(2);
 /// The schedule of one partition's checkpoints, and the progress of the current one.
 pub(super) struct CheckpointScheduler {
     file_bytes: usize,
-    /// By how much the file exceeded the state when it was new. No rewrite would free that.
+    /// By how much the file exceeded the state when it was new, apart from rows that changed while
+    /// it was written and so are in it twice. No rewrite would free that.
     overhead: usize,
     growth_max: f64,
     /// The file is not a prefix of the state in memory, so the next checkpoint starts a new file.
@@ -77,6 +78,8 @@ struct InProgress {
     state_bytes: usize,
     /// The size of the file when it began.
     file_bytes: usize,
+    /// How much the shard had written to the log when it began.
+    logged_bytes: u64,
     /// The bytes that a slice may take. It doubles whenever the partition changes faster than it is
     /// written.
     budget: usize,
@@ -227,6 +230,7 @@ impl CheckpointScheduler {
             is_reserving: false,
             state_bytes,
             file_bytes: self.file_bytes,
+            logged_bytes: cx.state.wal.written(),
             budget: slice,
             unsaved: usize::MAX,
             end_index: None,
@@ -274,8 +278,9 @@ impl CheckpointScheduler {
         };
         let next = Self::new(Some(self.file_bytes), cx);
         let state_bytes = progress.state_bytes.max(partition.bytes());
+        let changed = cx.state.wal.written().saturating_sub(progress.logged_bytes) as usize;
         let (growth_max, overhead) = match progress.is_fresh {
-            true => (next.growth_max, self.file_bytes.saturating_sub(state_bytes)),
+            true => (next.growth_max, self.file_bytes.saturating_sub(state_bytes + changed)),
             false => (self.growth_max, self.overhead),
         };
         *self = Self {

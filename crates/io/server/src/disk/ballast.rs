@@ -50,6 +50,10 @@ impl Ballast {
         self.bytes
     }
 
+    pub fn is_short_of(&self, needed: u64) -> bool {
+        needed >= UNIT_BYTES && self.bytes < needed
+    }
+
     /// Frees up to `bytes` for a draft's write. Returns false if nothing is left.
     pub fn lend(&mut self, bytes: u64) -> bool {
         let before = self.bytes;

@@ -125,6 +125,7 @@ impl CheckpointThread {
             CheckpointTask::Write { fresh, ref blocks, ref end_offsets } => {
                 let (node, is_last) = (&self.node, end_offsets.is_some());
                 let bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64 + WRITE_OVERHEAD;
+                self.ledger.keep_ballast_ahead();
                 let written = loop {
                     match save(partition, fresh, blocks, end_offsets.as_ref(), node) {
                         Err(Error::Full) if self.ledger.lend(partition, bytes) => {}

@@ -37,10 +37,10 @@ const EXEMPTION_DECAY_READINGS: u64 = 50;
 const PURGE_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
-/// The pause after a reading, as a multiple of its CPU time. Measuring a large directory is slow,
-/// and this keeps it to a hundredth of a core. With wall time, one stall would stop the readings
-/// for a hundred times as long.
-const PAUSE_PER_READING: u32 = 100;
+/// The pause after measuring the data directory, as a multiple of the CPU time that that took. A
+/// large directory is slow to measure, and this keeps it to a hundredth of a core. With wall time,
+/// one stall would stop the measuring for a hundred times as long.
+const PAUSE_PER_MEASURING: u32 = 100;
 
 /// The latest [`GaugeReadings`], for any thread to read.
 #[derive(Debug, Default)]
@@ -114,13 +114,14 @@ pub fn monitor_memory(
     let reserved = || node.reserved_memory.lock().values().sum::<u64>();
     // The allocator returns free memory only while it is busy, and a node near its limit may be idle.
     let mut next_purge = Instant::now();
-    let purge = || {
+    let mut purge = || {
         if (gauges.read().memory.is_near || reserved() > 0) && Instant::now() >= next_purge {
             kore_heap::purge_all_threads();
             next_purge = Instant::now() + PURGE_PAUSE;
         }
     };
-    repeat_reading(purge, || {
+    repeat_reading(|| {
+        purge();
         let resident = kore_heap::resident_bytes().unwrap_or(0);
         let used = resident + reserved();
         // The allocator takes some seconds to give back what is freed.
@@ -133,7 +134,8 @@ pub fn monitor_memory(
     });
 }
 
-/// Measures the data directory for ever.
+/// Measures the data directory for ever. The file system's free space is cheap to read, so it is
+/// read at the usual pace however seldom the directory is measured.
 pub fn monitor_disk(
     node: &Node,
     gauges: &ResourceGauges,
@@ -142,31 +144,30 @@ pub fn monitor_disk(
     measure: impl Fn() -> u64,
 ) {
     let (mut is_large, mut room) = (false, RewriteRoom::Ample);
-    repeat_reading(
-        || {},
-        || {
-            let (used, limit) = (ledger.without_ballast(&measure), limit());
-            is_large = is_near(used, 0, limit, is_large);
-            let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
-            let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
-            if std::mem::replace(&mut room, assessment.room) != assessment.room {
-                node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
-            }
-            let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
-            readings.update_disk_limit(node, used, limit);
-            readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
-        },
-    );
+    let (mut used, mut measure_at) = (0, Instant::now());
+    repeat_reading(|| {
+        if Instant::now() >= measure_at {
+            let before = thread_cpu();
+            used = ledger.without_ballast(&measure);
+            measure_at = Instant::now() + (thread_cpu() - before) * PAUSE_PER_MEASURING;
+        }
+        let limit = limit();
+        is_large = is_near(used, 0, limit, is_large);
+        let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
+        let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
+        if std::mem::replace(&mut room, assessment.room) != assessment.room {
+            node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
+        }
+        let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
+        readings.update_disk_limit(node, used, limit);
+        readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
+    });
 }
 
-/// The time that `prepare` takes does not lengthen the pauses.
-fn repeat_reading(mut prepare: impl FnMut(), mut read: impl FnMut()) {
+fn repeat_reading(mut read: impl FnMut()) {
     loop {
-        prepare();
-        let before = thread_cpu();
         read();
-        let least = if pacing::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
-        sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
+        sleep(if pacing::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN });
     }
 }
 

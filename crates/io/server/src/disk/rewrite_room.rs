@@ -93,6 +93,15 @@ impl RewriteLedger {
             && file_bytes > needed + needed / 10
     }
 
+    /// Grows the ballast if a partition has outgrown it. Call it before each write to a checkpoint
+    /// file: between two readings of the gauge, waste could take the room that its rewrite needs.
+    pub fn keep_ballast_ahead(&self) {
+        let state = self.state.lock();
+        if self.ballast.lock().is_short_of(state.largest_draft()) {
+            self.adjust_ballast(&state);
+        }
+    }
+
     fn adjust_ballast(&self, state: &LedgerState) {
         let (needed, is_rewriting) = (state.largest_draft(), !state.reserved.is_empty());
         self.ballast.lock().adjust(needed, is_rewriting, FreeSpace::of(&self.dir), Instant::now());

@@ -85,6 +85,25 @@ async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
     assert!(kore.value(&kore.key_on(0, "1")).await.is_some());
 }
 
+/// A directory of many files takes long to measure, so the node measures it only every few seconds.
+#[tokio::test]
+async fn waste_never_takes_the_room_for_its_rewrite_in_a_directory_of_many_files() {
+    const ROW_BYTES: usize = 500_000;
+    const ROWS: usize = 40;
+    let test = "waste_never_takes_the_room_for_its_rewrite_in_a_directory_of_many_files";
+    let Some(mut kore) = on_a_small_volume(test, 1, "8MiB").await else { return };
+    let many = data_dir().join("many");
+    fs::create_dir(&many).unwrap();
+    (0..100_000).for_each(|name: u32| fs::write(many.join(name.to_string()), "").unwrap());
+    kore.nodes.restart(0).unwrap();
+    let state = (ROWS * ROW_BYTES) as u64;
+    let has_no_waste = |_: &usize| size("checkpoints/00000.checkpoint") < state / 4 * 5;
+    for row in (0..ROWS).cycle().take_while(has_no_waste) {
+        kore.client.put(kore.key_on(0, &row.to_string()), vec![7; ROW_BYTES]).await.unwrap();
+    }
+    assert!(size("ballast") >= state, "the node owns {} bytes", size("ballast"));
+}
+
 /// The new data would use up the segments that the log has preallocated.
 #[tokio::test]
 async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections() {
