@@ -86,6 +86,14 @@ pub(crate) fn unless_full(result: Result<()>) -> Result<()> {
     }
 }
 
+/// Ignores a file that is already gone. It is for deletions.
+pub(crate) fn unless_missing(result: Result<()>) -> Result<()> {
+    match result {
+        Err(Error::Missing { .. }) => Ok(()),
+        other => other,
+    }
+}
+
 /// Turns damage into `None`, and passes any other error on.
 pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {

@@ -45,6 +45,12 @@ pub trait Disk: Debug + Send + Sync {
 
     fn remove(&self, path: &str) -> Result<()>;
 
+    /// Like [`Self::remove`], but it frees a large file a little at a time, so that the log's flushes
+    /// reach the device in between. Whoever still has the file open may find it short.
+    fn remove_gradually(&self, path: &str) -> Result<()> {
+        self.remove(path)
+    }
+
     /// Makes sure that the directory exists, durably.
     fn create_directory(&self, directory: &str) -> Result<()>;
 

@@ -11,12 +11,15 @@ use std::sync::Arc;
 
 use super::privacy::{self, create_private_directory};
 use super::writeback::{self, Writeback};
-use super::{Disk, File};
+use super::{Disk, File, directory_of};
 use crate::{Error, Result};
 
 const LOCK: &str = "lock";
 /// The smallest unit that the page cache writes to the device.
 const PAGE_BYTES: usize = 4096;
+/// A file system may tell the device of freed blocks at once, and the device may do nothing else
+/// meanwhile. This much takes it about as long as one paced write.
+const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
 
 /// A data directory, which is locked against other processes for as long as it is open.
 #[derive(Debug)]
@@ -134,6 +137,22 @@ impl Disk for RealDisk {
     fn remove(&self, path: &str) -> Result<()> {
         self.writeback.forget(path);
         self.with_full_path(path, |full| fs::remove_file(full))
+    }
+
+    fn remove_gradually(&self, path: &str) -> Result<()> {
+        let opened = self.file(path, &read_write());
+        self.remove(path)?;
+        let Ok(RealFile { cached: file, .. }) = opened else { return Ok(()) };
+        // A file that has another name is not ours to shorten.
+        let unnamed = file.metadata().ok().filter(|facts| facts.nlink() == 0);
+        let steps = unnamed.map_or(0, |facts| facts.len() / FREED_AT_ONCE_BYTES);
+        if steps > 1 {
+            // Otherwise a power cut could bring the file back, short.
+            self.sync_directory(directory_of(path))?;
+        }
+        // If a step fails, closing the file frees the rest.
+        _ = (1..steps).rev().try_for_each(|step| file.set_len(step * FREED_AT_ONCE_BYTES));
+        Ok(())
     }
 
     fn create_directory(&self, directory: &str) -> Result<()> {

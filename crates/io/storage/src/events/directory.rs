@@ -13,6 +13,7 @@ use super::logs::ChangedLogs;
 use super::salt::Salt;
 use super::sizes::StreamSizes;
 use super::tiered::TierLists;
+use crate::error::unless_missing;
 use crate::{Disk, Error, Result, file_number};
 
 /// What partition logs share: the disk, the configuration, file serial numbers and the directory's
@@ -102,9 +103,11 @@ impl EventDirectory {
 
     /// Deletes the files, ignoring any that are already gone.
     pub fn remove(&self, names: impl IntoIterator<Item = EventFileName>) -> Result<()> {
-        names.into_iter().try_for_each(|name| match self.disk.remove(&name.path()) {
-            Err(Error::Missing { .. }) => Ok(()),
-            removed => removed,
-        })
+        names.into_iter().try_for_each(|name| unless_missing(self.disk.remove(&name.path())))
+    }
+
+    /// The same, for a caller that no write waits for. See [`Disk::remove_gradually`].
+    pub fn remove_gradually(&self, names: impl IntoIterator<Item = EventFileName>) -> Result<()> {
+        names.into_iter().try_for_each(|it| unless_missing(self.disk.remove_gradually(&it.path())))
     }
 }

@@ -168,7 +168,7 @@ impl PartitionLog {
             }
             segment_list.replace(segment);
         }
-        self.directory.remove(replaced.iter().copied()).map(|()| true)
+        self.directory.remove_gradually(replaced.iter().copied()).map(|()| true)
     }
 
     /// Deletes the segments below `start_offset`, which must be durable. Then syncs any backfilled
@@ -178,7 +178,7 @@ impl PartitionLog {
             let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
             self.segment_list.lock().drop_before(start_offset, &self.held())
         };
-        self.directory.remove(dropped.iter().map(|segment| segment.name()))?;
+        self.directory.remove_gradually(dropped.iter().map(|segment| segment.name()))?;
         let has_finished = !self.segment_list.lock().finished().is_empty();
         if has_finished || self.unsynced_backfill.load(SeqCst) > 0 { self.sync() } else { Ok(()) }
     }

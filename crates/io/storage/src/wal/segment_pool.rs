@@ -261,7 +261,7 @@ impl SegmentPool {
         let trimmed = self.trimmed()?;
         let suspects = trimmed.partition_point(|&old| old < self.suspect_before.load(SeqCst));
         let mut unwanted = trimmed[..suspects].iter().chain(trimmed.iter().skip(suspects + kept));
-        unwanted.try_for_each(|&old| self.disk.remove(&segment::path(old)))
+        unwanted.try_for_each(|&old| self.disk.remove_gradually(&segment::path(old)))
     }
 
     /// Appends a full-size file to the log as its last segment: writes its header, renames it, and

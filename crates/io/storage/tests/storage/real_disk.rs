@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use bytes::Bytes;
-use kore_storage::{Error, RealDisk, Wal, WalConfig, WalHealth, identity};
+use kore_storage::{Disk, Error, RealDisk, Wal, WalConfig, WalHealth, identity};
 
 use crate::log::{flush, noise, replay};
 
@@ -63,4 +63,20 @@ fn a_reader_and_a_preallocator_run_beside_the_flushes() {
     let wal = Wal::open(disk, config).unwrap();
     assert_eq!(wal.health(), WalHealth::Intact);
     assert!(replay(&wal) == kept);
+}
+
+#[test]
+fn a_large_file_is_freed_in_steps_unless_it_has_another_name() {
+    const BYTES: u64 = 5 << 20;
+    let root = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(root.path()).unwrap();
+    let file = disk.create("first").unwrap();
+    file.resize(BYTES).unwrap();
+    std::fs::hard_link(root.path().join("first"), root.path().join("second")).unwrap();
+
+    disk.remove_gradually("first").unwrap();
+    assert_eq!(file.size().unwrap(), BYTES);
+    disk.remove_gradually("second").unwrap();
+    assert_eq!(file.size().unwrap(), 1 << 20, "closing the file frees only the last step");
+    assert!(matches!(disk.remove_gradually("second"), Err(Error::Missing { .. })));
 }
