@@ -6,7 +6,7 @@
 
 use crate::checksummed;
 use crate::disk::directory_of;
-use crate::error::unless_full;
+use crate::error::{unless_damaged, unless_full};
 use crate::{Disk, Error, Result};
 
 /// What a read found in one of the two copies.
@@ -20,6 +20,22 @@ enum CopyState {
 pub fn write(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
     replace(disk, path, bytes)?;
     replace(disk, &mirror_path(path), bytes)
+}
+
+/// Like [`write()`], for a file that changes many times a second. Each replaced copy is kept as the next
+/// draft and overwritten, so the file system allocates and frees nothing.
+pub fn write_reusing(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
+    let (draft, mut encoded) = (draft_path(path), checksummed::encode(bytes));
+    for copy in [path, &mirror_path(path)] {
+        let file = unless_damaged(disk.open(&draft))?.map_or_else(|| disk.create(&draft), Ok)?;
+        // Whole pages are written, so that the old ones need not be readable.
+        encoded.resize(encoded.len().next_multiple_of(file.page_bytes()), 0);
+        file.write_at(0, &encoded)?;
+        file.sync()?;
+        disk.exchange(&draft, copy)?;
+        disk.sync_directory(directory_of(path))?;
+    }
+    Ok(())
 }
 
 /// Returns the file's contents, or `None` if it was never written.
@@ -45,6 +61,10 @@ pub fn mirror_path(path: &str) -> String {
     format!("{path}.copy")
 }
 
+fn draft_path(path: &str) -> String {
+    format!("{path}.draft")
+}
+
 fn read_copy(disk: &dyn Disk, path: &str) -> Result<CopyState> {
     let encoded = match disk.open(path).and_then(|file| file.read(0, file.size()? as usize)) {
         Err(Error::Missing { .. }) => return Ok(CopyState::Absent),
@@ -59,7 +79,7 @@ fn read_copy(disk: &dyn Disk, path: &str) -> Result<CopyState> {
 
 /// Writes one copy under a temporary name, syncs it, and renames it into place.
 fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
-    let draft = format!("{path}.draft");
+    let draft = draft_path(path);
     let file = disk.create(&draft)?;
     file.write_at(0, &checksummed::encode(bytes))?;
     file.sync()?;

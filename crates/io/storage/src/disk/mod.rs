@@ -6,7 +6,7 @@
 //!   damages no other sector.
 //! - A write whose sync has failed may stay in the page cache, even for later processes. No later
 //!   sync saves it, or fails. So recovery calls [`File::drop_cached`] before it trusts such bytes.
-//! - A rename is atomic.
+//! - A rename is atomic, and so is an exchange of two names.
 //! - Any page may become unreadable. That is damage, like a flipped bit, and affects no other page.
 
 mod aligned;
@@ -42,6 +42,13 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Renames a file within its directory, replacing any file at `to`.
     fn rename(&self, from: &str, to: &str) -> Result<()>;
+
+    /// Like [`Self::rename`], but the file that was at `to` gets the name `from`, so that its blocks
+    /// are not freed. Returns false if it has only renamed: there was no such file, or the file
+    /// system cannot exchange names. Sync the directory before changing the replaced file.
+    fn exchange(&self, from: &str, to: &str) -> Result<bool> {
+        self.rename(from, to).map(|()| false)
+    }
 
     fn remove(&self, path: &str) -> Result<()>;
 

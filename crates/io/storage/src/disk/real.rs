@@ -134,6 +134,20 @@ impl Disk for RealDisk {
         self.with_full_path(from, |from| fs::rename(from, self.root.join(to)))
     }
 
+    #[cfg(target_os = "linux")]
+    fn exchange(&self, from: &str, to: &str) -> Result<bool> {
+        use rustix::fs::{RenameFlags, renameat_with};
+
+        self.writeback.forget(from);
+        self.writeback.forget(to);
+        match renameat_with(&self.directory, from, &self.directory, to, RenameFlags::EXCHANGE) {
+            Ok(()) => Ok(true),
+            // The names may have changed, and a rename would then put the old file back.
+            Err(cause @ rustix::io::Errno::IO) => Err(Error::io(from, cause.into())),
+            Err(_) => self.rename(from, to).map(|()| false),
+        }
+    }
+
     fn remove(&self, path: &str) -> Result<()> {
         self.writeback.forget(path);
         self.with_full_path(path, |full| fs::remove_file(full))

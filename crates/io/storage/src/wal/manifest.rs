@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Disk, Error, Result, mirrored};
 
 const PATH: &str = "wal/manifest";
+/// The copies move to new files this often, so that sectors which stay bad do not gather in both.
+const SEGMENTS_PER_NEW_FILES: u32 = 64;
 
 /// The facts about the log that must outlive the loss of any segment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,18 @@ impl WalManifest {
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
-        mirrored::write(disk, PATH, &postcard::to_stdvec(self).expect("numbers serialize"))
+        mirrored::write(disk, PATH, &self.encode())
+    }
+
+    /// Like [`Self::write`], for a log that is in use. The manifest must have been read before.
+    pub fn update(&self, disk: &dyn Disk) -> Result<()> {
+        if self.segments.end.is_multiple_of(SEGMENTS_PER_NEW_FILES) {
+            return self.write(disk);
+        }
+        mirrored::write_reusing(disk, PATH, &self.encode())
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("numbers serialize")
     }
 }

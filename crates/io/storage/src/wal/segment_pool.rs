@@ -283,7 +283,7 @@ impl SegmentPool {
 
     fn save(&self, manifest: &mut WalManifest, new: WalManifest) -> Result<()> {
         self.record_synced(self.end.load(SeqCst))?;
-        new.write(&*self.disk)?;
+        new.update(&*self.disk)?;
         self.listed_end.store(new.segments.end, SeqCst);
         *manifest = new;
         Ok(())

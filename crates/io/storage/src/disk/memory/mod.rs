@@ -158,6 +158,12 @@ impl Disk for MemoryDisk {
         self.names.lock().rename(from, to)
     }
 
+    fn exchange(&self, from: &str, to: &str) -> Result<bool> {
+        assert_eq!(directory_of(from), directory_of(to), "an exchange stays in its directory");
+        self.faults.lock().step(from)?;
+        self.names.lock().exchange(from, to)
+    }
+
     fn remove(&self, path: &str) -> Result<()> {
         self.faults.lock().step(path)?;
         self.names.lock().remove(path)

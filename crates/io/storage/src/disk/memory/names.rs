@@ -26,6 +26,8 @@ pub struct FileNames {
 struct Change {
     path: String,
     file: Option<SharedContents>,
+    /// The other half of an exchange, which a crash keeps or loses with this one.
+    other_half: Option<Box<Self>>,
 }
 
 impl FileNames {
@@ -43,6 +45,15 @@ impl FileNames {
 
     pub fn rename(&mut self, from: &str, to: &str) -> Result<()> {
         self.get(from).map(|file| self.change(to, Some(file)))
+    }
+
+    /// Returns whether there was a file at `to`.
+    pub fn exchange(&mut self, from: &str, to: &str) -> Result<bool> {
+        let (file, replaced) = (Some(self.get(from)?), self.get(to).ok());
+        let is_exchanged = replaced.is_some();
+        let other_half = Change { path: from.into(), file: replaced, other_half: None };
+        self.record(Change { path: to.into(), file, other_half: Some(other_half.into()) });
+        Ok(is_exchanged)
     }
 
     pub fn remove(&mut self, path: &str) -> Result<()> {
@@ -86,7 +97,10 @@ impl FileNames {
     }
 
     fn change(&mut self, path: &str, file: Option<SharedContents>) {
-        let change = Change { path: path.into(), file };
+        self.record(Change { path: path.into(), file, other_half: None });
+    }
+
+    fn record(&mut self, change: Change) {
         change.apply(&mut self.current);
         self.unsynced.push(change);
     }
@@ -99,5 +113,6 @@ impl Change {
             names.retain(|_, other| !Arc::ptr_eq(other, file));
             names.insert(self.path.clone(), file.clone());
         }
+        self.other_half.iter().for_each(|half| half.apply(names));
     }
 }
