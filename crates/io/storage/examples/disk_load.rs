@@ -110,6 +110,7 @@ fn run(rate: f64, seconds: f64, kinds: &str) -> Result<tempfile::TempDir> {
         events: EventStore::open(disk.clone(), EventStoreConfig::default())?,
         checkpoints: Checkpoints::open(disk)?,
     };
+    node.checkpoints.reuse_files(rand::random());
     let (end, mut times) = (parking_lot::Mutex::new(0), Vec::new());
     let flush = |updates: f64| {
         let chunks = vec![node.noise.slice(..8000); 1 + (updates * LOG_BYTES) as usize / 8000];

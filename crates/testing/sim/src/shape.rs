@@ -27,6 +27,8 @@ pub struct Shape {
     pub slice_bytes: usize,
     pub backlog_bytes: usize,
     pub scrubs_log: bool,
+    /// Whether nodes reuse their checkpoint files, as a server does while it has plenty of room.
+    pub reuses_files: bool,
     pub jobs_per_iteration: usize,
     pub queued_bytes: usize,
     pub hot_batches_per_second: u32,
@@ -93,6 +95,7 @@ impl Shape {
             slice_bytes: 256 << 10,
             backlog_bytes: 512 << 20,
             scrubs_log: false,
+            reuses_files: false,
             jobs_per_iteration: 128,
             queued_bytes: 128 << 20,
             hot_batches_per_second: u32::MAX,
@@ -147,6 +150,7 @@ impl Shape {
             log_bytes: rng.pick(&[16 << 10, 64 << 10, 64 << 10, 256 << 10, 1 << 20, 1 << 30]),
             slice_bytes: rng.pick(&[60, 200, 1000, 256 << 10]),
             scrubs_log: rng.percent(50),
+            reuses_files: true,
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && rng.percent(30),
             jobs_per_iteration: rng.pick(&[1, 2, 128, 128]),

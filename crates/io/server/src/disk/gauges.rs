@@ -5,6 +5,7 @@
 //! progress, deletes, and the checkpoints without which the log could never be trimmed.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
+use super::maintenance::is_disk_full_or_halt;
 use super::rewrite_room::RewriteLedger;
 use crate::os::machine::{self, thread_cpu};
 use crate::shared::node::Node;
@@ -34,6 +36,8 @@ const SHORT_OF_DISK: u64 = 70;
 const MACHINE_FULL: u64 = 98;
 /// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
+/// A node that has been idle for this long gives back the room that reused checkpoint files hold.
+const REUSE_WHILE_IDLE: Duration = Duration::from_secs(20);
 const PURGE_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
@@ -145,6 +149,7 @@ pub fn monitor_disk(
 ) {
     let (mut is_large, mut room) = (false, RewriteRoom::Ample);
     let (mut used, mut measure_at) = (0, Instant::now());
+    let (salt, mut last_busy) = (rand::random(), Instant::now());
     repeat_reading(|| {
         if Instant::now() >= measure_at {
             let before = thread_cpu();
@@ -161,6 +166,19 @@ pub fn monitor_disk(
         let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
         readings.update_disk_limit(node, used, limit);
         readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
+        let has_room = room == RewriteRoom::Ample
+            && !readings.is_short_of_disk()
+            && !node.is_disk_full.load(Relaxed);
+        drop(readings);
+        if !pacing::is_idle() {
+            last_busy = Instant::now();
+        }
+        // What reused files hold in advance must be little beside what is free.
+        if has_room && used < ledger.free_space().bytes && last_busy.elapsed() < REUSE_WHILE_IDLE {
+            node.checkpoints.reuse_files(salt);
+        } else {
+            is_disk_full_or_halt(node.checkpoints.release_spare_room());
+        }
     });
 }
 

@@ -6,14 +6,17 @@
 //!
 //! - The checksum also covers the file's number and the frame's offset, so a frame is valid in one
 //!   place only.
+//! - In a reused file it covers a secret *salt* too. Old rows lie beyond the last frame there, and a
+//!   client could otherwise have forged the next frame inside one.
 //! - The end marker is zero, except in the last frame of a checkpoint. There it is the base-2
 //!   logarithm of the sector size, and the frame is padded to a sector boundary. A torn write of
 //!   the next checkpoint then cannot damage one that was synced.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
+use kore_model::RaftGroupId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{File, Result};
+use crate::{File, Result, checksummed};
 
 /// The header is padded to the largest sector size, so that no frame shares a sector with it.
 pub const HEADER_BYTES: u64 = 4096;
@@ -28,45 +31,69 @@ pub struct CheckpointPosition {
     pub offset: u64,
 }
 
+/// A [`CheckpointPosition`] with its file's salt, which never leaves the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FramePosition {
+    pub file: u64,
+    pub offset: u64,
+    pub salt: u64,
+}
+
 /// A frame that has been read and verified.
 pub struct CheckpointFrame {
     pub block: Bytes,
     pub ends_checkpoint: bool,
     /// Where the next frame starts.
-    pub next: CheckpointPosition,
+    pub next: FramePosition,
 }
 
-impl CheckpointPosition {
-    pub(super) fn start(file: u64) -> Self {
-        Self { file, offset: HEADER_BYTES }
+impl FramePosition {
+    /// The position of the same file's first frame.
+    pub fn start(self) -> Self {
+        Self { offset: HEADER_BYTES, ..self }
     }
 
     fn checksum(self, bytes: &[u8]) -> u64 {
-        xxh3_64_with_seed(bytes, self.file.rotate_left(40) ^ self.offset)
+        xxh3_64_with_seed(bytes, self.file.rotate_left(40) ^ self.offset ^ self.salt)
     }
 }
 
-/// Writes one frame, and returns the position after it. For the last frame of a checkpoint,
-/// `end_alignment` is the sector size.
-pub fn write(
-    file: &dyn File,
-    at: CheckpointPosition,
-    block: &[u8],
-    end_alignment: Option<usize>,
-) -> Result<CheckpointPosition> {
-    let mut bytes = Vec::with_capacity(PREFIX_BYTES + block.len() + CHECKSUM_BYTES);
-    bytes.put_u32_le(block.len().try_into().expect("a block is under 4 GiB"));
-    bytes.put_u8(end_alignment.map_or(0, |sector| sector.ilog2() as u8));
-    bytes.put_slice(block);
-    bytes.put_u64_le(at.checksum(&bytes));
-    let end = (at.offset + bytes.len() as u64).next_multiple_of(end_alignment.unwrap_or(1) as u64);
-    bytes.resize((end - at.offset) as usize, 0);
-    file.write_at(at.offset, &bytes)?;
-    Ok(CheckpointPosition { offset: end, ..at })
+/// The padded header of the file that `start` is in. A salt of zero is left out.
+pub fn encode_header(partition: RaftGroupId, start: FramePosition) -> Vec<u8> {
+    let mut header = postcard::to_stdvec(&(partition, start.file)).expect("numbers serialize");
+    if start.salt != 0 {
+        header.put_u64_le(start.salt);
+    }
+    let mut page = checksummed::encode(&header);
+    page.resize(HEADER_BYTES as usize, 0);
+    page
+}
+
+/// Returns the partition and the position of the first frame, from a header's verified contents.
+pub fn decode_header(header: &[u8]) -> Option<(RaftGroupId, FramePosition)> {
+    let ((partition, file), mut rest) = postcard::take_from_bytes(header).ok()?;
+    let salt = rest.try_get_u64_le().unwrap_or(0);
+    Some((partition, FramePosition { file, offset: HEADER_BYTES, salt }))
+}
+
+/// The size of the block's frame, without any padding.
+pub fn len(block: &[u8]) -> usize {
+    PREFIX_BYTES + block.len() + CHECKSUM_BYTES
+}
+
+/// Encodes the frame for `at` into `frame`, which has [`len`] bytes. For the last frame of a
+/// checkpoint, `end_alignment` is the sector size.
+pub fn encode(at: FramePosition, block: &[u8], end_alignment: Option<usize>, frame: &mut [u8]) {
+    let (checked, checksum) = frame.split_at_mut(PREFIX_BYTES + block.len());
+    let mut rest = &mut *checked;
+    rest.put_u32_le(block.len().try_into().expect("a block is under 4 GiB"));
+    rest.put_u8(end_alignment.map_or(0, |sector| sector.ilog2() as u8));
+    rest.put_slice(block);
+    checksum.copy_from_slice(&at.checksum(checked).to_le_bytes());
 }
 
 /// Reads the frame at `at`. Returns `None` unless it is valid and ends at or before `end`.
-pub fn read(file: &dyn File, at: CheckpointPosition, end: u64) -> Result<Option<CheckpointFrame>> {
+pub fn read(file: &dyn File, at: FramePosition, end: u64) -> Result<Option<CheckpointFrame>> {
     let prefix = file.read(at.offset, PREFIX_BYTES)?;
     let Ok([len @ .., end_marker @ 0..=12]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else {
         return Ok(None);
@@ -74,7 +101,7 @@ pub fn read(file: &dyn File, at: CheckpointPosition, end: u64) -> Result<Option<
     let checked_len = PREFIX_BYTES + u32::from_le_bytes(len) as usize;
     let offset =
         (at.offset + (checked_len + CHECKSUM_BYTES) as u64).next_multiple_of(1 << end_marker);
-    let next = CheckpointPosition { offset, ..at };
+    let next = FramePosition { offset, ..at };
     if next.offset > end {
         return Ok(None);
     }

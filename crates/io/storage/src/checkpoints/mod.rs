@@ -13,17 +13,21 @@
 //! See `journal/checkpoints.md`.
 
 mod frame;
+mod reuse;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_model::RaftGroupId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 pub use self::frame::CheckpointPosition;
-use self::frame::{CheckpointFrame, HEADER_BYTES};
-use crate::error::unless_damaged;
+use self::frame::{CheckpointFrame, FramePosition, HEADER_BYTES};
+use self::reuse::{ROOM_PER_BYTE_MAX, ReusedFiles};
+use self::writer::{FrameWriter, WritePosition};
+use crate::error::{unless_damaged, unless_missing};
 use crate::{Disk, Error, File, Result, checksummed, file_number, mirrored};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";
@@ -35,6 +39,9 @@ pub(crate) const MAP_PATH: &str = "map";
 #[derive(Debug)]
 pub struct Checkpoints {
     disk: Arc<dyn Disk>,
+    /// Each save shares this lock, so that no file is shortened under it. It is taken first.
+    saving: RwLock<()>,
+    writer: Mutex<FrameWriter>,
     state: Mutex<State>,
     /// The version of the last map that this process saved. It is locked while one is saved.
     map_version: Mutex<Option<u64>>,
@@ -43,13 +50,14 @@ pub struct Checkpoints {
 #[derive(Debug, Default)]
 struct State {
     /// For each partition, the end of the last complete checkpoint in its file.
-    checkpoint_ends: BTreeMap<RaftGroupId, CheckpointPosition>,
+    checkpoint_ends: BTreeMap<RaftGroupId, FramePosition>,
     /// For each partition, where its next block goes: in its file, or in a draft.
-    write_positions: BTreeMap<RaftGroupId, CheckpointPosition>,
+    write_positions: BTreeMap<RaftGroupId, WritePosition>,
     /// For each partition, the number of the last file in which a read found damage.
     damaged: BTreeMap<RaftGroupId, u64>,
     /// The highest file number in use.
     last_file: u64,
+    reused: ReusedFiles,
 }
 
 impl Checkpoints {
@@ -62,19 +70,24 @@ impl Checkpoints {
             let path = format!("{DIRECTORY}/{name}");
             let header = disk.open(&path).and_then(|file| file.read(0, 512));
             let header = unless_damaged(header)?.unwrap_or_default();
-            let header =
-                checksummed::decode(&path, &header)?.and_then(|it| postcard::from_bytes(it).ok());
+            let header = checksummed::decode(&path, &header)?.and_then(frame::decode_header);
             match header.filter(|&(partition, _)| path == file_path(partition)) {
-                Some((partition, file)) => {
-                    state.checkpoint_ends.insert(partition, CheckpointPosition::start(file));
-                    state.last_file = state.last_file.max(file);
+                Some((partition, start)) => {
+                    state.checkpoint_ends.insert(partition, start);
+                    state.last_file = state.last_file.max(start.file);
                 }
                 None => disk.remove(&path)?,
             }
         }
         // The previous process may have died between renaming a draft and syncing the directory.
         disk.sync_directory(DIRECTORY)?;
-        Ok(Self { disk, state: Mutex::new(state), map_version: Mutex::default() })
+        Ok(Self {
+            disk,
+            saving: RwLock::default(),
+            writer: Mutex::default(),
+            state: Mutex::new(state),
+            map_version: Mutex::default(),
+        })
     }
 
     /// The bytes of the last [`Self::save_map`], unless both their copies are lost.
@@ -123,7 +136,7 @@ impl Checkpoints {
         file.sync()?;
         let mut state = self.state.lock();
         state.checkpoint_ends.insert(partition, end);
-        state.write_positions.insert(partition, end);
+        state.write_positions.insert(partition, WritePosition { at: end, lead_in: Vec::new() });
         let mut at = start;
         Ok(std::iter::from_fn(move || {
             let frame = (at != end).then(|| read_valid_frame(&*file, &path, at, end))?;
@@ -144,40 +157,46 @@ impl Checkpoints {
         blocks: &[Bytes],
         ends_checkpoint: bool,
     ) -> Result<()> {
+        let saving = self.saving.read();
         let start = if starts_new_file {
-            self.create_draft(partition)?
+            // A file that is written in one call is too small to be worth a spare.
+            self.create_draft(partition, !ends_checkpoint)?
         } else {
-            self.state.lock().write_positions[&partition]
+            self.state.lock().write_positions[&partition].clone()
         };
         let complete = self.state.lock().checkpoint_ends.get(&partition).copied();
-        let complete = complete.filter(|end| end.file == start.file);
+        let is_draft = complete.is_none_or(|end| end.file != start.at.file);
+        let first_written = start.at.offset - start.lead_in.len() as u64;
         assert!(
-            complete.is_none_or(|end| end.offset <= start.offset),
+            is_draft || complete.is_some_and(|end| end.offset <= first_written),
             "a complete checkpoint must never be overwritten"
         );
-        let is_draft = complete.is_none();
         let path = if is_draft { draft_path(partition) } else { file_path(partition) };
-        let file = self.disk.open(&path)?;
-        let mut end = start;
-        for (count, block) in (1..).zip(blocks) {
-            let end_alignment =
-                (ends_checkpoint && count == blocks.len()).then(|| self.disk.sector_bytes());
-            end = frame::write(&*file, end, block, end_alignment)?;
+        let (file, sector_bytes) = (self.disk.open_direct(&path)?, self.disk.sector_bytes());
+        let end =
+            self.writer.lock().write(&*file, sector_bytes, &start, blocks, ends_checkpoint)?;
+        let ends_draft = ends_checkpoint && is_draft;
+        let (is_reused, room) = (end.at.salt != 0, end.at.offset * ROOM_PER_BYTE_MAX);
+        if ends_draft && is_reused && file.size()? > room {
+            file.shorten_gradually(room)?;
         }
         if ends_checkpoint {
             file.sync()?;
         }
-        // The lock is held across the rename, so that a reader knows which file it has opened.
+        drop(file);
+        // The lock is held across the exchange, so that a reader knows which file it has opened.
         let mut state = self.state.lock();
-        if ends_checkpoint && is_draft {
-            self.disk.rename(&path, &file_path(partition))?;
-        }
+        let is_exchanged = ends_draft && self.disk.exchange(&path, &file_path(partition))?;
         if ends_checkpoint {
-            state.checkpoint_ends.insert(partition, end);
+            state.checkpoint_ends.insert(partition, end.at);
         }
         state.write_positions.insert(partition, end);
-        drop(state);
-        if ends_checkpoint && is_draft { self.disk.sync_directory(DIRECTORY) } else { Ok(()) }
+        state.reused.with_slack.extend((ends_draft && is_reused).then_some(partition));
+        drop((state, saving));
+        if ends_draft {
+            self.disk.sync_directory(DIRECTORY)?;
+        }
+        complete.filter(|_| is_exchanged).map_or(Ok(()), |old| self.retire(partition, old.file))
     }
 
     /// Reads about `max_bytes` of blocks of complete checkpoints, starting at `from` or at the
@@ -194,7 +213,11 @@ impl Checkpoints {
     ) -> Result<Option<(Vec<Bytes>, CheckpointPosition)>> {
         let (path, state) = (file_path(partition), self.state.lock());
         let Some(&end) = state.checkpoint_ends.get(&partition) else { return Ok(None) };
-        let start = from.unwrap_or(CheckpointPosition::start(end.file));
+        let start = from.map_or(end.start(), |CheckpointPosition { file, offset }| FramePosition {
+            file,
+            offset,
+            ..end
+        });
         if start.file != end.file || state.damaged.get(&partition) == Some(&end.file) {
             return Ok(None);
         }
@@ -202,7 +225,12 @@ impl Checkpoints {
         drop(state);
         let read = file.and_then(|file| read_blocks(&*file, &path, start, end, max_bytes));
         if read.as_ref().is_err_and(Error::is_damage) {
-            self.state.lock().damaged.insert(partition, end.file);
+            let mut state = self.state.lock();
+            // A file that has been replaced since we opened it may be overwritten or shortened.
+            if state.checkpoint_ends.get(&partition).is_none_or(|now| now.file != end.file) {
+                return Ok(None);
+            }
+            state.damaged.insert(partition, end.file);
         }
         read.map(Some)
     }
@@ -215,10 +243,10 @@ impl Checkpoints {
     /// The size of each draft that is being written.
     pub fn draft_bytes(&self) -> BTreeMap<RaftGroupId, u64> {
         let state = self.state.lock();
-        let drafts = state.write_positions.iter().filter(|&(partition, at)| {
-            state.checkpoint_ends.get(partition).is_none_or(|end| end.file != at.file)
+        let drafts = state.write_positions.iter().filter(|&(partition, next)| {
+            state.checkpoint_ends.get(partition).is_none_or(|end| end.file != next.at.file)
         });
-        drafts.map(|(&partition, at)| (partition, at.offset)).collect()
+        drafts.map(|(&partition, next)| (partition, next.at.offset)).collect()
     }
 
     /// Deletes the partition's draft, if it has one. If it had, the next save must start a new file.
@@ -226,10 +254,7 @@ impl Checkpoints {
         if self.draft_bytes().contains_key(&partition) {
             self.state.lock().write_positions.remove(&partition);
         }
-        match self.disk.remove(&draft_path(partition)) {
-            Err(Error::Missing { .. }) => Ok(()),
-            removed => removed,
-        }
+        unless_missing(self.disk.remove_gradually(&draft_path(partition)))
     }
 
     /// Durably deletes the partition's file and its draft. If a power cut brought the file back, it
@@ -239,43 +264,36 @@ impl Checkpoints {
         state.checkpoint_ends.remove(&partition);
         state.write_positions.remove(&partition);
         drop(state);
-        [file_path(partition), draft_path(partition)].iter().try_for_each(|path| {
-            match self.disk.remove(path) {
-                Err(Error::Missing { .. }) => Ok(()),
-                removed => removed,
-            }
-        })?;
+        [file_path(partition), draft_path(partition)]
+            .iter()
+            .try_for_each(|path| unless_missing(self.disk.remove_gradually(path)))?;
         self.disk.sync_directory(DIRECTORY)
     }
 
-    /// Creates a draft with the next file number, and returns the position of its first frame.
-    fn create_draft(&self, partition: RaftGroupId) -> Result<CheckpointPosition> {
-        let number = {
+    /// Creates a draft with the next file number. Its first write will begin with its header.
+    fn create_draft(&self, partition: RaftGroupId, may_reuse: bool) -> Result<WritePosition> {
+        let file = {
             let mut state = self.state.lock();
             state.last_file += 1;
             state.last_file
         };
-        let file = match self.disk.create(&draft_path(partition)) {
+        let salt = if may_reuse { self.take_spare(partition)? } else { None };
+        match salt.is_none().then(|| self.disk.create(&draft_path(partition))).transpose() {
             // The directory has been deleted. Every file is then written again from memory.
             Err(Error::Missing { .. }) => {
                 self.disk.create_directory(DIRECTORY)?;
-                self.disk.create(&draft_path(partition))?
+                self.disk.create(&draft_path(partition))?;
             }
-            created => created?,
-        };
-        let header = postcard::to_stdvec(&(partition, number)).expect("numbers serialize");
-        file.write_at(0, &checksummed::encode(&header))?;
-        file.resize(HEADER_BYTES)?;
-        Ok(CheckpointPosition::start(number))
+            created => drop(created?),
+        }
+        let at = FramePosition { file, offset: HEADER_BYTES, salt: salt.unwrap_or(0) };
+        Ok(WritePosition { at, lead_in: frame::encode_header(partition, at) })
     }
 }
 
 /// The start and the end of the last checkpoint from `from` on, before any damage. If there is none,
 /// both are `from`.
-fn last_checkpoint(
-    file: &dyn File,
-    from: CheckpointPosition,
-) -> Result<(CheckpointPosition, CheckpointPosition)> {
+fn last_checkpoint(file: &dyn File, from: FramePosition) -> Result<(FramePosition, FramePosition)> {
     let (mut at, mut last, size) = (from, (from, from), file.size()?);
     while let Some(CheckpointFrame { ends_checkpoint, next, .. }) =
         unless_damaged(frame::read(file, at, size))?.flatten()
@@ -288,27 +306,30 @@ fn last_checkpoint(
 fn read_blocks(
     file: &dyn File,
     path: &str,
-    start: CheckpointPosition,
-    end: CheckpointPosition,
+    start: FramePosition,
+    end: FramePosition,
     max_bytes: usize,
 ) -> Result<(Vec<Bytes>, CheckpointPosition)> {
     if start.offset == HEADER_BYTES && checksummed::decode(path, &file.read(0, 512)?)?.is_none() {
         return Err(Error::Corrupt { path: path.into(), at: 0 });
     }
+    // The kernel's own read-ahead takes megabytes, which the log's flushes would queue behind.
+    file.disable_read_ahead();
+    file.prefetch(start.offset, (max_bytes as u64).min(end.offset.saturating_sub(start.offset)));
     let (mut blocks, mut at) = (Vec::new(), start);
     while at.offset < end.offset && at.offset - start.offset < max_bytes as u64 {
         let CheckpointFrame { block, next, .. } = read_valid_frame(file, path, at, end)?;
         blocks.push(block);
         at = next;
     }
-    Ok((blocks, at))
+    Ok((blocks, CheckpointPosition { file: at.file, offset: at.offset }))
 }
 
 fn read_valid_frame(
     file: &dyn File,
     path: &str,
-    at: CheckpointPosition,
-    end: CheckpointPosition,
+    at: FramePosition,
+    end: FramePosition,
 ) -> Result<CheckpointFrame> {
     let frame = frame::read(file, at, end.offset)?;
     frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })

@@ -25,6 +25,10 @@ pub use real::RealDisk;
 
 use crate::{Error, Result};
 
+/// A file system may tell the device of freed blocks at once, and the device may do nothing else
+/// meanwhile. This much takes it about as long as one paced write.
+const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
+
 /// One data directory. A path is `name` or `directory/name`, and the top directory is `""`.
 pub trait Disk: Debug + Send + Sync {
     /// The size of a sector: a power of two, from 512 to 4,096.
@@ -88,6 +92,9 @@ pub trait File: Debug + Send + Sync {
     /// read from the device.
     fn disable_read_ahead(&self) {}
 
+    /// Has the kernel begin to read this range, which the caller is about to read in small parts.
+    fn prefetch(&self, _offset: u64, _len: u64) {}
+
     /// After an error, any part of `bytes` may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
 
@@ -95,6 +102,12 @@ pub trait File: Debug + Send + Sync {
 
     /// Makes reads from `from` on show only bytes that a successful sync would leave durable.
     fn drop_cached(&self, from: u64) -> Result<()>;
+
+    /// Truncates the file a little at a time, so that the log's flushes reach the device in between.
+    fn shorten_gradually(&self, size: u64) -> Result<()> {
+        let steps = self.size()?.saturating_sub(size).div_ceil(FREED_AT_ONCE_BYTES);
+        (0..steps).rev().try_for_each(|step| self.resize(size + step * FREED_AT_ONCE_BYTES))
+    }
 
     /// Reads `len` bytes, or fewer if the file ends first.
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {

@@ -11,15 +11,12 @@ use std::sync::Arc;
 
 use super::privacy::{self, create_private_directory};
 use super::writeback::{self, Writeback};
-use super::{Disk, File, directory_of};
+use super::{Disk, FREED_AT_ONCE_BYTES, File, directory_of};
 use crate::{Error, Result};
 
 const LOCK: &str = "lock";
 /// The smallest unit that the page cache writes to the device.
 const PAGE_BYTES: usize = 4096;
-/// A file system may tell the device of freed blocks at once, and the device may do nothing else
-/// meanwhile. This much takes it about as long as one paced write.
-const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
 
 /// A data directory, which is locked against other processes for as long as it is open.
 #[derive(Debug)]
@@ -45,7 +42,7 @@ struct RealFile {
     path: Arc<str>,
     cached: Arc<fs::File>,
     direct: Option<(fs::File, DirectIo)>,
-    /// Paces writes. It is `None` for the log's files, whose flushes must not be delayed.
+    /// Paces writes. It is `None` for the log and for checkpoints, which bypass the page cache.
     writeback: Option<Arc<Writeback>>,
 }
 
@@ -156,16 +153,15 @@ impl Disk for RealDisk {
     fn remove_gradually(&self, path: &str) -> Result<()> {
         let opened = self.file(path, &read_write());
         self.remove(path)?;
-        let Ok(RealFile { cached: file, .. }) = opened else { return Ok(()) };
+        let Ok(file) = opened else { return Ok(()) };
         // A file that has another name is not ours to shorten.
-        let unnamed = file.metadata().ok().filter(|facts| facts.nlink() == 0);
-        let steps = unnamed.map_or(0, |facts| facts.len() / FREED_AT_ONCE_BYTES);
-        if steps > 1 {
+        if file.cached.metadata().is_ok_and(|it| it.nlink() == 0 && it.len() > FREED_AT_ONCE_BYTES)
+        {
             // Otherwise a power cut could bring the file back, short.
             self.sync_directory(directory_of(path))?;
+            // Closing the file frees the rest, even if this fails.
+            _ = file.shorten_gradually(FREED_AT_ONCE_BYTES);
         }
-        // If a step fails, closing the file frees the rest.
-        _ = (1..steps).rev().try_for_each(|step| file.set_len(step * FREED_AT_ONCE_BYTES));
         Ok(())
     }
 
@@ -228,6 +224,13 @@ impl File for RealFile {
     #[cfg(target_os = "linux")]
     fn disable_read_ahead(&self) {
         _ = rustix::fs::fadvise(&*self.cached, 0, None, rustix::fs::Advice::Random);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, len: u64) {
+        if let len @ Some(_) = std::num::NonZeroU64::new(len) {
+            _ = rustix::fs::fadvise(&*self.cached, offset, len, rustix::fs::Advice::WillNeed);
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

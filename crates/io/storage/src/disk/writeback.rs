@@ -1,12 +1,12 @@
-//! Paced writeback: sends events and checkpoints to the device a little at a time.
+//! Paced writeback: sends events to the device a little at a time.
 //!
 //! Left in the page cache, they would be written tens of megabytes at once, at a sync or when the
 //! kernel chose, and the log's flushes would queue behind them. So each write starts its own
 //! writeback with `sync_file_range`, and first waits for earlier ones if more than a *window* of
 //! bytes would be in flight. This makes nothing durable: only a sync does.
 //!
-//! One narrow window per round trip to the device may be slower than events arrive. Checkpoints can
-//! wait but events cannot, so the window is widened while unwritten events pile up.
+//! One narrow window per round trip to the device may be slower than events arrive. So the window
+//! is widened while unwritten events pile up.
 //!
 //! See `journal/rounds.md`.
 

@@ -5,18 +5,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_model::RaftGroupId;
-use kore_storage::{Checkpoints, Error, MemoryDisk, Result};
+use kore_storage::{Checkpoints, Disk, Error, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::log::{chunks, noise};
 
 const PARTITION: RaftGroupId = RaftGroupId(7);
+const PATH: &str = "checkpoints/00007.checkpoint";
+const SALT: u64 = 0x5eed_5eed;
 
 #[derive(Clone, Debug)]
 enum Step {
     Save { starts_new_file: bool, blocks: Vec<Bytes>, ends_checkpoint: bool, meets_full_disk: bool },
     Remove,
+    ReleaseSpareRoom,
 }
 
 #[derive(Default)]
@@ -36,11 +39,12 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
             meets_full_disk,
         },
     );
-    vec(prop_oneof![10 => save, 1 => Just(Step::Remove)], 0..8)
+    vec(prop_oneof![10 => save, 1 => Just(Step::Remove), 1 => Just(Step::ReleaseSpareRoom)], 0..9)
 }
 
 fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
     let files = Checkpoints::open(Arc::new(disk.clone()))?;
+    files.reuse_files(SALT);
     let blocks = match files.partitions()[..] {
         [] => Vec::new(),
         _ => files.load(PARTITION)?.collect::<Result<_>>()?,
@@ -102,6 +106,10 @@ impl Scenario {
                         complete.clone_from(&written);
                         self.allowed = vec![complete.clone()];
                     }
+                }
+                Step::ReleaseSpareRoom => {
+                    files.release_spare_room()?;
+                    files.reuse_files(SALT);
                 }
                 // A power cut may undo it.
                 Step::Remove => {
@@ -196,4 +204,108 @@ fn a_directory_that_was_deleted_is_made_again() {
     std::fs::remove_dir_all(dir.path().join("checkpoints")).unwrap();
     checkpoints.save(PARTITION, true, &blocks, true).unwrap();
     assert_eq!(Checkpoints::open(disk).unwrap().load(PARTITION).unwrap().count(), 1);
+}
+
+/// Writes a new file in two calls, so that it takes a spare if there is one.
+fn rewrite(files: &Checkpoints, blocks: &[Bytes]) {
+    files.save(PARTITION, true, &blocks[..1], false).unwrap();
+    files.save(PARTITION, false, &blocks[1..], true).unwrap();
+}
+
+fn bytes_on(disk: &MemoryDisk) -> u64 {
+    disk.files().iter().map(|(_, size)| size).sum()
+}
+
+/// All blocks have one size, and each file has fewer checkpoints than the one that it overwrites. So
+/// a whole old frame lies wherever a new one could begin.
+#[test]
+fn a_power_cut_never_brings_back_an_old_frame_of_a_reused_file() {
+    let saves = [8, 6, 4, 4, 2].into_iter().flat_map(|count| 0..count);
+    let steps = Vec::from_iter((0..).zip(saves).map(|(seed, index)| Step::Save {
+        starts_new_file: index == 0,
+        blocks: vec![noise(seed, 499)],
+        ends_checkpoint: index % 2 == 1,
+        meets_full_disk: false,
+    }));
+    for seed in 0..40 {
+        for halt in 0.. {
+            let mut scenario = Scenario::new();
+            scenario.disk.halt_after(halt);
+            let finished = scenario.run(&steps).is_ok();
+            scenario.disk.crash(seed << 16 | halt);
+            let size = scenario.disk.open(PATH).map_or(0, |file| file.size().unwrap());
+            scenario.run(&[]).unwrap();
+            if finished {
+                assert!(size > bytes_on(&scenario.disk), "the last file had old frames at its end");
+                break;
+            }
+        }
+    }
+}
+
+/// A client that knows the number of the third file puts that file's second checkpoint in a row, at
+/// the place where it would lie.
+#[test]
+fn a_frame_that_a_client_has_forged_in_an_old_row_is_not_loaded_from_a_reused_file() {
+    let (model, blocks) = (MemoryDisk::new(), [noise(0, 499), noise(1, 499)]);
+    let files = Checkpoints::open(Arc::new(model.clone())).unwrap();
+    (0..3).for_each(|_| rewrite(&files, &blocks));
+    let end = files.file_bytes(PARTITION);
+    files.save(PARTITION, false, &["forged".into()], true).unwrap();
+    let forged = model.open(PATH).unwrap().read(end, 512).unwrap();
+    let row = [vec![0; end as usize - 4096 - 5], forged.clone()].concat();
+
+    let disk = MemoryDisk::new();
+    let (files, _) = open(&disk).unwrap();
+    rewrite(&files, &[row.into(), "last".into()]);
+    (0..2).for_each(|_| rewrite(&files, &blocks));
+    assert_eq!(disk.open(PATH).unwrap().read(end, 512).unwrap(), forged);
+    assert_eq!(open(&disk).unwrap().1, blocks);
+}
+
+#[test]
+fn the_room_that_reused_files_hold_in_advance_is_bounded_and_can_be_released() {
+    let (disk, files, blocks) = filled(50);
+    (0..2).for_each(|_| rewrite(&files, &blocks[..2]));
+    let needed = files.file_bytes(PARTITION);
+    assert_eq!(disk.open(PATH).unwrap().size().unwrap(), 3 * needed);
+    files.release_spare_room().unwrap();
+    assert_eq!(bytes_on(&disk), needed);
+    rewrite(&files, &blocks[..2]);
+    assert_eq!(bytes_on(&disk), needed);
+}
+
+#[test]
+fn a_file_with_a_bad_sector_is_not_reused() {
+    let (disk, files, blocks) = filled(2);
+    disk.break_sector(PATH, 4200, kore_storage::BadSector::Permanent);
+    assert!(read(&files).is_err());
+    (0..2).for_each(|_| rewrite(&files, &blocks));
+    assert_eq!(read(&files).unwrap(), blocks);
+}
+
+#[test]
+fn damage_in_a_reused_file_is_reported() {
+    let (disk, files, blocks) = filled(4);
+    (0..2).for_each(|_| rewrite(&files, &blocks[..2]));
+    disk.flip_bit(PATH, 8 * 4200);
+    assert!(matches!(read(&files), Err(Error::Corrupt { .. })));
+}
+
+/// Reads go through the page cache, and writes go round it.
+#[test]
+fn a_real_file_that_is_read_while_it_grows_and_is_reused_shows_what_was_written() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Arc::new(kore_storage::RealDisk::open(dir.path()).unwrap());
+    let (files, mut written) = (Checkpoints::open(disk.clone()).unwrap(), Vec::new());
+    files.reuse_files(SALT);
+    for step in 0..40 {
+        let (is_new, ends) = (step % 8 == 0, step % 2 == 1);
+        written.retain(|_| !is_new);
+        written.push(noise(step, [100, 3000, 900_000][step as usize % 3]));
+        files.save(PARTITION, is_new, &written[written.len() - 1..], ends).unwrap();
+        assert!(!ends || read(&files).unwrap() == written);
+    }
+    let loaded = Checkpoints::open(disk).unwrap().load(PARTITION).unwrap();
+    assert!(loaded.map(Result::unwrap).eq(written));
 }

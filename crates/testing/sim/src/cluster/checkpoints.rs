@@ -80,6 +80,9 @@ impl Cluster {
                 |partition| Ok((partition, files.load(partition)?.collect::<Result<_, _>>()?));
             let loaded = files.partitions().into_iter().map(load).collect::<Result<_, Error>>()?;
             let map = files.load_map()?;
+            if self.shape.reuses_files {
+                files.reuse_files(7);
+            }
             Ok((Checkpointer { files, tasks: VecDeque::new() }, (loaded, map)))
         });
         opened.inspect_err(|error| self.halt(host, error)).ok()

@@ -1,0 +1,64 @@
+//! Writes frames straight to the device, with no page cache. See `journal/background-writes.md`.
+//!
+//! - A node has one such write in flight, so a flush of the log queues behind one at most.
+//! - Every write is of whole sectors. One that ends within a sector is padded with zeroes, and the
+//!   next write repeats that sector. No sector of a complete checkpoint is written again.
+
+use bytes::Bytes;
+
+use super::frame::{self, FramePosition};
+use crate::disk::AlignedBuffer;
+use crate::{File, Result};
+
+/// A longer write is split. The usual slice of a checkpoint takes one write.
+const WRITE_BYTES_MAX: usize = 384 << 10;
+/// A buffer that has grown beyond this is not kept.
+const KEPT_BUFFER_BYTES_MAX: usize = 1 << 20;
+
+/// Where a file's next frame goes.
+#[derive(Clone, Debug)]
+pub struct WritePosition {
+    pub at: FramePosition,
+    /// The bytes before `at` with which the next write begins.
+    pub lead_in: Vec<u8>,
+}
+
+/// The buffer in which a node's frames are encoded. Whoever has it may write.
+#[derive(Debug, Default)]
+pub struct FrameWriter(AlignedBuffer);
+
+impl FrameWriter {
+    /// Writes a frame for each block, and returns the position after them.
+    pub fn write(
+        &mut self,
+        file: &dyn File,
+        sector_bytes: usize,
+        WritePosition { at, lead_in }: &WritePosition,
+        blocks: &[Bytes],
+        ends_checkpoint: bool,
+    ) -> Result<WritePosition> {
+        let (start, mut filled) = (at.offset - lead_in.len() as u64, lead_in.len());
+        let position = |filled: usize| FramePosition { offset: start + filled as u64, ..*at };
+        let len = filled + blocks.iter().map(|block| frame::len(block)).sum::<usize>();
+        let padded = (position(len).offset.next_multiple_of(sector_bytes as u64) - start) as usize;
+        let buffer = self.0.get(padded);
+        buffer[..filled].copy_from_slice(lead_in);
+        for (count, block) in (1..).zip(blocks) {
+            let end_alignment = (ends_checkpoint && count == blocks.len()).then_some(sector_bytes);
+            let frame = &mut buffer[filled..][..frame::len(block)];
+            frame::encode(position(filled), block, end_alignment, frame);
+            filled += frame.len();
+        }
+        buffer[len..].fill(0);
+        let mut parts = (start..).step_by(WRITE_BYTES_MAX).zip(buffer.chunks(WRITE_BYTES_MAX));
+        parts.try_for_each(|(offset, part)| file.write_at(offset, part))?;
+
+        let end = if ends_checkpoint { padded } else { len };
+        let repeated = if end == padded { end } else { padded.saturating_sub(sector_bytes) };
+        let lead_in = buffer[repeated..end].to_vec();
+        if padded > KEPT_BUFFER_BYTES_MAX {
+            self.0 = AlignedBuffer::default();
+        }
+        Ok(WritePosition { at: position(end), lead_in })
+    }
+}
