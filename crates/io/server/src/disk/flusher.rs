@@ -21,6 +21,7 @@ use kore_storage::{Error, Flush, Wal};
 use super::flush_queue::{FlushQueue, FlusherWork};
 use super::maintenance::is_disk_full_or_halt;
 use super::space::{DiskSpace, SpaceShortage};
+use super::sync_times::SyncTimes;
 use crate::os::threads::spawn;
 use crate::shared::flush_record::FlushRecordFile;
 use crate::shared::node::Node;
@@ -29,9 +30,6 @@ use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
 const SYNCERS: u64 = 4;
-/// Flushes overlap only if a sync takes this long. On a faster disk, passing a flush to a syncer
-/// costs more than the overlap gains.
-const SLOW_SYNC: Duration = Duration::from_millis(1);
 const LOAN_BYTES_MAX: u64 = 256 << 10;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 
@@ -56,7 +54,7 @@ pub struct Flusher {
     finished: u64,
     synced: BTreeMap<u64, FlushTask>,
     last_began: Instant,
-    mean_sync_time: Duration,
+    sync_times: SyncTimes,
     /// The log's growth when the workers were last told of it.
     reported_growth: Option<u64>,
     log_bytes: u64,
@@ -108,7 +106,7 @@ impl Flusher {
             finished: 0,
             synced: BTreeMap::new(),
             last_began: Instant::now(),
-            mean_sync_time: Duration::ZERO,
+            sync_times: SyncTimes::default(),
             reported_growth: None,
             log_bytes: settings.log_bytes,
         };
@@ -138,13 +136,14 @@ impl Flusher {
     fn next_start(&self) -> Option<Instant> {
         match self.begun - self.finished {
             0 => Some(self.last_began),
+            _ if !self.sync_times.is_disk_slow() => None,
             under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
-            _ => Some(self.last_began + self.mean_sync_time / SYNCERS as u32),
+            _ => Some(self.last_began + self.sync_times.mean() / SYNCERS as u32),
         }
     }
 
     fn dispatch(&mut self, task: FlushTask) {
-        if self.mean_sync_time < SLOW_SYNC && task.number == self.finished {
+        if !self.sync_times.is_disk_slow() && task.number == self.finished {
             self.finish_in_order(self.device.sync(task));
             pacing::sleep_after_iteration(self.last_began);
         } else {
@@ -153,7 +152,7 @@ impl Flusher {
     }
 
     fn finish_in_order(&mut self, task: FlushTask) {
-        self.mean_sync_time = (self.mean_sync_time * 7 + task.took) / 8;
+        self.sync_times.record(task.took);
         assert!((self.finished..self.begun).contains(&task.number), "a flush finishes once");
         self.synced.insert(task.number, task);
         while let Some(FlushTask { flush, writers, repaired, .. }) =

@@ -12,4 +12,5 @@ pub mod quotas;
 pub mod retention;
 pub mod rewrite_room;
 pub mod space;
+mod sync_times;
 pub mod wal_scrub;
