@@ -45,7 +45,8 @@ impl WalReader {
     /// Reads the log as a restart would, and yields the size of each chunk. It ends after an error.
     /// If a trim overtakes it, it ends without one.
     pub fn scrub(&self) -> impl Iterator<Item = Result<usize>> {
-        let scan = FlushScanner::new(self.0.disk.clone(), &self.0.manifest());
+        let mut scan = FlushScanner::new(self.0.disk.clone(), &self.0.manifest());
+        scan.reads_ahead = false;
         let mut replay = WalReplay::new(scan, BlockAddress::of(self.0.end.load(SeqCst)).0);
         std::iter::from_fn(move || match replay.next()? {
             Err(_) if replay.scan.cursor.next.segment < self.0.manifest().segments.start => None,

@@ -24,6 +24,8 @@ pub struct FlushScanner {
     disk: Arc<dyn Disk>,
     pub cursor: FlushBoundary,
     blocks: Option<BlockReader>,
+    /// Whether the kernel may read ahead. It takes megabytes at once, which flushes would queue behind.
+    pub reads_ahead: bool,
 }
 
 /// Reads one segment's blocks through a read-ahead buffer, the window.
@@ -43,7 +45,7 @@ impl FlushScanner {
             next: segment::start(manifest.segments.start),
             digest: manifest.digest,
         };
-        Self { disk, cursor, blocks: None }
+        Self { disk, cursor, blocks: None, reads_ahead: true }
     }
 
     /// Reads the flush at the cursor and moves past it, or returns `None` if no complete flush is
@@ -53,6 +55,9 @@ impl FlushScanner {
         let FlushBoundary { next: start, digest } = self.cursor;
         if self.blocks.as_ref().is_none_or(|open| open.segment.header.number != start.segment) {
             self.blocks = BlockReader::open(&*self.disk, start.segment)?;
+            if let Some(opened) = self.blocks.as_ref().filter(|_| !self.reads_ahead) {
+                opened.segment.file.disable_read_ahead();
+            }
         }
         let Some(blocks) = &mut self.blocks else { return Ok(None) };
         let Some((trailer, payloads)) = blocks.read_flush(start)? else { return Ok(None) };
