@@ -65,6 +65,8 @@ pub enum CheckpointTask {
 /// beside the old one, so the disk must hold that partition twice for a while.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RewriteRoom {
+    /// So much is free that a busy node may spend room to save writes.
+    Plentiful,
     #[default]
     Ample,
     /// Files must be rewritten before they grow much more, or the rewrite will no longer fit.

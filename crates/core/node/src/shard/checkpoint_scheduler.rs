@@ -32,6 +32,9 @@ const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(
 /// A file is rewritten once it is this many times the size of the state. The factor is drawn for
 /// each file, because partitions grow alike and would otherwise all be rewritten at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
+/// A node whose log grows by this many bytes a second lets its files grow by half as much again, if it
+/// has plenty of room. That halves what rewrites write. See `journal/background-writes.md`.
+const BUSY_LOG_RATE: f64 = 100e6;
 /// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
 /// size, and this much more.
 const WASTE_BYTES_MIN: usize = 16 << 10;
@@ -58,6 +61,8 @@ pub(super) struct CheckpointScheduler {
     progress: Option<InProgress>,
     due_age: f64,
     due_at: Instant,
+    /// When the last checkpoint ended.
+    saved_at: Instant,
     pinned_until: Instant,
     /// See [`Self::pin_file_for_peer`].
     fetched_until: Instant,
@@ -103,6 +108,7 @@ impl CheckpointScheduler {
             progress: None,
             due_age: cx.state.rng.random_range(DUE_AGE),
             due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
+            saved_at: cx.now.instant,
             pinned_until: Instant::default(),
             fetched_until: Instant::default(),
             kept_until: Instant::default(),
@@ -220,10 +226,13 @@ impl CheckpointScheduler {
         self.file_bytes > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
     }
 
-    pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
+    pub fn begin(&mut self, partition: &mut Partition, raft: &RaftGroup, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
         let state_bytes = partition.bytes();
-        let bytes_max = (self.growth_max * state_bytes as f64) as usize + slice;
+        let logged = raft.uncheckpointed_age(cx) * cx.log_budget();
+        let stretch =
+            growth_stretch(logged, cx.now.instant - self.saved_at, cx.state.limits.rewrite_room);
+        let bytes_max = (stretch * self.growth_max * state_bytes as f64) as usize + slice;
         let is_too_large = self.file_bytes > bytes_max && self.may_rewrite(cx);
         let progress = InProgress {
             is_fresh: false,
@@ -327,5 +336,24 @@ impl CheckpointScheduler {
             end_offsets: end_index.map(|_| partition.next_offsets().clone()),
         };
         cx.effects.push(Effect::Checkpoint { partition: partition.id(), task });
+    }
+}
+
+/// By how much a file may outgrow its usual limit, if the log has grown by `logged` bytes in `span`.
+fn growth_stretch(logged: f64, span: Duration, room: RewriteRoom) -> f64 {
+    let load = (logged / span.as_secs_f64().max(1.0) / BUSY_LOG_RATE).min(1.0);
+    if room == RewriteRoom::Plentiful { 1.0 + load / 2.0 } else { 1.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_grow_further_only_on_a_busy_node_with_plenty_of_room() {
+        let stretch = |logged, room| growth_stretch(logged, Duration::from_secs(4), room);
+        assert_eq!(stretch(900e6, RewriteRoom::Plentiful), 1.5);
+        assert_eq!(stretch(900e6, RewriteRoom::Ample), 1.0);
+        assert!(stretch(1e6, RewriteRoom::Plentiful) < 1.01);
     }
 }

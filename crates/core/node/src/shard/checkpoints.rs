@@ -71,7 +71,7 @@ impl PartitionReplica {
         self.raft.apply_only_synced(is_due || self.checkpoints.is_busy());
         if is_due && !self.raft.is_state_ahead_of_disk(partition.index()) {
             permits.checkpoints -= 1;
-            self.checkpoints.begin(partition, cx);
+            self.checkpoints.begin(partition, &self.raft, cx);
         }
     }
 

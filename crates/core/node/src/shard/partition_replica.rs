@@ -463,7 +463,7 @@ impl PartitionReplica {
             let gap = self.raft.divergence().expect("only a replica that has diverged starts over");
             self.applier.start_over(gap, empty);
             self.applier.leave_epoch(cx.effects);
-            self.checkpoints.begin(&mut self.applier.partition, cx);
+            self.checkpoints.begin(&mut self.applier.partition, &self.raft, cx);
             return false;
         }
         self.raft.discard_diverged(LogIndex(0), cx);

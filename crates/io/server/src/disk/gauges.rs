@@ -31,6 +31,9 @@ const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
 /// Above this percentage of its disk limit, a node keeps no event that is in the tier.
 const SHORT_OF_DISK: u64 = 70;
+/// Below this percentage of its limit, and of what its file system can hold of it, a node spends room
+/// to save writes: it reuses checkpoint files, and rewrites them later.
+const PLENTIFUL_BELOW: u64 = 60;
 /// Catching up stops at [`AT_LIMIT_ENTER`] of the memory limit too. Where it may pass that, it stops
 /// at this percentage of what the machine has.
 const MACHINE_FULL: u64 = 98;
@@ -160,21 +163,22 @@ pub fn monitor_disk(
         is_large = is_near(used, 0, limit, is_large);
         let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
         let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
-        if std::mem::replace(&mut room, assessment.room) != assessment.room {
+        let is_plentiful = assessment.room == RewriteRoom::Ample
+            && used
+                < limit.min(used.saturating_add(ledger.free_space().bytes)) / 100 * PLENTIFUL_BELOW
+            && !node.is_disk_full.load(Relaxed);
+        let latest = if is_plentiful { RewriteRoom::Plentiful } else { assessment.room };
+        if std::mem::replace(&mut room, latest) != latest {
             node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
         }
         let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
         readings.update_disk_limit(node, used, limit);
         readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
-        let has_room = room == RewriteRoom::Ample
-            && !readings.is_short_of_disk()
-            && !node.is_disk_full.load(Relaxed);
         drop(readings);
         if !pacing::is_idle() {
             last_busy = Instant::now();
         }
-        // What reused files hold in advance must be little beside what is free.
-        if has_room && used < ledger.free_space().bytes && last_busy.elapsed() < REUSE_WHILE_IDLE {
+        if is_plentiful && last_busy.elapsed() < REUSE_WHILE_IDLE {
             node.checkpoints.reuse_files(salt);
         } else {
             is_disk_full_or_halt(node.checkpoints.release_spare_room());

@@ -17,7 +17,7 @@ use crate::error::{unless_damaged, unless_missing};
 const SPARES_MAX: usize = 4;
 /// A reused file keeps at most this many times its first checkpoint's size. It would be rewritten
 /// before it had filled more.
-pub const ROOM_PER_BYTE_MAX: u64 = 3;
+pub const ROOM_PER_BYTE_MAX: u64 = 4;
 
 /// The spares, and the files that were made of them.
 #[derive(Debug, Default)]
@@ -49,8 +49,9 @@ impl Checkpoints {
             let written = state.write_positions.get(&partition).map(|next| next.at);
             let end = written.filter(|at| at.file == complete.file).unwrap_or(complete);
             drop(state);
-            let shorten =
-                |file: Box<dyn crate::File>| file.resize(end.offset).and_then(|()| file.sync());
+            let shorten = |file: Box<dyn crate::File>| {
+                file.shorten_gradually(end.offset).and_then(|()| file.sync())
+            };
             unless_damaged(self.disk.open(&file_path(partition)).and_then(shorten))?;
         }
         Ok(())

@@ -268,7 +268,7 @@ fn the_room_that_reused_files_hold_in_advance_is_bounded_and_can_be_released() {
     let (disk, files, blocks) = filled(50);
     (0..2).for_each(|_| rewrite(&files, &blocks[..2]));
     let needed = files.file_bytes(PARTITION);
-    assert_eq!(disk.open(PATH).unwrap().size().unwrap(), 3 * needed);
+    assert_eq!(disk.open(PATH).unwrap().size().unwrap(), 4 * needed);
     files.release_spare_room().unwrap();
     assert_eq!(bytes_on(&disk), needed);
     rewrite(&files, &blocks[..2]);
