@@ -80,6 +80,7 @@ Read these five first:
 | [history](history.md) | How do old events survive without a sync for each write? | Segments are synced with each checkpoint, and holes are filled by ordinary fetches from peers. | Stands. |
 | [read-errors](read-errors.md) | What if the device fails a read? | That is damage, and is repaired as a flipped bit is. | Stands. |
 | [disk-footprint](disk-footprint.md) | Why did only long runs stall? | Runs overflowed the host's disk cache. The log is now kept to 2 GiB, and checkpoints are smaller. | Stands. |
+| [background-writes](background-writes.md) | Why did p99 step up late in a run? | Files are freed in steps or reused, and checkpoints are written directly and paced, so that no flush of the log waits long. | Stands. |
 | [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
