@@ -33,10 +33,13 @@ impl Speed {
     }
 }
 
-/// A full backup to a directory and one to S3, an incremental one, and the planted bad cut.
+/// A full backup to a directory and one to S3, an incremental one, and the planted bad cut. Then
+/// three points of a continuous one.
 pub fn briefly(sh: &Shell) -> Result<()> {
     let flags = ["--backups=3", "--seed=1", "--partitions=20", "--raft-groups=8", "--rate=100"];
-    run(sh, "dev", "backups", &flags.map(String::from))
+    let flags = flags.map(String::from);
+    run(sh, "dev", "backups", &flags)?;
+    run(sh, "dev", "backups", &[&flags[..], &["--follow".into()]].concat())
 }
 
 fn run(sh: &Shell, profile: &str, command: &str, flags: &[String]) -> Result<()> {

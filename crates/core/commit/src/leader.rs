@@ -174,6 +174,7 @@ impl<C> TxnLeader<C> {
             | ApplyOutput::RecordBatchEnded
             | ApplyOutput::Unpublished { .. }
             | ApplyOutput::Cut(_)
+            | ApplyOutput::RestorePoint(_)
             | ApplyOutput::Tiered { .. }
             | ApplyOutput::Snapshot(_)
             | ApplyOutput::SweepCutShort

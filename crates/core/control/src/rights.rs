@@ -36,6 +36,9 @@ pub enum Scope {
     /// A Kafka producer's transactional ID.
     #[display("transaction")]
     Transaction,
+    /// All the data and the users, as a backup reads them. This scope has no names, and only `Read`.
+    #[display("backup")]
+    Backup,
 }
 
 /// One right on one thing, as a request needs it.
@@ -56,6 +59,8 @@ pub struct Grant {
 }
 
 impl<'a> Permission<'a> {
+    pub const BACKUP: Self = Self { right: Right::Read, scope: Scope::Backup, name: "" };
+
     pub fn cluster(right: Right) -> Self {
         Self { right, scope: Scope::Cluster, name: "" }
     }
@@ -198,7 +203,7 @@ impl Grant {
         };
         let (rights, on) = text.split_once(':').ok_or_else(malformed)?;
         let (scope, pattern) = on.split_once(':').unwrap_or((on, ""));
-        let scope = [Cluster, Table, Stream, Group, Transaction]
+        let scope = [Cluster, Table, Stream, Group, Transaction, Backup]
             .into_iter()
             .find(|it| it.to_string() == scope);
         let grant = |right: &str| {
@@ -214,6 +219,7 @@ impl Grant {
         let prefix = self.pattern.strip_suffix('*').unwrap_or(&self.pattern);
         match self.scope {
             Scope::Cluster => self.pattern.is_empty() && self.right != Right::Write,
+            Scope::Backup => self.pattern.is_empty() && self.right == Right::Read,
             _ => {
                 (1..=limits::NAME_BYTES).contains(&self.pattern.len())
                     && !prefix.contains(|c: char| c == '*' || c.is_control())
@@ -226,7 +232,7 @@ impl fmt::Display for Permission<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.scope {
             _ if *self == Self::ANY_WRITE => f.write_str("write:table:<any>"),
-            Scope::Cluster => write!(f, "{}:{}", self.right, self.scope),
+            Scope::Cluster | Scope::Backup => write!(f, "{}:{}", self.right, self.scope),
             // Truncate the name, because a request's sizes are checked only after its permissions.
             _ => write!(f, "{}:{}:{:.3$}", self.right, self.scope, self.name, limits::NAME_BYTES),
         }

@@ -16,6 +16,19 @@ use crate::{EndOffsets, LogIndex, Term};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CutId(pub u64);
 
+/// Identifies an unbroken chain of restore points. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SeriesId(pub u64);
+
+/// A continuous backup's cut. Replicas keep no state for it, but the entries that follow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RestorePoint {
+    pub series: SeriesId,
+    pub id: CutId,
+    /// The point up to which the backup has stored the log. The first of a series names itself.
+    pub stored: CutId,
+}
+
 /// The last entry of a leader's log, committed or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogEnd {
@@ -41,6 +54,10 @@ pub enum CutRequest {
     ReadDelta { id: CutId, incarnation: u64, first: u32 },
     /// Stop keeping the state at the cut.
     Release(CutId),
+    /// Like [`Self::Cut`], for a continuous backup.
+    Mark { point: RestorePoint, after: LogEnd },
+    /// Read the blocks of the entries between two restore points, from number `first` on.
+    ReadLog { from: CutId, to: CutId, first: u32 },
 }
 
 /// A replica's answer to a [`CutRequest`].
@@ -57,6 +74,13 @@ pub enum CutResponse {
     State(CutState),
     /// Some blocks, or none if `first` is past the last.
     Delta(Vec<Bytes>),
+    /// Some blocks of entries, and whether none follows them.
+    Log {
+        blocks: Vec<Bytes>,
+        is_last: bool,
+    },
+    /// The replica has not kept the entries after that restore point.
+    Gone,
 }
 
 /// Where one replica keeps the state at a cut: in the start of its checkpoint file, and in a

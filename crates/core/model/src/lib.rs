@@ -41,7 +41,7 @@ pub use catalog::{
     Retention, StreamInfo, TopicConfigs,
 };
 pub use compaction::CompactionProgress;
-pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd};
+pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd, RestorePoint, SeriesId};
 pub use event_ages::EventAges;
 pub use events_change::EventsChange;
 pub use ids::{

@@ -63,7 +63,7 @@ pub use memory::MemoryRoom;
 pub use message::CheckpointCursor;
 pub use position::{WalPosition, WalSpan};
 pub use rare::RARE_PATHS;
-pub use restore::{replay, restored_log};
+pub use restore::{ReplayedEntry, replay, restored_log, stored_entries};
 pub use rollback::{PeerStamps, Rollback, RollbackDetector, Stamp, StampEcho, StampMemory};
 pub use shard::Migration;
 pub use snapshot_cut::{CutProgress, SnapshotCut};

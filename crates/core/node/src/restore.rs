@@ -6,8 +6,10 @@
 
 use bytes::Bytes;
 use kore_control::{ClusterMap, ClusterVersion, GroupId};
-use kore_model::{EventsChange, Instant, LogIndex, NodeId, RaftGroupId, Term, TimeOrigin};
-use kore_partition::{Partition, RESTORED_INDEX};
+use kore_model::{
+    CutId, EventsChange, Instant, LogEnd, LogIndex, NodeId, RaftGroupId, Term, TimeOrigin,
+};
+use kore_partition::{ApplyOutput, ApplyRole, Partition, RESTORED_INDEX};
 use kore_time::SavedClock;
 
 use crate::record::{LogEntry, LogId, TruncationPoint};
@@ -49,22 +51,37 @@ pub fn restored_log(
         .find_map(|it| if let Effect::Write(chunk) = it { Some(chunk) } else { None })
 }
 
-/// Applies the commands of the state's next entry as a replica would, and returns what that does to
-/// the event store.
-pub fn replay(
-    term: Term,
-    payload: Bytes,
-    state: &mut Partition,
-) -> Result<impl Iterator<Item = EventsChange> + use<>, Corrupt> {
-    let (index, mut effects) = (state.index().next().0, Vec::new());
+/// What one entry did besides changing the state.
+#[derive(Debug)]
+pub struct ReplayedEntry {
+    pub changes: Vec<EventsChange>,
+    /// The restore point that it holds.
+    pub point: Option<CutId>,
+}
+
+/// Applies the commands of the state's next entry as a replica would.
+pub fn replay(term: Term, payload: Bytes, state: &mut Partition) -> Result<ReplayedEntry, Corrupt> {
+    let (index, mut effects, mut point) = (state.index().next().0, Vec::new(), None);
     let entry = LogEntry { term: term.0, index, is_membership: false, payload };
-    crate::shard::entry::apply(
-        kore_partition::ApplyRole::Follower,
-        &entry,
-        state,
-        &mut effects,
-        |_, _| {},
-    )?;
+    crate::shard::entry::apply(ApplyRole::Follower, &entry, state, &mut effects, |output, _| {
+        if let ApplyOutput::RestorePoint(applied) = output {
+            point = Some(applied.id);
+        }
+    })?;
     let change = |effect| if let Effect::Events(it) = effect { Some(it) } else { None };
-    Ok(effects.into_iter().filter_map(change))
+    Ok(ReplayedEntry { changes: effects.into_iter().filter_map(change).collect(), point })
+}
+
+/// Decodes the blocks that a continuous backup has read, into each entry's ID and commands.
+pub fn stored_entries(mut blocks: &[u8]) -> impl Iterator<Item = Result<(LogEnd, Bytes), Corrupt>> {
+    std::iter::from_fn(move || {
+        let next = Some(std::mem::take(&mut blocks)).filter(|it| !it.is_empty())?;
+        Some(postcard::take_from_bytes::<LogEntry>(next).map_err(Corrupt::from).map(
+            |(entry, rest)| {
+                blocks = rest;
+                let id = LogEnd { term: entry.term(), index: entry.index() };
+                (id, if entry.is_membership { Bytes::new() } else { entry.payload })
+            },
+        ))
+    })
 }

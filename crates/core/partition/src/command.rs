@@ -138,6 +138,8 @@ pub enum PartitionCommand<S = SubBatch> {
     UncheckedPrepare { attempt: Attempt, priority: Priority, sub_batch: S },
     /// List an object of the tier, or unlist those that have expired.
     Tier(Box<TierCommand>),
+    /// Change nothing, and mark a cut of a continuous backup. It has an entry to itself.
+    RestorePoint(kore_model::RestorePoint),
 }
 
 /// The command that decides a batch at its home.

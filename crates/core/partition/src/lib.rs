@@ -63,7 +63,7 @@ pub use locks::AddLocking;
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
 pub use part::{BatchPart, ChangeRef, KeyRef, RowKey};
 pub use partition::{Partition, PartitionStats};
-pub use regroup::{InFlight, RegroupError, Regrouped, settling_entries};
+pub use regroup::{InFlight, RegroupError, Regrouped, regrouping_entries, settling_entries};
 pub use request_ids::Duplicate;
 pub use restore::{CutSummary, RESTORED_INDEX, TornBatch};
 pub use results::PartResults;

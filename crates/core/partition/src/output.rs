@@ -34,6 +34,8 @@ pub enum ApplyOutput {
     Tiered { log: EventLogId, object: Box<TierObject> },
     /// A Cut was applied. Every replica keeps the state as it is now.
     Cut(CutId),
+    /// A RestorePoint was applied. Every replica keeps the entries that follow.
+    RestorePoint(kore_model::RestorePoint),
     /// The stream's events before `offset` are to be deleted.
     DeletedBefore { log: EventLogId, offset: Offset },
     /// More of the events have begun to age.

@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use kore_model::{LogIndex, RaftGroupId};
+use bytes::Bytes;
+use kore_model::{LogIndex, RaftGroupId, Row, ScannedRow, TableId, unqualify};
 
 use crate::intent::IntentState;
+use crate::table::{RowRef, TableDelta};
 use crate::{ApplyPosition, Attempt, Partition};
 
 /// The index at which a restored state stands in its new log.
@@ -46,6 +48,25 @@ impl Partition {
         self.forget_tier();
         self.start_full_checkpoint();
         self
+    }
+
+    /// The table's rows that have not expired, in no order. The state must be [restored](Self::into_restored).
+    pub fn restored_rows(&self, table: TableId) -> impl Iterator<Item = ScannedRow> {
+        let all = self.tables.get(&table).into_iter().flat_map(|rows| rows.unsaved());
+        let scanned = all.map(|change| {
+            let TableDelta::Row(RowRef { key, version, expires, value }) = change else {
+                unreachable!("it has no checkpoint")
+            };
+            let (key, routing_key) = unqualify(key);
+            ScannedRow {
+                key: Bytes::copy_from_slice(key),
+                routing_key: routing_key.map(Bytes::copy_from_slice),
+                row: Row { value: Bytes::copy_from_slice(value), version, expires },
+                value_bytes: value.len() as u32,
+            }
+        });
+        let end = |row: &Row| Some(self.delays.end_of(row.expires?, row.version));
+        scanned.filter(move |it| end(&it.row).is_none_or(|end| self.time() < end))
     }
 
     pub fn cut_summary(&self) -> CutSummary {

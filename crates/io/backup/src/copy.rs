@@ -170,8 +170,7 @@ impl<S: Source> Copier<'_, S> {
         start_at_cut: Offset,
     ) -> Result<(Bytes, Offset, Offset), Error> {
         let ReadEvents { stream, partition, from, end, .. } = read;
-        let (deadline, group) =
-            (self.session.deadline(), self.session.map().layout().group_of(partition));
+        let (mut deadline, group) = (None, self.session.map().layout().group_of(partition));
         loop {
             let mut later_starts = Vec::new();
             for node in self.session.replicas(group) {
@@ -199,6 +198,8 @@ impl<S: Source> Copier<'_, S> {
             if start.is_some() {
                 why += ". It was deleted after the cut, by replicas that had restarted";
             }
+            // One lost request can take longer than a short stall timeout.
+            let deadline = *deadline.get_or_insert_with(|| self.session.deadline());
             self.session.pause(deadline, why).await?;
         }
     }

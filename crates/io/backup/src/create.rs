@@ -20,7 +20,7 @@ use crate::cut::Cut;
 use crate::manifest::{FileBackup, GroupBackup, StreamBackup};
 use crate::protocol::{HoldEvents, OBJECT_BYTES_MAX};
 use crate::session::{STEP_TIMEOUT, Session};
-use crate::{Error, Manifest, Progress, Repository, Source};
+use crate::{Error, LogStart, Manifest, Progress, Repository, Source};
 
 /// How often progress is reported.
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
@@ -46,6 +46,8 @@ pub struct Options {
     pub concurrency: usize,
     /// About how large an object is.
     pub object_bytes: u64,
+    /// Set for the base of a continuous backup.
+    pub log_start: Option<LogStart>,
 }
 
 impl Options {
@@ -59,6 +61,7 @@ impl Options {
             stall_timeout: Duration::from_secs(60),
             concurrency: 16,
             object_bytes: OBJECT_BYTES_MAX,
+            log_start: None,
         }
     }
 }
@@ -105,6 +108,8 @@ pub async fn create(
         secured: Some(options.is_secured),
         groups,
         cluster_version: cut.map.cluster_version,
+        log_start: options.log_start,
+        log: None,
     };
     let used: BTreeSet<_> = manifest.objects().collect();
     for abandoned in copier.written.take().iter().filter(|object| !used.contains(object)) {

@@ -25,7 +25,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(1600);
 /// After this long, one checkpoint of each group is enough. Other replicas may be stuck.
 const CHECKPOINTS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long some replica of each group has to apply its Cut.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Checkpoints are written again if the cut has not been taken this long after them.
 const CHECKPOINTS_STALE_AFTER: Duration = Duration::from_secs(5);
 
@@ -126,15 +126,14 @@ impl<S: Source> Session<'_, S> {
 
     async fn try_cut(&self, pause: &mut Duration) -> Try<Cut> {
         let before = self.latest_map().await?;
-        // Find the leaders without pausing any, so that an outage does not stall healthy groups.
-        let probes = self.at_every_replica(self.groups(), |_| CutRequest::Pause(Duration::ZERO));
-        let leaders = match self.log_ends(self.run_steps(probes, STEP_TIMEOUT).await?) {
+        let leaders = match self.find_leaders().await? {
             Ok(leaders) => leaders,
-            Err(group) => return Ok(Err(format!("Raft group {group} has no leader"))),
+            Err(why) => return Ok(Err(why)),
         };
         let id = CutId(self.source.random());
         let (began, taken) = (self.source.now(), self.source.wall_clock());
-        let ends = match self.run_both_rounds(id, &leaders, *pause).await? {
+        let append = |after| CutRequest::Cut { id, after };
+        let ends = match self.run_both_rounds(append, &leaders, *pause).await? {
             Ok(ends) => ends,
             Err(group) => {
                 *pause = PAUSE_MAX.min(*pause * 2);
@@ -159,10 +158,17 @@ impl<S: Source> Session<'_, S> {
         Ok(Ok(cut))
     }
 
+    /// Finds the leaders without pausing any, so that an outage does not stall healthy groups.
+    pub async fn find_leaders(&self) -> Try<Vec<(NodeId, LogEnd)>> {
+        let probes = self.at_every_replica(self.groups(), |_| CutRequest::Pause(Duration::ZERO));
+        let leaders = self.log_ends(self.run_steps(probes, STEP_TIMEOUT).await?);
+        Ok(leaders.map_err(|group| format!("Raft group {group} has no leader")))
+    }
+
     /// Returns the entry before each Cut, or a group whose leader has not appended one.
-    async fn run_both_rounds(
+    pub async fn run_both_rounds(
         &self,
-        id: CutId,
+        append: impl Fn(LogEnd) -> CutRequest,
         leaders: &[(NodeId, LogEnd)],
         pause: Duration,
     ) -> Result<Result<Vec<LogEnd>, RaftGroupId>, Error> {
@@ -176,8 +182,8 @@ impl<S: Source> Session<'_, S> {
                 return Ok(Err(group));
             }
         };
-        let steps = (self.groups().zip(&ends))
-            .map(|(group, &(node, after))| (node, group, CutRequest::Cut { id, after }));
+        let steps =
+            (self.groups().zip(&ends)).map(|(group, &(node, after))| (node, group, append(after)));
         // A leader that does not answer may still have appended its Cut, which will show later.
         let answers = self.run_steps(steps, STEP_TIMEOUT).await?;
         Ok(match answers.into_iter().find(|(.., response)| *response != CutResponse::Done) {
@@ -245,7 +251,7 @@ impl<S: Source> Session<'_, S> {
 /// one from after, the later map has every table and stream that the cut has. And if nothing was altered
 /// until the replicas had said where their streams start, none had deleted by a retention from after the cut.
 /// The two maps show neither of these for what was created between them, so that counts too.
-fn has_changed_any(before: &ClusterMap, after: &ClusterMap) -> bool {
+pub fn has_changed_any(before: &ClusterMap, after: &ClusterMap) -> bool {
     let has_created = before.last_name_id != after.last_name_id;
     let (before, after) = (&before.catalog, &after.catalog);
     has_created

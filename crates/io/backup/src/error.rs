@@ -25,6 +25,13 @@ pub enum Error {
     TierInUse(String),
     #[error("backup {backup} must keep its number of Raft groups, because {why}")]
     CannotRegroup { backup: String, why: kore_partition::RegroupError },
+    #[error("that location has no complete backup by that time")]
+    NothingSoOld,
+    #[error("that location has the continuous backup of another cluster, so name a new one")]
+    LocationInUse,
+    /// One try at a restore point has failed.
+    #[error("{0}")]
+    NoPoint(String),
     #[error("the cluster refused: {0}")]
     Refused(String),
     #[error("gave up waiting for the cluster: {0}")]

@@ -3,6 +3,7 @@
 //!
 //! - [`create()`] takes a cut (`cut`), and copies each partition's state and events as of that cut
 //!   (`copy`) into a [`Repository`]. The nodes' side of that is in [`protocol`].
+//! - [`follow`] stores a cut every few seconds, with the log entries since the last (`log`).
 //! - [`verify`] and [`Restore`] read a backup back through the same checks (`load`).
 //!
 //! Nothing here needs a particular runtime. The network and the clock come from a [`Source`], so
@@ -13,20 +14,24 @@ mod create;
 mod cut;
 mod error;
 mod load;
+mod log;
 mod manifest;
 pub mod protocol;
 mod regroup;
 mod repository;
 mod restore;
 mod session;
+mod settle;
 mod tiering;
 
 pub use create::{Options, create};
 pub use error::Error;
 pub use load::{Verified, verify};
+pub use log::{LogStart, Schedule, Window, follow};
 pub use manifest::{Manifest, Object};
-pub use regroup::{Regrouping, read_in_flight};
+pub use regroup::Regrouping;
 pub use repository::Repository;
 pub use restore::{NodeDisks, Restore, restored_map};
 pub use session::{Progress, Source, SourceError};
+pub use settle::{Settlement, read_in_flight};
 pub use tiering::{claim_tier, mark_restored};

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kore_model::{EndOffsets, EventLogId, Offset, RaftGroupId};
+use kore_model::{EndOffsets, EventLogId, EventsChange, Offset, RaftGroupId};
 use kore_partition::{CheckpointLoader, CutSummary, InFlight, Partition};
 
 use crate::copy::are_whole_batches;
@@ -35,7 +35,8 @@ pub async fn verify(
     manifest: &Manifest,
     group: RaftGroupId,
 ) -> Result<Verified, Error> {
-    let verified = Verified::of(manifest, &load_state(repository, manifest, group).await?);
+    let verified =
+        Verified::of(manifest, &load_state(repository, manifest, group, |_| Ok(())).await?);
     for stream in &manifest.groups[group.0 as usize].streams {
         load_events(repository, manifest, group, stream, async |_, _| Ok(())).await?;
     }
@@ -74,10 +75,12 @@ impl Verified {
     }
 }
 
+/// `store` gets the events between the base and the restore point, if the manifest stands for one.
 pub(crate) async fn load_state(
     repository: &Repository,
     manifest: &Manifest,
     id: RaftGroupId,
+    store: impl FnMut(EventsChange) -> Result<(), Error>,
 ) -> Result<Partition, Error> {
     let backup = &manifest.groups[id.0 as usize];
     let damaged = |why: &str| Error::damaged(&manifest.name, format!("Raft group {id} {why}"));
@@ -101,6 +104,9 @@ pub(crate) async fn load_state(
     }
     if manifest.time.is_none() {
         state.distrust_event_dates();
+    }
+    if let Some(log) = &manifest.log {
+        crate::log::replay(repository, log, &mut state, store).await?;
     }
     Ok(state)
 }

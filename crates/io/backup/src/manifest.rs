@@ -12,9 +12,11 @@ use kore_model::{
     TimeOrigin, Timestamp,
 };
 use object_store::path::Path;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::log::{LogSinceBase, LogStart};
 
 const MAGIC: &str = "kore-backup";
 /// Covers the manifest, and the encoding of checkpoint blocks and record batches in the objects.
@@ -41,6 +43,12 @@ pub struct Manifest {
     pub(crate) groups: Vec<GroupBackup>,
     /// The objects may hold anything of this cluster version.
     pub cluster_version: ClusterVersion,
+    /// Set in the base of a continuous backup.
+    #[serde(default)]
+    pub log_start: Option<LogStart>,
+    /// Set once a base has been made to stand for a later restore point. The times and the metadata are then the point's.
+    #[serde(skip)]
+    pub(crate) log: Option<LogSinceBase>,
 }
 
 /// One Raft group's state and events at the cut.
@@ -136,29 +144,10 @@ impl Manifest {
         self.objects().map(|object| &object.backup).filter(|it| **it != self.name).collect()
     }
 
-    /// A line with the format and the checksum, and then JSON.
-    pub(crate) fn encode(&self) -> Bytes {
-        let json = serde_json::to_string(self).expect("every map in it has names for keys");
-        format!("{MAGIC} {FORMAT} {}\n{json}", blake3::hash(json.as_bytes())).into()
-    }
-
     pub(crate) fn decode(name: &str, bytes: &[u8]) -> Result<Self, Error> {
-        let damaged = |why: &str| Error::damaged(name, format!("its manifest {why}"));
-        let parse = || {
-            let (header, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
-            let (format, hash) = header.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;
-            let is_intact = *blake3::hash(json.as_bytes()).to_hex() == *hash;
-            Some((format.parse::<u32>().ok().filter(|_| is_intact)?, json))
-        };
-        let (found, json) = parse().ok_or_else(|| damaged("does not match its checksum"))?;
-        if found != FORMAT {
-            return Err(Error::UnknownFormat { backup: name.into(), found, known: FORMAT });
-        }
-        let manifest: Self =
-            serde_json::from_str(json).map_err(|why| damaged(&format!("is malformed: {why}")))?;
-        if manifest.cluster_version > ClusterVersion::LATEST {
-            return Err(Error::TooNew { backup: name.into(), version: manifest.cluster_version.0 });
-        }
+        let damaged = |why: &str| damaged_manifest(name, why);
+        let manifest: Self = unseal(name, bytes)?;
+        check_version(name, manifest.cluster_version)?;
         if manifest.name != name {
             return Err(damaged(&format!("is that of {}. Do not rename a backup", manifest.name)));
         }
@@ -171,6 +160,38 @@ impl Manifest {
             Err(damaged("does not fit the cluster's settings"))
         }
     }
+}
+
+/// Encodes a manifest or a restore point: a line with the format and the checksum, and then JSON.
+pub(crate) fn seal(value: &impl Serialize) -> Bytes {
+    let json = serde_json::to_string(value).expect("every map in it has names for keys");
+    format!("{MAGIC} {FORMAT} {}\n{json}", blake3::hash(json.as_bytes())).into()
+}
+
+pub(crate) fn unseal<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, Error> {
+    let damaged = |why: &str| damaged_manifest(name, why);
+    let parse = || {
+        let (header, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+        let (format, hash) = header.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;
+        let is_intact = *blake3::hash(json.as_bytes()).to_hex() == *hash;
+        Some((format.parse::<u32>().ok().filter(|_| is_intact)?, json))
+    };
+    let (found, json) = parse().ok_or_else(|| damaged("does not match its checksum"))?;
+    if found != FORMAT {
+        return Err(Error::UnknownFormat { backup: name.into(), found, known: FORMAT });
+    }
+    serde_json::from_str(json).map_err(|why| damaged(&format!("is malformed: {why}")))
+}
+
+pub(crate) fn check_version(name: &str, version: ClusterVersion) -> Result<(), Error> {
+    match version > ClusterVersion::LATEST {
+        true => Err(Error::TooNew { backup: name.into(), version: version.0 }),
+        false => Ok(()),
+    }
+}
+
+fn damaged_manifest(name: &str, why: &str) -> Error {
+    Error::damaged(name, format!("its manifest {why}"))
 }
 
 impl StreamBackup {

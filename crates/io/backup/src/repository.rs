@@ -2,14 +2,16 @@
 //! Nothing is ever overwritten.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use kore_model::Name;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 
+use crate::manifest::seal;
 use crate::{Error, Manifest, Object};
 
 const MANIFEST: &str = "manifest";
@@ -27,13 +29,8 @@ impl Repository {
 
     /// The names of all backups, complete or not, in order.
     pub async fn names(&self) -> Result<Vec<Name>, Error> {
-        let listed = self.0.list_with_delimiter(None).await?;
-        // Some S3-compatible servers ignore the delimiter, and list every object.
-        let paths = listed.objects.iter().map(|object| &object.location);
-        let firsts = paths.filter_map(|path| Some(Name::from(path.as_ref().split_once('/')?.0)));
-        let directories = listed.common_prefixes.iter().map(|path| Name::from(path.as_ref()));
         let mut names = Vec::new();
-        for name in firsts.chain(directories).collect::<BTreeSet<_>>() {
+        for name in self.directories(None).await? {
             if self.has(&name, STARTED).await? || self.has(&name, MANIFEST).await? {
                 names.push(name);
             }
@@ -70,7 +67,7 @@ impl Repository {
 
     /// Completes the backup. All its objects must have been written.
     pub(crate) async fn finish(&self, manifest: &Manifest) -> Result<(), Error> {
-        self.write(&Path::from_iter([&*manifest.name, MANIFEST]), manifest.encode()).await
+        self.write(&Path::from_iter([&*manifest.name, MANIFEST]), seal(manifest)).await
     }
 
     pub(crate) async fn put(&self, object: &Object, bytes: Bytes) -> Result<(), Error> {
@@ -90,11 +87,59 @@ impl Repository {
         })
     }
 
-    async fn write(&self, path: &Path, bytes: Bytes) -> Result<(), Error> {
+    /// Makes the backup cease to exist, and leaves its objects.
+    pub(crate) async fn unlist(&self, name: &str) -> Result<(), Error> {
+        self.delete_all([STARTED, MANIFEST].map(|file| Path::from_iter([name, file]))).await
+    }
+
+    pub(crate) async fn delete_all(
+        &self,
+        paths: impl IntoIterator<Item = Path>,
+    ) -> Result<(), Error> {
+        let mut results = self.0.delete_stream(stream::iter(Vec::from_iter(paths)).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn directories(&self, parent: Option<&Path>) -> Result<BTreeSet<Name>, Error> {
+        let listed = self.0.list_with_delimiter(parent).await?;
+        let depth = parent.map_or(0, |it| it.parts().count());
+        // Some S3-compatible servers ignore the delimiter, and list every object.
+        let paths = listed.objects.iter().map(|object| &object.location);
+        let paths =
+            paths.filter(|it| it.parts().count() > depth + 1).chain(&listed.common_prefixes);
+        Ok(paths.filter_map(|path| Some(path.parts().nth(depth)?.as_ref().into())).collect())
+    }
+
+    pub(crate) async fn paths_in(&self, directory: &Path) -> Result<Vec<Path>, Error> {
+        Ok(self.0.list(Some(directory)).map_ok(|it| it.location).try_collect().await?)
+    }
+
+    pub(crate) async fn read_range(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, Error> {
+        match self.0.get_range(path, range).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    pub(crate) async fn write(
+        &self,
+        path: &Path,
+        bytes: impl Into<PutPayload>,
+    ) -> Result<(), Error> {
         Ok(self.0.put(path, bytes.into()).await.map(drop)?)
     }
 
-    async fn read(&self, path: &Path) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn read(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         match self.0.get(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),

@@ -136,7 +136,7 @@ impl<'a> Restore<'a> {
         let store = |change| self.store_new_events(group, &change);
         let mut state = match &self.regrouping {
             Some(it) => it.build(repository, manifest, (group, layout), store).await?,
-            None => load_state(repository, manifest, group).await?.into_restored(),
+            None => load_state(repository, manifest, group, store).await?.into_restored(),
         };
         let verified = Verified::of(manifest, &state);
         self.written.lock().expect("none panics").insert(group, (state.term(), state.time()));
@@ -203,6 +203,8 @@ impl<'a> Restore<'a> {
         );
         for (.., events) in self.holders(group) {
             events.update_tier(partition, &TierUpdate::Replaced(stream, objects.clone()));
+            // The log since the base may have deleted more than the base has.
+            events.delete_before(stream, partition, start);
         }
         Ok(())
     }

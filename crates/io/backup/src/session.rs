@@ -63,6 +63,14 @@ pub enum Progress<'a> {
     State { done: u64, of: u64 },
     /// Events, and the bytes that they took.
     Events { done: u64, of: u64, bytes: u64 },
+    /// A continuous backup has stored a restore point, with this many bytes of entries.
+    PointStored { bytes: u64 },
+    /// It has stored a base, with this many new bytes.
+    BaseStored { name: &'a str, bytes: u64 },
+    /// The cut that it took at this time can be restored.
+    Restorable { taken: Timestamp },
+    /// It has missed entries, so no later point can be restored until it has a new base.
+    SeriesEnded,
 }
 
 /// One step for one replica.

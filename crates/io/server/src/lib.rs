@@ -51,6 +51,7 @@ mod worker;
 pub use cluster::node_info::Awaited;
 use error::halt;
 pub use error::{Error, IdentityMismatch};
+pub use metrics::exposition;
 pub use startup::flags::{LogFormat, ServeArgs};
 pub use startup::orders::{Membership, OrderError, awaited_at, init_cluster, replace_member};
 pub use startup::run;

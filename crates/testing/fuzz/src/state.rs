@@ -19,6 +19,7 @@ pub fn run(bytes: &[u8]) {
     replay(&[header.as_flattened(), bytes].concat());
     _ = postcard::from_bytes::<PartitionCommand>(bytes);
     _ = CheckpointLoader::new(RaftGroupId(0), Layout::new(4, Some(2)), ID_WINDOW).load(bytes);
+    kore_node::stored_entries(bytes).for_each(drop);
     _ = Identity::decode(bytes);
     _ = kore_tagged::decode_or::<_, MetadataProposal>(bytes, frozen::MetadataProposal::into);
     _ = workers(NodeId(1), 3, Incarnation(1), DiskState::Intact)[0].load_map(bytes);

@@ -44,6 +44,9 @@ struct Args {
     /// Take backups under the faults, and restore and check some of them
     #[arg(long, conflicts_with = "timers")]
     backups: bool,
+    /// Make them one continuous backup
+    #[arg(long, requires = "backups")]
+    follow: bool,
     /// End every run with `trust-disk` or `recover`
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups"])]
     recovery: bool,
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
         _ if args.tier => (kore_sim::run_with_tier, " --tier"),
+        _ if args.follow => (kore_sim::run_with_follower, " --backups --follow"),
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),
         _ if args.snapshots => (kore_sim::run_with_snapshots, " --snapshots"),
         _ if args.transactions => (kore_sim::run_with_transactions, " --transactions"),

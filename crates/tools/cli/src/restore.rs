@@ -17,7 +17,7 @@ use kore_server::formats::{ClusterMembership, Identity};
 use kore_storage::{Disk, EventStoreConfig, RealDisk, WalConfig, identity};
 use serde::Serialize;
 
-use crate::backup::{Contents, Location, Outages, read_groups};
+use crate::backup::{Choice, Contents, Location, Outages, read_all_in_flight, read_groups};
 use crate::failure::{Failure, Kind};
 use crate::output::{Output, note};
 
@@ -32,12 +32,13 @@ Run it on each machine with the same --nodes, and then start `kore serve` there.
 Examples:
   kore restore s3://backups/kore 20270101T120000Z-5c1e \\
     --nodes 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 --into 10.0.0.2:7420=/var/lib/kore
-  kore restore backups 20270101T120000Z-5c1e --nodes 127.0.0.1:7420 --into 127.0.0.1:7420=data")]
+  kore restore backups --at latest --nodes 127.0.0.1:7420 --into 127.0.0.1:7420=data")]
+#[command(group(clap::ArgGroup::new("cut").args(["name", "at"]).required(true)))]
 pub struct Args {
     #[command(flatten)]
     location: Location,
-    /// The backup, as `kore backup list` names it
-    name: String,
+    #[command(flatten)]
+    choice: Choice,
     /// Every node of the new cluster, in the same order on each machine
     #[arg(long, required = true, value_name = "HOST:PORT[@RACK],...", value_delimiter = ',')]
     nodes: Vec<String>,
@@ -81,8 +82,7 @@ impl Args {
             marked.map_err(kore_backup::Error::Disk)?;
         }
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
-        let manifest = runtime.block_on(repository.manifest(&self.name))?;
-        runtime.block_on(repository.check_listing(&manifest))?;
+        let manifest = runtime.block_on(self.choice.find(&repository))?;
         let map = self.map(&manifest)?;
         let mut disks = Vec::new();
         for (address, dir) in &self.into {
@@ -97,10 +97,7 @@ impl Args {
             disks.push((node, disk));
         }
         let regrouping = (map.layout() != manifest.settings.layout()).then(|| {
-            let all = Vec::from_iter(manifest.settings.layout().groups());
-            let read =
-                |id| runtime.block_on(kore_backup::read_in_flight(&repository, &manifest, id));
-            Regrouping::new(&manifest, read_groups("settling batches", &all, read)?)
+            Regrouping::new(&manifest, read_all_in_flight(&runtime, &repository, &manifest)?)
         });
         let regrouping = regrouping.transpose()?;
         let open = |url| kore_objects::open(url, IfMissing::Fail, self.outages.stall_timeout);
@@ -115,8 +112,11 @@ impl Args {
                     )
                 })?;
         let advice = self.how_to_start(&map, manifest.was_secured());
+        let other_machines =
+            self.choice.advice(&manifest).filter(|_| self.into.len() < self.nodes.len());
         let directories = self.into.into_iter().map(|(_, dir)| dir).collect();
         output.print(&Restored { cluster: map.cluster.to_string(), directories, contents })?;
+        other_machines.into_iter().for_each(note);
         note(advice);
         Ok(())
     }

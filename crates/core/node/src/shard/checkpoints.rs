@@ -43,7 +43,7 @@ impl PartitionReplica {
 
     /// Starts a snapshot transfer if the state is behind the log, and a checkpoint if one is due.
     pub fn start_checkpoint_work(&mut self, permits: &mut CheckpointPermits, cx: &mut Context) {
-        self.checkpoints.cut.take_if(|cut| cut.expires <= cx.now.instant);
+        self.release_for_backups(cx);
         if self.raft.has_diverged() {
             return;
         }

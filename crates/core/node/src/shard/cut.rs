@@ -68,16 +68,12 @@ impl PartitionReplica {
                 self.set_pause(now + span.min(PAUSE_MAX));
                 CutResponse::Paused(self.raft.log_end())
             }
-            CutRequest::Cut { id, after } if self.can_cut() => {
-                self.set_pause(now);
-                if self.raft.log_end() != after {
-                    return CutResponse::Refused;
-                }
-                let time = self.time_for_cut(cx);
-                self.raft.propose(EntryBuilder::new(&PartitionCommand::Cut(id)).finish(time), cx);
-                CutResponse::Done
+            CutRequest::Pause(_) => CutResponse::Refused,
+            CutRequest::Cut { id, after } => self.append_cut(&PartitionCommand::Cut(id), after, cx),
+            CutRequest::Mark { point, after } => {
+                self.append_cut(&PartitionCommand::RestorePoint(point), after, cx)
             }
-            CutRequest::Pause(_) | CutRequest::Cut { .. } => CutResponse::Refused,
+            CutRequest::ReadLog { from, to, first } => self.backup_log.read(from, to, first),
             CutRequest::Resume => {
                 self.set_pause(now);
                 CutResponse::Done
@@ -122,6 +118,34 @@ impl PartitionReplica {
         self.bytes_in_flight().is_some()
             && self.raft.can_propose()
             && self.raft.transferee().is_none()
+    }
+
+    /// Drops what is kept for backups that have died. A node's backup logs together take at most a
+    /// quarter of the memory that would otherwise be free.
+    pub fn release_for_backups(&mut self, cx: &Context) {
+        self.checkpoints.cut.take_if(|cut| cut.expires <= cx.now.instant);
+        let groups = self.applier.partition.layout().group_count() as usize;
+        let is_short = cx.is_short_of(cx.id(), kore_model::Resource::Memory);
+        let free = if is_short { 0 } else { cx.state.limits.memory.room(0) };
+        self.backup_log.trim(free / (3 * groups), cx.now.instant);
+    }
+
+    fn append_cut(
+        &mut self,
+        cut: &PartitionCommand,
+        after: LogEnd,
+        cx: &mut Context,
+    ) -> CutResponse {
+        if !self.can_cut() {
+            return CutResponse::Refused;
+        }
+        self.set_pause(cx.now.instant);
+        if self.raft.log_end() != after {
+            return CutResponse::Refused;
+        }
+        let time = self.time_for_cut(cx);
+        self.raft.propose(EntryBuilder::new(cut).finish(time), cx);
+        CutResponse::Done
     }
 
     fn renew_cut(&mut self, id: CutId, now: Instant) -> Option<&HeldCut> {

@@ -18,6 +18,7 @@
 
 mod admission;
 mod applier;
+mod backup_log;
 mod checkpoint_scheduler;
 mod checkpoints;
 mod cut;

@@ -12,6 +12,7 @@ use kore_partition::{ApplyOutput, Partition, PartitionCommand, TimeBounds};
 
 use super::RecoveredPartition;
 use super::applier::Applier;
+use super::backup_log::BackupLog;
 use super::checkpoint_scheduler::CheckpointScheduler;
 use super::checkpoints::CheckpointPermits;
 use super::leader_state::{BUSY, LeaderState};
@@ -40,6 +41,7 @@ pub(super) struct PartitionReplica {
     pub raft: RaftGroup,
     pub applier: Applier,
     pub checkpoints: CheckpointScheduler,
+    pub backup_log: BackupLog,
     pub transfer: Option<Box<SnapshotTransfer>>,
     pub own_file_read: Option<Box<OwnFileRead>>,
     /// An entry at which the leader's state was smaller than one that we have no room to save.
@@ -93,6 +95,7 @@ impl PartitionReplica {
             raft,
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
+            backup_log: BackupLog::default(),
             transfer: None,
             own_file_read: None,
             smaller_state: None,
@@ -368,7 +371,7 @@ impl PartitionReplica {
                 if let Some(transfer) = &mut self.transfer {
                     transfer.note_committed(entry.payload.len(), cx);
                 }
-                let (mut cut, mut snapshot) = (None, None);
+                let (mut cut, mut snapshot, mut point) = (None, None, None);
                 let observe = |output, partition: &Partition| {
                     if let ApplyOutput::Cut(id) = output {
                         if entry.index() <= self.recovered_to {
@@ -381,6 +384,8 @@ impl PartitionReplica {
                         cut = Some(ends.map(move |(partition, next_offsets)| {
                             Effect::Events(EventsChange::Cut { id, partition, next_offsets })
                         }));
+                    } else if let ApplyOutput::RestorePoint(applied) = output {
+                        point = Some(applied);
                     } else if let ApplyOutput::Snapshot(command) = output {
                         snapshot = Some(command);
                     } else if let Some(leader_state) = &mut self.leader_state {
@@ -389,6 +394,7 @@ impl PartitionReplica {
                 };
                 self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
                 cx.effects.extend(cut.into_iter().flatten());
+                self.backup_log.push(entry, point, now);
                 if let Some(command) = snapshot {
                     self.on_snapshot_command(&command, cx);
                 }

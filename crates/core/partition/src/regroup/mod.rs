@@ -17,7 +17,7 @@ use kore_model::{
     EventLogId, GeneratedId, GroupTable, PartitionId, TableId, Timestamp, Version, place_digest,
 };
 
-pub use self::settle::{InFlight, settling_entries};
+pub use self::settle::{InFlight, regrouping_entries, settling_entries};
 use crate::start_offsets::row_key;
 use crate::table::{RowRef, TableDelta};
 use crate::{KeyRef, Partition};
@@ -47,7 +47,7 @@ impl Regrouped {
         Self { state: empty, expiries: HashSet::new() }
     }
 
-    /// Takes our partitions from a state that has applied its [`settling_entries`]. The rows of
+    /// Takes our partitions from a state that has applied its [`regrouping_entries`]. The rows of
     /// [`GroupTable::Groups`] are keyed by slot, so `reslot` gives the rows to store for each.
     pub fn absorb(
         &mut self,

@@ -41,15 +41,25 @@ impl Partition {
     }
 }
 
-/// Returns the entries after which no group has an intent or a record, and all go by the same time.
-/// `all` has every group of one cut, in order. Each entry is of its group's last term.
-pub fn settling_entries(mut all: Vec<InFlight>) -> Result<Vec<Vec<Bytes>>, RegroupError> {
-    // These go first, so that no commit wakes a queued intent.
-    (0..all.len()).for_each(|group| abort_undecided(&mut all, group));
-    let decided = Vec::from_iter(all.iter().flat_map(|it| it.state.recorded()));
-    decided.into_iter().for_each(|attempt| finish_decided(&mut all, attempt));
+/// Returns the entries after which no group has an intent or a record. `all` has every group of one
+/// cut, in order. Each entry is of its group's last term.
+pub fn settling_entries(mut all: Vec<InFlight>) -> Vec<Vec<Bytes>> {
+    settle(&mut all);
+    all.into_iter().map(|it| it.entries).collect()
+}
+
+/// Like [`settling_entries`], but they also bring all the groups to the same time.
+pub fn regrouping_entries(mut all: Vec<InFlight>) -> Result<Vec<Vec<Bytes>>, RegroupError> {
+    settle(&mut all);
     align_time(&mut all)?;
     Ok(all.into_iter().map(|it| it.entries).collect())
+}
+
+fn settle(all: &mut [InFlight]) {
+    // These go first, so that no commit wakes a queued intent.
+    (0..all.len()).for_each(|group| abort_undecided(all, group));
+    let decided = Vec::from_iter(all.iter().flat_map(|it| it.state.recorded()));
+    decided.into_iter().for_each(|attempt| finish_decided(all, attempt));
 }
 
 fn abort_undecided(all: &mut [InFlight], group: usize) {

@@ -1,4 +1,4 @@
-//! Answers the requests of `kore backup create`. Steps go to the shards, and files are read on the
+//! Answers the requests of `kore backup`. Steps go to the shards, and files are read on the
 //! runtime's blocking threads. See [`kore_backup::protocol`].
 
 use std::net::SocketAddr;
@@ -46,7 +46,7 @@ impl BackupService {
 }
 
 impl Api {
-    /// The caller must have checked that the user is an admin of the cluster.
+    /// The caller must have checked that the user has `read:backup`.
     pub(super) async fn backup(&self, request: NodeRequest) -> NodeResponse {
         match request {
             NodeRequest::Map => match self.latest_map().await {

@@ -133,9 +133,9 @@ impl GrpcConnection {
     }
 }
 
-/// Returns the right on the cluster that a method needs. A method that is not listed needs `admin`,
+/// Returns the permission that a method needs. A method that is not listed needs `admin:cluster`,
 /// so a new one is never open by mistake.
-fn cluster_right(path: &str) -> Option<Right> {
+fn permission_for(path: &str) -> Option<Permission<'static>> {
     // Health checks and reflection tell no more than any client needs to know.
     if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") {
         return None;
@@ -147,8 +147,9 @@ fn cluster_right(path: &str) -> Option<Right> {
         "Inspect" | "Cancel" | "Scan" => None,
         // Every client needs it to find its leaders.
         "Describe" => None,
-        "NodeStatus" | "NodeSizes" => Some(Right::Read),
-        _ => Some(Right::Admin),
+        "NodeStatus" | "NodeSizes" => Some(Permission::cluster(Right::Read)),
+        "Backup" => Some(Permission::BACKUP),
+        _ => Some(Permission::cluster(Right::Admin)),
     }
 }
 
@@ -182,8 +183,8 @@ where
                 let connection =
                     head.extensions.get::<GrpcConnection>().ok_or(Invalid::Unauthenticated)?;
                 let principal = connection.log_in(&node, &head.headers).await?;
-                if let Some(right) = cluster_right(head.uri.path()) {
-                    node.auth.authorize(&principal, Permission::cluster(right))?;
+                if let Some(needed) = permission_for(head.uri.path()) {
+                    node.auth.authorize(&principal, needed)?;
                     node.auth.charge(&principal, 0)?;
                 }
                 Ok(principal)

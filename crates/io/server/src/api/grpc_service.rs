@@ -60,17 +60,18 @@ impl GrpcService {
             run();
             Ok(())
         };
-        self.audited_attempt(request, action, attempt).await
+        self.audited_attempt(request, Permission::cluster(Right::Admin), action, attempt).await
     }
 
     /// The same, for an action that the node may refuse.
     async fn audited_attempt(
         &self,
         request: &Request<impl Sync>,
+        needed: Permission<'_>,
         action: &str,
         run: impl FnOnce() -> Result<(), Invalid>,
     ) -> Reply<pb::Unit> {
-        let (principal, needed) = (self.principal(request)?, Permission::cluster(Right::Admin));
+        let principal = self.principal(request)?;
         self.0.node.auth.check_in_touch(&principal).map_err(to_status)?;
         let done =
             self.0.node.auth.audited(&principal, needed, action, async { run() }, |result| {
@@ -233,8 +234,11 @@ impl Kore for GrpcService {
         let is_gone = request.get_ref().original_is_gone;
         let action = if is_gone { "trust disk whose original is gone" } else { "trust disk" };
         let saved = self.0.node.trusted.notified();
-        let reply =
-            self.audited_attempt(&request, action, || self.0.node.trust_disk(is_gone)).await?;
+        let reply = self
+            .audited_attempt(&request, Permission::cluster(Right::Admin), action, || {
+                self.0.node.trust_disk(is_gone)
+            })
+            .await?;
         saved.await;
         Ok(reply)
     }
@@ -282,7 +286,8 @@ impl Kore for GrpcService {
     async fn backup(&self, request: Request<pb::BackupMessage>) -> Reply<pb::BackupMessage> {
         let from = request.extensions().get::<GrpcConnection>().map(|connection| connection.from);
         if self.0.backups.is_new_caller(from) {
-            self.audited_action(&request, "read for a backup", || {}).await?;
+            self.audited_attempt(&request, Permission::BACKUP, "read for a backup", || Ok(()))
+                .await?;
         }
         let malformed = || Invalid::Malformed("this node runs another version of Kore".into());
         let request = kore_backup::protocol::decode(&request.get_ref().body);

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use anyhow::{Context, Result, ensure};
 use kore_local::Cluster;
 use serde_json::Value;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
 /// The `kore` program, with the variables and the log that all its runs share.
 #[derive(Clone)]
@@ -26,6 +26,14 @@ impl Kore {
         Ok(Self { program, variables: Vec::new(), log: out.join("commands.log") })
     }
 
+    /// Starts a command, which is killed when it is dropped.
+    pub fn spawn(&self, words: &[&str]) -> Result<Child> {
+        let mut command = Command::new(&self.program);
+        command.args(words).arg("--json").envs(self.variables.clone()).kill_on_drop(true);
+        command.stderr(File::options().create(true).append(true).open(&self.log)?);
+        Ok(command.stdout(Stdio::piped()).spawn()?)
+    }
+
     /// Runs a command that must succeed, and returns the JSON that it printed.
     pub async fn run(&self, words: &[&str]) -> Result<Value> {
         let (succeeded, result) = self.try_run(words).await?;
@@ -35,10 +43,7 @@ impl Kore {
 
     /// Returns whether the command succeeded, and the first line that it printed.
     pub async fn try_run(&self, words: &[&str]) -> Result<(bool, Value)> {
-        let mut command = Command::new(&self.program);
-        command.args(words).arg("--json").envs(self.variables.clone()).kill_on_drop(true);
-        command.stderr(File::options().create(true).append(true).open(&self.log)?);
-        let output = command.stdout(Stdio::piped()).spawn()?.wait_with_output().await?;
+        let output = self.spawn(words)?.wait_with_output().await?;
         let line = output.stdout.split(|&byte| byte == b'\n').next().unwrap_or_default();
         let unclear = || format!("`kore {}` failed: see {}", words.join(" "), self.log.display());
         Ok((output.status.success(), serde_json::from_slice(line).with_context(unclear)?))

@@ -2,6 +2,7 @@
 //! frozen, and then restores each to a cluster of another size and checks it.
 
 pub mod command;
+mod follow;
 mod journal;
 pub mod speed;
 
@@ -46,6 +47,9 @@ pub struct Args {
     /// Updates a second of the main job
     #[arg(long, default_value_t = 5000)]
     rate: u32,
+    /// Take them as restore points of one continuous backup, which has faults too, as has its store
+    #[arg(long)]
+    follow: bool,
     /// Draws the faults
     #[arg(long)]
     seed: Option<u64>,
@@ -57,7 +61,9 @@ pub struct Args {
 /// One backup, and what was known when it began.
 struct Taken {
     location: String,
-    result: Value,
+    /// Its name, or the `--at` that chooses it.
+    choice: String,
+    summary: String,
     began: Instant,
     main_ends: Vec<Offset>,
 }
@@ -96,7 +102,11 @@ impl Args {
         });
         let directory = self.out.join("store").display().to_string();
         let locations = [directory.clone(), s3.url("backups")];
-        let taken = self.take_backups(&kore, &client, &servers, locations).await;
+        let points = (self.backups, StdRng::seed_from_u64(!seed));
+        let taken = match self.follow {
+            true => follow::take_points(&kore, &client, &servers, &s3, points).await,
+            false => self.take_backups(&kore, &client, &servers, locations).await,
+        };
         end.send_replace(true);
         let (mut cluster, faults) = nodes.await?;
         let (taken, faults, updates) = (taken?, faults?, main_job.await??);
@@ -108,25 +118,19 @@ impl Args {
 
         for (number, backup) in taken.iter().enumerate() {
             let nodes = RESTORED_SIZES[number % RESTORED_SIZES.len()];
-            kore.run(&["backup", "verify", &backup.location, backup.name()]).await?;
-            let mut cluster = self.restore(&kore, &backup.location, backup.name(), nodes).await?;
+            kore.run(&["backup", "verify", &backup.location, &backup.choice]).await?;
+            let mut cluster = self.restore(&kore, &backup.location, &backup.choice, nodes).await?;
             let batches = check(&cluster, &journal, backup).await;
-            let batches = batches.with_context(|| format!("backup {}", backup.name()))?;
+            let batches = batches.with_context(|| format!("backup {}", backup.choice))?;
             cluster.check()?;
-            let [bytes, new, pause, failed] = ["bytes", "new_bytes", "pause_ms", "failed_cuts"]
-                .map(|it| figure(&backup.result, it));
-            let store = if backup.location == directory { "directory" } else { "S3" };
+            let (number, summary) = (number + 1, &backup.summary);
             println!(
-                "backup {:<3} {store}, {:.0} MB ({:.0} new), {failed} failed cuts, {pause:.0} ms pause. \
-                 On {nodes} nodes it has {batches} whole batches",
-                number + 1,
-                bytes / 1e6,
-                new / 1e6,
+                "backup {number:<3} {summary}. On {nodes} nodes it has {batches} whole batches"
             );
         }
         let mut in_directory = taken.iter().filter(|it| it.location == directory);
         if let Some((older, newer)) = in_directory.next().zip(in_directory.next()) {
-            let name = plant_bad_cut(Path::new(&directory), older.name(), newer.name())?;
+            let name = plant_bad_cut(Path::new(&directory), &older.choice, &newer.choice)?;
             // Each of five nodes restores only some partitions, so none can compare them all.
             let cluster = self.restore(&kore, &directory, name, 5).await?;
             let caught = check(&cluster, &journal, older).await.err();
@@ -137,7 +141,7 @@ impl Args {
             drop(cluster);
         }
         _ = std::fs::remove_dir_all(self.out.join("restored"));
-        std::fs::remove_dir_all(&directory)?;
+        _ = std::fs::remove_dir_all(&directory);
         (0..self.nodes).try_for_each(|node| {
             Ok(std::fs::remove_dir_all(self.out.join(format!("source/node{}", node + 1)))?)
         })
@@ -187,11 +191,10 @@ impl Args {
         servers: &str,
         locations: [String; 2],
     ) -> Result<Vec<Taken>> {
-        let mut taken: Vec<Taken> = Vec::new();
+        let (mut taken, mut last_bytes) = (Vec::new(), 0.0);
         for (number, location) in locations.into_iter().cycle().take(self.backups).enumerate() {
             let main_ends = wait::until("all partitions answer", || main_ends(client)).await?;
-            let bytes = taken.last().map_or(0.0, |last| figure(&last.result, "bytes"));
-            let rate = format!("--rate={}", (bytes / BACKUP_SECONDS) as u64);
+            let rate = format!("--rate={}", (last_bytes / BACKUP_SECONDS) as u64);
             let mut words = vec!["backup", "create", &location, "--servers", servers, &rate];
             words.push("--timeout=60s");
             let is_incremental = number / 2 % 5 > 0;
@@ -200,7 +203,16 @@ impl Args {
             let result = kore.run(&words).await?;
             ensure!(result["needs"][0].is_string() == is_incremental, "the wrong kind: {result}");
             eprintln!("took backup {} in {:.1?}", number + 1, began.elapsed());
-            taken.push(Taken { location, result, began, main_ends });
+            let [bytes, new, pause, failed] =
+                ["bytes", "new_bytes", "pause_ms", "failed_cuts"].map(|it| figure(&result, it));
+            last_bytes = bytes;
+            let store = if location.starts_with("s3:") { "S3" } else { "directory" };
+            let (bytes, new) = (bytes / 1e6, new / 1e6);
+            let summary = format!(
+                "{store}, {bytes:.0} MB ({new:.0} new), {failed} failed cuts, {pause:.0} ms pause"
+            );
+            let choice = result["name"].as_str().unwrap_or_default().into();
+            taken.push(Taken { location, choice, summary, began, main_ends });
         }
         Ok(taken)
     }
@@ -232,12 +244,6 @@ async fn check(cluster: &Cluster, journal: &Journal, backup: &Taken) -> Result<u
     let is_whole = ends.iter().zip(&backup.main_ends).all(|(end, before)| end >= before);
     ensure!(is_whole, "it lacks events of the main job");
     Ok(batches)
-}
-
-impl Taken {
-    fn name(&self) -> &str {
-        self.result["name"].as_str().unwrap_or_default()
-    }
 }
 
 async fn connect(cluster: &Cluster) -> Result<Client> {

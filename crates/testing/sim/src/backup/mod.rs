@@ -1,6 +1,7 @@
 //! A run in which backups are taken one after another, under the usual traffic and faults. Some
 //! are then restored, each to a cluster of another size, and checked against the history.
 
+pub mod follow;
 mod source;
 
 use std::sync::Arc;
@@ -46,18 +47,11 @@ struct Backups {
 
 pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
-    let mut shape = Shape::draw(&mut rng)
-        .with_layout(&mut SimRng::new(seed.rotate_left(8) ^ 43))
-        .with_clocks(&mut SimRng::new(!seed));
-    if rng.percent(25) {
-        shape = shape.with_churn(&mut rng);
-    }
-    let mut world = World::new(shape, rng.bits())?;
-    info!("{shape:?}");
+    let mut world = draw_world(seed, &mut rng)?;
     if has_tier {
         crate::tiering::add_tier(seed, &mut world)?;
     }
-    let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
+    let mut traffic = Traffic::new(rng.fork(), world.cluster.map().settings.id_window);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut backups = Backups::new(rng.fork());
     let end = world.now() + FAULT_PHASE;
@@ -108,6 +102,18 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     })
 }
 
+fn draw_world(seed: u64, rng: &mut SimRng) -> Judgement<World> {
+    let mut shape = Shape::draw(rng)
+        .with_layout(&mut SimRng::new(seed.rotate_left(8) ^ 43))
+        .with_clocks(&mut SimRng::new(!seed));
+    if rng.percent(25) {
+        shape = shape.with_churn(rng);
+    }
+    let world = World::new(shape, rng.bits())?;
+    info!("{shape:?}");
+    Ok(world)
+}
+
 /// Takes a backup, puts every disk back to before it, publishes other events at the same offsets,
 /// and takes an incremental backup. Nothing in the cluster shows that it has gone back.
 pub fn back_up_across_a_rollback(seed: u64) -> Judgement {
@@ -155,15 +161,9 @@ impl Backups {
     /// Follows every step of the world. A backup may give up under faults, and fail in no other way.
     fn act(&mut self, world: &mut World, traffic: &mut Traffic) -> Judgement {
         let mut run =
-            self.running.take().unwrap_or_else(|| self.start(world, Duration::from_secs(4)));
+            self.running.take().unwrap_or_else(|| self.start(world, Duration::from_secs(4), None));
         let result = run.act(world);
-        if run.has_begun_cut() && self.batches.len() < BATCHES_MAX {
-            (self.next_batch, self.left_in_burst) = (world.now(), BATCHES_PER_CUT);
-            traffic.start_burst(world);
-        }
-        if self.left_in_burst > 0 && world.now() >= self.next_batch {
-            self.send_batch(world);
-        }
+        self.send_batches(run.has_begun_cut(), world, traffic);
         match result {
             None => self.running = Some(run),
             Some(Ok(manifest)) => self.complete.push((run.began, manifest)),
@@ -173,7 +173,23 @@ impl Backups {
         Ok(())
     }
 
-    fn start(&mut self, world: &mut World, stall_timeout: Duration) -> BackupRun {
+    fn send_batches(&mut self, has_begun_cut: bool, world: &mut World, traffic: &mut Traffic) {
+        if has_begun_cut && self.batches.len() < BATCHES_MAX {
+            (self.next_batch, self.left_in_burst) = (world.now(), BATCHES_PER_CUT);
+            traffic.start_burst(world);
+        }
+        if self.left_in_burst > 0 && world.now() >= self.next_batch {
+            self.send_batch(world);
+        }
+    }
+
+    /// With a schedule, the backup is a continuous one.
+    fn start(
+        &mut self,
+        world: &mut World,
+        stall_timeout: Duration,
+        schedule: Option<kore_backup::Schedule>,
+    ) -> BackupRun {
         self.started += 1;
         let rng = &mut self.rng;
         let options = Options {
@@ -186,14 +202,14 @@ impl Backups {
             ..Options::new(format!("backup-{:03}", self.started))
         };
         info!("{} begins", options.name);
-        BackupRun::start(world, self.repository.clone(), options, rng.fork())
+        BackupRun::start(world, self.repository.clone(), options, schedule, rng.fork())
     }
 
     /// Takes a backup of a cluster that is well, which must succeed. But a drop that its client gave up
     /// on may still be on its way, and is allowed to fail a backup. Then the next must succeed.
     fn take_one(&mut self, world: &mut World) -> Judgement<(Time, Manifest)> {
         let before = world.cluster.map().clone();
-        let mut run = self.start(world, Duration::from_secs(60));
+        let mut run = self.start(world, Duration::from_secs(60), None);
         loop {
             world.step()?;
             if let Some(result) = run.act(world) {

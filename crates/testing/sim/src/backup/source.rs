@@ -1,4 +1,4 @@
-//! Runs the real [`kore_backup::create`] against a simulated cluster. Its requests and their
+//! Runs the real [`kore_backup::create`] or [`kore_backup::follow`] against a simulated cluster. Its requests and their
 //! answers are delayed, lost and duplicated, and its timers run on simulated time.
 
 use std::cell::{Cell, RefCell};
@@ -21,7 +21,7 @@ use crate::schedule::Schedule;
 use crate::world::WorldEvent;
 use crate::{Time, World, wall_clock};
 
-/// One run of `kore backup create`.
+/// One run of `kore backup create`, or of `kore backup follow`.
 pub struct BackupRun {
     pub began: Time,
     pool: LocalPool,
@@ -36,6 +36,7 @@ struct SimSource {
     schedule: RefCell<Schedule<Due>>,
     /// Whether a cut has been begun since this was last taken.
     has_begun_cut: Cell<bool>,
+    restorable: RefCell<Vec<Timestamp>>,
 }
 
 /// Where a request's answer goes. The first of the answers and the timeout wins.
@@ -53,21 +54,43 @@ enum Due {
 }
 
 impl BackupRun {
-    pub fn start(world: &mut World, repository: Repository, options: Options, rng: SimRng) -> Self {
+    pub fn start(
+        world: &mut World,
+        repository: Repository,
+        options: Options,
+        follow: Option<kore_backup::Schedule>,
+        rng: SimRng,
+    ) -> Self {
         let (began, map, mut schedule) =
             (world.now(), world.cluster.map().clone(), Schedule::new());
         schedule.skip_to(began);
         let (rng, schedule) = (rng.into(), schedule.into());
-        let source = Rc::new(SimSource { rng, schedule, has_begun_cut: Cell::default() });
+        let source = Rc::new(SimSource {
+            rng,
+            schedule,
+            has_begun_cut: Cell::default(),
+            restorable: RefCell::default(),
+        });
         let (mut pool, (finished, result), ours) =
             (LocalPool::new(), oneshot::channel(), source.clone());
         let run = async move {
-            _ = finished.send(kore_backup::create(&*ours, map, &repository, &options).await);
+            _ = finished.send(match follow {
+                Some(schedule) => {
+                    let ended = kore_backup::follow(&*ours, map, &repository, &options, schedule);
+                    ended.await.map(|never| match never {})
+                }
+                None => kore_backup::create(&*ours, map, &repository, &options).await,
+            });
         };
         pool.spawner().spawn_local(run).expect("the pool is running");
         pool.run_until_stalled();
         world.set_timer(source.schedule.borrow().next_due());
         Self { began, pool, source, result, steps: BTreeMap::new() }
+    }
+
+    /// The cuts that it has said can be restored, since the last call.
+    pub fn take_restorable(&self) -> Vec<Timestamp> {
+        self.source.restorable.take()
     }
 
     /// Whether the backup has begun the first round of a cut since the last call.
@@ -203,8 +226,10 @@ impl Source for SimSource {
     }
 
     fn report(&self, progress: Progress<'_>) {
-        if let Progress::Retrying { .. } | Progress::Cut { .. } = progress {
-            info!("backup: {progress:?}");
+        match progress {
+            Progress::Checkpointing { .. } | Progress::State { .. } | Progress::Events { .. } => {}
+            Progress::Restorable { taken } => self.restorable.borrow_mut().push(taken),
+            _ => info!("backup: {progress:?}"),
         }
     }
 }

@@ -24,6 +24,18 @@ fn a_fixed_set_of_runs_with_backups_passes() {
     assert_eq!(run(0).unwrap(), reports[0]);
 }
 
+#[test]
+fn every_restore_point_in_a_fixed_set_of_runs_is_one_instant() {
+    let run = |seed| {
+        let replay =
+            |why| format!("cargo xtask sim --backups --follow --seed {seed} --trace\n{why}");
+        kore_sim::run_with_follower(seed, None).map(|report| report.backups).map_err(replay)
+    };
+    let points: Result<u64, _> = (0..100).into_par_iter().map(run).sum();
+    let points = points.unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(points > 100, "only {points} points could be restored under faults");
+}
+
 /// Partition 0 is on A, B and C, whose snapshots are from before the batch. Its home, partition 3,
 /// is on D, E and A.
 #[test]

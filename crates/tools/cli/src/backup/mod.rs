@@ -1,5 +1,9 @@
-//! `kore backup`: takes, lists and verifies backups. See `docs/backup.md`.
+//! `kore backup`: takes, lists, verifies and exports backups. See `docs/backup.md`.
 
+mod choice;
+mod export;
+mod follow;
+mod metrics;
 mod source;
 
 use std::fmt;
@@ -10,12 +14,15 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytesize::ByteSize;
 use kore_backup::{Error, Manifest, Options, Repository, Verified};
+use kore_client::Client;
 use kore_control::ClusterId;
 use kore_model::{Name, RaftGroupId};
 use kore_objects::IfMissing;
 use kore_progress::Progress;
 use serde::Serialize;
+use tokio::runtime::Runtime;
 
+pub use self::choice::Choice;
 use self::source::ClientSource;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
@@ -35,10 +42,22 @@ Examples:
   kore backup create /var/backups/kore
   kore backup create s3://backups/kore --incremental --rate 500MB")]
     Create(Create),
+    /// Back up a running cluster continuously, so that it can be restored to any time
+    #[command(after_help = "\
+Examples:
+  kore backup follow s3://backups/kore
+  kore backup follow s3://backups/kore --keep 30d --metrics 0.0.0.0:7430")]
+    Follow(follow::Follow),
+    /// Print every row of a table in a backup, as `kore table export` does
+    #[command(after_help = "\
+Examples:
+  kore backup export s3://backups/kore orders --at 2027-01-31T09:00:00Z
+  kore backup export /var/backups/kore orders 20270101T120000Z-5c1e")]
+    Export(export::Export),
     /// List the backups at a location
     #[command(after_help = "Example:\n  kore backup list s3://backups/kore")]
     List(Location),
-    /// Read a backup through, and check that it can be restored
+    /// Read a backup through, by default the newest, and check that it can be restored
     #[command(after_help = "\
 Examples:
   kore backup verify /var/backups/kore
@@ -46,8 +65,8 @@ Examples:
     Verify {
         #[command(flatten)]
         location: Location,
-        /// The backup [default: the newest, complete or not]
-        name: Option<String>,
+        #[command(flatten)]
+        choice: Choice,
         #[command(flatten)]
         outages: Outages,
     },
@@ -62,11 +81,18 @@ pub struct Location {
 #[derive(clap::Args)]
 pub struct Create {
     #[command(flatten)]
-    location: Location,
+    copying: Copying,
     /// Store only what this cluster's newest backup there does not have
     #[arg(long)]
     incremental: bool,
-    /// Read at most this much a second, from all nodes together. 0 means no limit
+}
+
+/// Where a backup goes, and how fast.
+#[derive(clap::Args)]
+struct Copying {
+    #[command(flatten)]
+    location: Location,
+    /// Read at most this much a second from the disks of all nodes together. 0 means no limit
     #[arg(long, value_name = "SIZE", default_value = "200MB")]
     rate: ByteSize,
     #[command(flatten)]
@@ -96,6 +122,14 @@ struct Listed {
 #[derive(Serialize)]
 struct List {
     backups: Vec<Listed>,
+    windows: Vec<Window>,
+}
+
+/// A span to any time of which a continuous backup can be restored.
+#[derive(Serialize)]
+struct Window {
+    from: Time,
+    to: Time,
 }
 
 #[derive(Serialize)]
@@ -130,14 +164,16 @@ impl Verb {
         let runtime = tokio::runtime::Runtime::new()?;
         match self {
             Self::Create(create) => output.print(&runtime.block_on(create.run(connection))?)?,
+            Self::Follow(follow) => runtime.block_on(follow.run(connection))?,
+            Self::Export(export) => export.run(&runtime)?,
             Self::List(location) => {
                 let repository = location.open(IfMissing::Fail, LIST_STALL_TIMEOUT)?;
                 output.print(&runtime.block_on(list(&repository))?)?
             }
-            Self::Verify { location, name, outages } => {
+            Self::Verify { location, choice, outages } => {
                 let repository = &location.open(IfMissing::Fail, outages.stall_timeout)?;
                 let began = Instant::now();
-                let manifest = &runtime.block_on(find(repository, name))?;
+                let manifest = &runtime.block_on(choice.find(repository))?;
                 let all: Vec<_> = manifest.settings.layout().groups().collect();
                 let verify = |id| runtime.block_on(kore_backup::verify(repository, manifest, id));
                 let verified = read_groups("verifying", &all, verify)?;
@@ -159,25 +195,31 @@ impl Location {
     }
 }
 
-impl Create {
-    async fn run(self, connection: &Connection) -> Result<Created, Failure> {
-        let (client, began) = (connection.open().await?, Instant::now());
+impl Copying {
+    async fn open(
+        &self,
+        connection: &Connection,
+    ) -> Result<(Client, Repository, Options), Failure> {
+        let (client, stall_timeout) = (connection.open().await?, self.outages.stall_timeout);
         // The store's library offers no way to choose the modes of its files.
         kernel::create_only_private_files();
-        let (map, stall_timeout) = (client.map(), self.outages.stall_timeout);
         let repository = self.location.open(IfMissing::Create, stall_timeout)?;
+        let (bytes_per_second, is_secured) = (NonZero::new(self.rate.0), connection.uses_tls());
+        let options =
+            Options { is_secured, bytes_per_second, stall_timeout, ..Options::new(new_name()) };
+        Ok((client, repository, options))
+    }
+}
+
+impl Create {
+    async fn run(self, connection: &Connection) -> Result<Created, Failure> {
+        let (client, repository, options) = self.copying.open(connection).await?;
+        let (map, began) = (client.map(), Instant::now());
         let base = if self.incremental { newest_of(map.cluster, &repository).await? } else { None };
         if self.incremental && base.is_none() {
             note("This cluster has no backup there yet, so this one is full.");
         }
-        let (bytes_per_second, is_secured) = (NonZero::new(self.rate.0), connection.uses_tls());
-        let options = Options {
-            base,
-            is_secured,
-            bytes_per_second,
-            stall_timeout,
-            ..Options::new(new_name())
-        };
+        let options = Options { base, ..options };
         let source = ClientSource::new(client);
         let manifest = kore_backup::create(&source, map, &repository, &options).await;
         let manifest = manifest.map_err(|error| {
@@ -204,8 +246,9 @@ fn new_name() -> String {
     format!("{}-{:04x}", time.replace(['-', ':'], ""), rand::random::<u16>())
 }
 
+/// It passes over the bases of a continuous backup, which will be pruned.
 async fn newest_of(cluster: ClusterId, repository: &Repository) -> Result<Option<Manifest>, Error> {
-    for name in repository.names().await?.iter().rev() {
+    for name in repository.names().await?.iter().rev().filter(|it| !Repository::is_base(it)) {
         match repository.manifest(name).await {
             Ok(manifest) if manifest.cluster == cluster => return Ok(Some(manifest)),
             Ok(_) | Err(Error::Incomplete(_)) => {}
@@ -216,20 +259,8 @@ async fn newest_of(cluster: ClusterId, repository: &Repository) -> Result<Option
     Ok(None)
 }
 
-async fn find(repository: &Repository, name: Option<String>) -> Result<Manifest, Failure> {
-    let name = match name {
-        Some(name) => Some(name.into()),
-        None => repository.names().await?.pop(),
-    };
-    let name: Name =
-        name.ok_or(Failure::new(Kind::Failed, "there is no backup at that location"))?;
-    let manifest = repository.manifest(&name).await?;
-    repository.check_listing(&manifest).await?;
-    Ok(manifest)
-}
-
 async fn list(repository: &Repository) -> Result<List, Error> {
-    let mut backups = Vec::new();
+    let (mut backups, mut bases) = (Vec::new(), Vec::new());
     for name in repository.names().await? {
         let unusable = |state| Listed {
             name: name.clone(),
@@ -241,7 +272,10 @@ async fn list(repository: &Repository) -> Result<List, Error> {
         };
         backups.push(match repository.manifest(&name).await {
             Ok(manifest) => match repository.check_listing(&manifest).await {
-                Ok(()) => Listed::of(&manifest),
+                Ok(()) => {
+                    bases.extend(manifest.log_start.map(|start| (manifest.taken, start)));
+                    Listed::of(&manifest)
+                }
                 Err(error @ Error::Store(_)) => return Err(error),
                 Err(_) => Listed { state: "damaged", ..Listed::of(&manifest) },
             },
@@ -251,16 +285,27 @@ async fn list(repository: &Repository) -> Result<List, Error> {
             Err(_) => unusable("damaged"),
         });
     }
-    Ok(List { backups })
+    let windows = repository.windows(bases).await?.into_iter();
+    let windows = windows.map(|it| Window { from: Time(it.from), to: Time(it.to) }).collect();
+    Ok(List { backups, windows })
+}
+
+pub fn read_all_in_flight(
+    runtime: &Runtime,
+    repository: &Repository,
+    manifest: &Manifest,
+) -> Result<Vec<Verified>, Error> {
+    let read = |id| runtime.block_on(kore_backup::read_in_flight(repository, manifest, id));
+    read_groups("settling batches", &Vec::from_iter(manifest.settings.layout().groups()), read)
 }
 
 /// Calls `read` for each partition on several threads, and returns the results in order. It stops
 /// at the first error.
-pub fn read_groups(
+pub fn read_groups<E: Send>(
     doing: &str,
     partitions: &[RaftGroupId],
-    read: impl Fn(RaftGroupId) -> Result<Verified, Error> + Sync,
-) -> Result<Vec<Verified>, Error> {
+    read: impl Fn(RaftGroupId) -> Result<Verified, E> + Sync,
+) -> Result<Vec<Verified>, E> {
     let (next, done, bytes) = (AtomicUsize::new(0), AtomicU64::new(0), AtomicU64::new(0));
     let (progress, began, of) = (Progress::new(), Instant::now(), partitions.len() as u64);
     let work = || {
@@ -278,7 +323,7 @@ pub fn read_groups(
             });
             results.push((partition, verified));
         }
-        Ok::<_, Error>(results)
+        Ok::<_, E>(results)
     };
     // Threads spend much of their time waiting for the store, or for a sync.
     let threads = std::thread::available_parallelism().map_or(2, |cores| 2 * cores.get());
@@ -341,7 +386,13 @@ impl fmt::Display for List {
             let [bytes, new_bytes] = [it.bytes, it.new_bytes].map(|it| or_dash(it.map(size)));
             [it.name.to_string(), it.state.into(), or_dash(it.taken), bytes, new_bytes, needs]
         };
-        columns(f, ["NAME", "STATE", "TAKEN", "SIZE", "NEW", "NEEDS"], self.backups.iter().map(row))
+        columns(
+            f,
+            ["NAME", "STATE", "TAKEN", "SIZE", "NEW", "NEEDS"],
+            self.backups.iter().map(row),
+        )?;
+        let mut windows = self.windows.iter();
+        windows.try_for_each(|it| writeln!(f, "restore points from {} to {}", it.from, it.to))
     }
 }
 
@@ -378,10 +429,15 @@ impl fmt::Display for Sound {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let (kind, advice) = match error {
-            Error::NotFound(_) | Error::Incomplete(_) | Error::Damaged { .. } => {
+            Error::NotFound(_)
+            | Error::NothingSoOld
+            | Error::Incomplete(_)
+            | Error::Damaged { .. } => {
                 (Kind::Failed, "`kore backup list` shows the other backups at that location.")
             }
-            Error::Refused(_) => (Kind::NotAttempted, "A backup needs the right admin:cluster."),
+            Error::Refused(_) => {
+                (Kind::NotAttempted, "A backup needs the right read:backup, or admin:cluster.")
+            }
             Error::CannotRegroup { .. } => (
                 Kind::Failed,
                 "Leave out --raft-groups. To end a doubt, run `kore cluster accept-clocks`, and take a new backup.",

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
@@ -12,6 +13,8 @@ use kore_client::{BackupConnection, Client, Error};
 use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId, Timestamp};
 use tokio::sync::OnceCell;
+
+use super::metrics::Metrics;
 
 /// Sends a backup's requests through a client's credentials.
 pub struct ClientSource {
@@ -24,6 +27,7 @@ pub struct ClientSource {
     /// How long the last cut paused writes at most, and how many tries failed.
     pub pause: Cell<Duration>,
     pub retries: Cell<u32>,
+    pub metrics: Arc<Metrics>,
 }
 
 impl ClientSource {
@@ -36,6 +40,7 @@ impl ClientSource {
             stage: Cell::default(),
             pause: Cell::default(),
             retries: Cell::default(),
+            metrics: Arc::default(),
         }
     }
 
@@ -98,7 +103,17 @@ impl Source for ClientSource {
 
     fn report(&self, progress: Progress<'_>) {
         let size = |bytes| ByteSize(bytes).display().si();
+        self.metrics.note(progress);
         match progress {
+            Progress::PointStored { .. } | Progress::Restorable { .. } => {}
+            Progress::BaseStored { name, bytes } => {
+                self.line.say(format!("stored {name}, of which {} is new", size(bytes)));
+            }
+            Progress::SeriesEnded => {
+                self.line.say(
+                    "warning: entries were missed, so the next restore point needs a new base",
+                );
+            }
             Progress::Checkpointing { done, of } => {
                 self.line.show(done, of, || format!("checkpointing: {done} of {of} replicas"));
             }

@@ -80,7 +80,7 @@ struct Page {
 
 /// One row, in a page or in an export.
 #[derive(Serialize)]
-struct Line {
+pub struct Line {
     key: JsonBytes,
     #[serde(skip_serializing_if = "Option::is_none")]
     routing_key: Option<JsonBytes>,
@@ -161,7 +161,10 @@ impl Selection {
 }
 
 impl Line {
-    fn new(ScannedRow { key, routing_key, row, value_bytes }: ScannedRow, has_value: bool) -> Self {
+    pub fn new(
+        ScannedRow { key, routing_key, row, value_bytes }: ScannedRow,
+        has_value: bool,
+    ) -> Self {
         Self {
             key: JsonBytes(key),
             routing_key: routing_key.map(JsonBytes),

@@ -18,13 +18,13 @@ use serde_json::Value;
 use crate::support::command::{Finished, command, finish};
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
-fn payment(number: usize) -> Batch {
+pub fn payment(number: usize) -> Batch {
     let id = RequestId::chosen(format!("payment/{number}").into(), Duration::from_secs(3600));
     let batch = Batch::new().with_id(id).put(key(format!("order/{number}")), vec![b'x'; 1000]);
     batch.append(STREAM, Event::new(format!("merchant/{number}"), number.to_string()))
 }
 
-async fn pay(kore: &Kore, numbers: std::ops::Range<usize>) {
+pub async fn pay(kore: &Kore, numbers: std::ops::Range<usize>) {
     for number in numbers {
         committed(kore.client.commit_outcome(payment(number)).await);
     }

@@ -9,6 +9,7 @@ mod tier;
 mod added_partitions;
 mod backup;
 mod backup_faults;
+mod backup_follow;
 mod bad_input;
 mod batches;
 mod bench;

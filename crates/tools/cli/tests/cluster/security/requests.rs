@@ -145,7 +145,7 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Rebuild, admin),
         (Rpc::ListUnsettled, admin),
         (Rpc::AlterCluster(MetadataChange::DeclareLost(Vec::new())), admin),
-        (Rpc::Backup, admin),
+        (Rpc::Backup, Some("read:backup")),
     ]
 }
 

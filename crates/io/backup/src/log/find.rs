@@ -1,0 +1,174 @@
+//! Finds the base and the restore points that give the state at a time.
+
+use std::ops::RangeInclusive;
+use std::pin::pin;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kore_model::{Name, SeriesId, Timestamp};
+
+use super::point::{
+    GroupLog, LogSinceBase, LogStart, Metadata, Point, PointName, damaged, point_path,
+    start_of_hour,
+};
+use crate::{Error, Manifest, Repository};
+
+/// Ends the name of each base. Pruning touches no other backup.
+pub(super) const BASE_SUFFIX: &str = "-base";
+const READ_AHEAD: usize = 32;
+
+/// The span in which one series has a restore point every few seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    pub from: Timestamp,
+    pub to: Timestamp,
+}
+
+impl Repository {
+    /// Asks [`Self::at`] for the newest cut of all.
+    pub const LATEST: Timestamp = Timestamp(u64::MAX);
+
+    /// The newest cut that was taken by `time`. It is that of a backup by hand only if no continuous
+    /// backup reaches back so far.
+    pub async fn at(&self, time: Timestamp) -> Result<Manifest, Error> {
+        let newest = match self.newest_of(self.base_names().await?, time).await? {
+            Some(base) => Some(base),
+            None => self.newest_of(self.names().await?, time).await?,
+        };
+        let mut manifest = newest.ok_or(Error::NothingSoOld)?;
+        let Some(start) = manifest.log_start else { return Ok(manifest) };
+        let names = self.newest_points(start.from..=time, Some(start.series), usize::MAX).await?;
+        // If the two cuts overlapped, the later one has all that was acknowledged before either began.
+        manifest.taken = names.first().map_or(manifest.taken, |it| it.0.max(manifest.taken));
+        let points = self.points_after(&manifest, names).await?;
+        if let Some(last) = points.last() {
+            let metadata = serde_json::from_slice(&self.slice(&last.metadata).await?);
+            let metadata = metadata.map_err(|_| damaged(&last.metadata.path(), "is malformed"))?;
+            manifest.extend(points, metadata);
+        }
+        Ok(manifest)
+    }
+
+    pub fn is_base(name: &str) -> bool {
+        name.ends_with(BASE_SUFFIX)
+    }
+
+    /// The windows that these complete backups open. Both are in order.
+    pub async fn windows(
+        &self,
+        bases: impl IntoIterator<Item = (Timestamp, LogStart)>,
+    ) -> Result<Vec<Window>, Error> {
+        let mut firsts = Vec::from_iter(bases);
+        firsts.dedup_by_key(|(_, start)| start.series);
+        let ends = firsts.iter().skip(1).map(|&(taken, _)| taken).chain([Self::LATEST]);
+        let mut windows = Vec::new();
+        for (&(from, start), end) in firsts.iter().zip(ends) {
+            let newest = self.newest_point(from..=end, Some(start.series)).await?;
+            windows.push(Window { from, to: newest.map_or(from, |(taken, _)| taken) });
+        }
+        Ok(windows)
+    }
+
+    /// The directories of the bases, in order. Some may be incomplete, or pruned.
+    pub(super) async fn base_names(&self) -> Result<Vec<Name>, Error> {
+        let all = self.directories(None).await?;
+        Ok(all.into_iter().filter(|name| Self::is_base(name)).collect())
+    }
+
+    /// The last of these backups that is complete, and was taken by `time`.
+    pub(super) async fn newest_of(
+        &self,
+        names: Vec<Name>,
+        time: Timestamp,
+    ) -> Result<Option<Manifest>, Error> {
+        for name in names.iter().rev() {
+            if let Some(found) = self.complete(name).await?.filter(|it| it.taken <= time) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn complete(&self, name: &str) -> Result<Option<Manifest>, Error> {
+        match self.manifest(name).await {
+            Err(Error::Incomplete(_) | Error::NotFound(_)) => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    pub(super) async fn newest_point(
+        &self,
+        times: RangeInclusive<Timestamp>,
+        series: Option<SeriesId>,
+    ) -> Result<Option<PointName>, Error> {
+        Ok(self.newest_points(times, series, 1).await?.first().copied())
+    }
+
+    /// The points in a span, newest first. It lists no further hour once it has `enough`.
+    async fn newest_points(
+        &self,
+        times: RangeInclusive<Timestamp>,
+        series: Option<SeriesId>,
+        enough: usize,
+    ) -> Result<Vec<PointName>, Error> {
+        let (mut hours, mut found) = (self.hours().await?, Vec::new());
+        hours.retain(|hour| (start_of_hour(*times.start())..=*times.end()).contains(hour));
+        let is_wanted =
+            |it: &PointName| times.contains(&it.0) && series.is_none_or(|of| of == it.1);
+        while let Some(hour) = hours.pop().filter(|_| found.len() < enough) {
+            found.extend(self.points_in(hour).await?.into_iter().rev().filter(is_wanted));
+        }
+        Ok(found)
+    }
+
+    /// The chain of points from the first after the base's cut to the first of `names`. A point whose
+    /// upload seemed to fail may be stored all the same, so the chain leaves some out.
+    async fn points_after(
+        &self,
+        base: &Manifest,
+        names: Vec<PointName>,
+    ) -> Result<Vec<Point>, Error> {
+        let Some(&(mut wanted, series)) = names.first() else { return Ok(Vec::new()) };
+        let mut points = pin!(stream::iter(names).map(|it| self.point(it)).buffered(READ_AHEAD));
+        let mut chain = Vec::new();
+        while let Some(point) = points.try_next().await? {
+            if point.taken != wanted {
+                continue;
+            }
+            if (point.cluster, point.groups.len()) != (base.cluster, base.groups.len()) {
+                return Err(damaged(&point_path((wanted, series)), "is of another cluster"));
+            }
+            // Two cuts are in the same order in every group.
+            if point.groups[0].after <= base.groups[0].after {
+                chain.reverse();
+                return Ok(chain);
+            }
+            wanted = point.previous.unwrap_or_default();
+            chain.push(point);
+        }
+        Err(damaged(&point_path((wanted, series)), "is missing"))
+    }
+}
+
+impl Manifest {
+    /// Makes a base stand for the last of the points that follow it.
+    fn extend(&mut self, points: Vec<Point>, metadata: Metadata) {
+        let last = points.last().expect("there is a point");
+        (self.taken, self.time) = (last.taken, Some(last.time));
+        self.cluster_version = last.cluster_version;
+        Metadata { catalog: self.catalog, last_name_id: self.last_name_id, users: self.users } =
+            metadata;
+        let streams = self.catalog.retentions();
+        for group in &mut self.groups {
+            group.streams.retain(|copy| streams.contains_key(&copy.stream));
+        }
+        let empty = |it: &GroupLog| GroupLog { after: it.after, slices: Vec::new() };
+        let mut log =
+            LogSinceBase { point: last.id, groups: last.groups.iter().map(empty).collect() };
+        for point in points {
+            for (all, part) in log.groups.iter_mut().zip(point.groups) {
+                all.slices.extend(part.slices);
+            }
+        }
+        self.log = Some(log);
+    }
+}

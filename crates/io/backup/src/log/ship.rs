@@ -1,0 +1,271 @@
+//! Takes one restore point, and stores the entries since the last.
+//!
+//! The cut has the two rounds of any backup's. Each of its entries also names the last point that is
+//! stored, so that replicas can drop what came before that.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use kore_control::ClusterMap;
+use kore_model::{
+    CutId, CutRequest, CutResponse, LogEnd, NodeId, RaftGroupId, RestorePoint, SeriesId, Timestamp,
+};
+
+use super::point::{GroupLog, Metadata, Point, Slice};
+use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
+use crate::protocol::HoldEvents;
+use crate::session::{READ_TIMEOUT, STEP_TIMEOUT, Session};
+use crate::{Error, Progress, Repository, Source};
+
+/// How long leaders wait for the second round. It doubles after each failure, and halves after a success.
+const PAUSE_MIN: Duration = Duration::from_millis(25);
+const PAUSE_MAX: Duration = Duration::from_millis(800);
+/// The first pause between two questions about whether the point has committed.
+const COMMIT_POLL: Duration = Duration::from_millis(10);
+/// A series ends once no replica that answers has had its entries for this long.
+const LOST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The metadata is stored again after this long, so that older objects can be pruned.
+const METADATA_PERIOD: Duration = Duration::from_secs(60);
+
+/// Stores one point after another.
+pub(super) struct Shipper<'a, S> {
+    session: &'a Session<'a, S>,
+    repository: &'a Repository,
+    /// The last stored point of the series, unless the next must begin another.
+    last: Option<Point>,
+    /// No point that may have been stored has a later time.
+    newest: Timestamp,
+    /// The version of the map that the last point's metadata is from.
+    map_version: Option<u64>,
+    pause: Duration,
+    /// When we first found no replica with the entries after `last`.
+    lost_since: Option<kore_model::Instant>,
+    /// How long writes were held up by the last try, at most.
+    pub paused: Duration,
+}
+
+/// For each group, the replicas that have its entries.
+type Holders = BTreeMap<RaftGroupId, Vec<NodeId>>;
+
+/// Gathers the slices of several groups into objects.
+struct Packer<'a> {
+    repository: &'a Repository,
+    taken: Timestamp,
+    id: CutId,
+    object_bytes: u64,
+    /// The number, the size and the contents of the object that is being filled.
+    open: RefCell<(u32, u64, Vec<Bytes>)>,
+}
+
+impl<'a, S: Source> Shipper<'a, S> {
+    pub fn new(
+        session: &'a Session<'a, S>,
+        repository: &'a Repository,
+        last: Option<Point>,
+    ) -> Self {
+        Self {
+            session,
+            repository,
+            newest: last.as_ref().map(|it| it.taken).unwrap_or_default(),
+            last,
+            map_version: None,
+            pause: PAUSE_MIN,
+            lost_since: None,
+            paused: Duration::ZERO,
+        }
+    }
+
+    /// A failure loses nothing, because the next point has all the entries since the last stored one.
+    pub async fn store_point(&mut self) -> Result<&Point, Error> {
+        let Self { session, repository, .. } = *self;
+        self.paused = Duration::ZERO;
+        let before = session.latest_map().await?;
+        let id = CutId(session.source.random());
+        let (series, stored) =
+            self.last.as_ref().map_or((SeriesId(id.0), id), |it| (it.series, it.id));
+        let mark = RestorePoint { series, id, stored };
+        let (taken, ends) = self.cut(mark).await?;
+        let holders = self.await_commit(mark).await?;
+        let map = session.latest_map().await?;
+        if has_changed_any(&before, &map) {
+            return Err(failed(
+                "a table or stream was created, altered or dropped at the same time",
+            ));
+        }
+        // The point holds no events, so this only asks for the time.
+        let nodes = holders.values().flatten().copied().collect();
+        let answers = session.hold_events(nodes, HoldEvents::Release(id), STEP_TIMEOUT).await?;
+        let time = answers.values().map(|it| it.time).max_by_key(|it| (it.epoch, it.reached));
+        let time = time.ok_or_else(|| failed("no node knows the time"))?;
+
+        let (object_bytes, open) = (session.options.object_bytes, RefCell::default());
+        let packer = &Packer { repository, taken, id, object_bytes, open };
+        let metadata = self.store_metadata(&map, packer).await?;
+        let copy = async |((&group, holders), after): ((&RaftGroupId, &Vec<_>), LogEnd)| {
+            let slices = self.copy_entries(mark, group, holders, packer).await?;
+            Ok::<_, Error>((group, GroupLog { after, slices }))
+        };
+        let copies = stream::iter(holders.iter().zip(ends)).map(copy);
+        let groups: BTreeMap<_, _> =
+            copies.buffer_unordered(session.options.concurrency).try_collect().await?;
+        packer.close().await?;
+        let point = Point {
+            cluster: map.cluster,
+            cluster_version: map.cluster_version,
+            series,
+            id,
+            taken,
+            previous: self.last.as_ref().map(|it| it.taken),
+            time,
+            metadata,
+            groups: groups.into_values().collect(),
+        };
+        repository.put_point(&point).await?;
+        self.map_version = Some(map.version);
+        Ok(self.last.insert(point))
+    }
+
+    /// Returns a time by which the cut had not begun, and the entry before it in each group.
+    async fn cut(&mut self, point: RestorePoint) -> Result<(Timestamp, Vec<LogEnd>), Error> {
+        let Session { source, .. } = self.session;
+        let leaders = self.session.find_leaders().await?.map_err(failed)?;
+        self.newest = source.wall_clock().max(self.newest.moved(1));
+        let (began, mark) = (source.now(), |after| CutRequest::Mark { point, after });
+        let ends = self.session.run_both_rounds(mark, &leaders, self.pause).await?;
+        self.paused = self.pause.min(source.now() - began);
+        let pause = if ends.is_ok() { self.pause / 2 } else { self.pause * 2 };
+        // A distant machine would otherwise fail every other try.
+        self.pause = pause.max(2 * self.paused).clamp(PAUSE_MIN, PAUSE_MAX);
+        let slow = |group| failed(format!("the leader of Raft group {group} was slow, or changed"));
+        let ends = ends.map_err(slow)?;
+        source.report(Progress::Cut { pause: self.paused });
+        Ok((self.newest, ends))
+    }
+
+    /// Waits until some replica of each group has all the entries up to the point.
+    async fn await_commit(&mut self, point: RestorePoint) -> Result<Holders, Error> {
+        let (session, mut holders) = (self.session, Holders::new());
+        let (began, probe) = (session.source.now(), |_| read(point, u32::MAX));
+        let mut awaited = BTreeSet::from_iter(session.groups());
+        while let Some(&first) = awaited.first() {
+            let waited = session.source.now() - began;
+            if waited > COMMIT_TIMEOUT {
+                return Err(failed(format!("Raft group {first} has not committed the cut")));
+            }
+            session.source.sleep(COMMIT_POLL + waited / 4).await;
+            let steps = session.at_every_replica(awaited.iter().copied(), probe);
+            let (mut refusals, mut behind) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+            for (node, group, answer) in session.run_steps(steps, STEP_TIMEOUT).await? {
+                match answer {
+                    CutResponse::Log { .. } => {
+                        holders.entry(group).or_default().push(node);
+                        awaited.remove(&group);
+                    }
+                    CutResponse::Gone => *refusals.entry(group).or_default() += 1,
+                    CutResponse::Behind => _ = behind.insert(group),
+                    _ => {}
+                }
+            }
+            refusals.retain(|group, _| awaited.contains(group) && !behind.contains(group));
+            if let Some((group, refusals)) = refusals.pop_first() {
+                return Err(self.lacks_entries(group, refusals));
+            }
+        }
+        self.lost_since = None;
+        Ok(holders)
+    }
+
+    /// Ends the series, unless a replica that has not answered may yet have the group's entries.
+    fn lacks_entries(&mut self, group: RaftGroupId, refusals: usize) -> Error {
+        let (now, map) = (self.session.source.now(), self.session.map());
+        let is_certain = refusals == map.placements[group.0 as usize].holders().count();
+        if is_certain || now - *self.lost_since.get_or_insert(now) > LOST_TIMEOUT {
+            (self.last, self.lost_since) = (None, None);
+            self.session.source.report(Progress::SeriesEnded);
+        }
+        failed(format!("no replica of Raft group {group} has kept its entries"))
+    }
+
+    async fn store_metadata(&self, map: &ClusterMap, packer: &Packer<'_>) -> Result<Slice, Error> {
+        if let Some(Point { metadata, .. }) = &self.last
+            && self.map_version == Some(map.version)
+            && packer.taken - metadata.taken < METADATA_PERIOD
+        {
+            return Ok(metadata.clone());
+        }
+        let (catalog, users) = (map.catalog.clone(), map.users.clone());
+        let json = serde_json::to_vec(&Metadata { catalog, last_name_id: map.last_name_id, users });
+        packer.add(vec![json.expect("every map in it has names for keys").into()]).await
+    }
+
+    async fn copy_entries(
+        &self,
+        point: RestorePoint,
+        group: RaftGroupId,
+        holders: &[NodeId],
+        packer: &Packer<'_>,
+    ) -> Result<Vec<Slice>, Error> {
+        let mut nodes = self.session.replicas(group);
+        nodes.sort_by_key(|node| !holders.contains(node));
+        for node in nodes {
+            let (mut slices, mut first) = (Vec::new(), 0);
+            let ask =
+                |first| self.session.run_steps([(node, group, read(point, first))], READ_TIMEOUT);
+            while let Some((.., CutResponse::Log { blocks, is_last })) = ask(first).await?.pop() {
+                first += blocks.len() as u32;
+                if !blocks.is_empty() {
+                    slices.push(packer.add(blocks).await?);
+                }
+                if is_last {
+                    return Ok(slices);
+                }
+            }
+        }
+        Err(failed(format!("no replica of Raft group {group} sent its entries")))
+    }
+}
+
+impl Packer<'_> {
+    async fn add(&self, blocks: Vec<Bytes>) -> Result<Slice, Error> {
+        let mut hasher = blake3::Hasher::new();
+        blocks.iter().for_each(|block| _ = hasher.update(block));
+        let mut slice = Slice { blake3: hasher.finalize().to_string(), ..self.end() };
+        slice.range.end += hasher.count();
+        self.open.borrow_mut().1 = slice.range.end;
+        self.open.borrow_mut().2.extend(blocks);
+        if slice.range.end >= self.object_bytes {
+            self.close().await?;
+        }
+        Ok(slice)
+    }
+
+    /// Stores the open object, and begins the next.
+    async fn close(&self) -> Result<(), Error> {
+        let path = self.end().path();
+        let (number, bytes, blocks) = take(&mut *self.open.borrow_mut());
+        self.open.borrow_mut().0 = number + 1;
+        if bytes > 0 {
+            self.repository.write(&path, object_store::PutPayload::from_iter(blocks)).await?;
+        }
+        Ok(())
+    }
+
+    /// The empty slice at the end of the open object.
+    fn end(&self) -> Slice {
+        let (number, bytes, _) = *self.open.borrow();
+        let object = format!("{:016x}-{number}", self.id.0).into();
+        Slice { taken: self.taken, object, range: bytes..bytes, blake3: String::new() }
+    }
+}
+
+fn read(point: RestorePoint, first: u32) -> CutRequest {
+    CutRequest::ReadLog { from: point.stored, to: point.id, first }
+}
+
+fn failed(why: impl ToString) -> Error {
+    Error::NoPoint(why.to_string())
+}

@@ -1,0 +1,109 @@
+//! A run with a continuous backup, which is killed now and then, under the usual traffic and faults.
+//! Some of its restore points are then restored, and checked against the history.
+
+use std::time::Duration;
+
+use futures::executor::block_on;
+use kore_backup::Schedule;
+use kore_model::Timestamp;
+
+use super::{Backups, FAULT_PHASE, draw_world};
+use crate::nemesis::Nemesis;
+use crate::oracle::{Judgement, Violation, require};
+use crate::rng::SimRng;
+use crate::traffic::Traffic;
+use crate::{Report, Time, World, wall_clock};
+
+/// How many of a run's points are restored, besides the first after the faults.
+const RESTORES_MAX: usize = 3;
+/// Once the cluster is well, a point must be restorable within this time.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+struct Follower {
+    backups: Backups,
+    schedule: Schedule,
+    next_kill: Time,
+    /// The cuts that it has said can be restored.
+    restorable: Vec<Timestamp>,
+}
+
+pub fn simulate(seed: u64) -> Judgement<Report> {
+    let mut rng = SimRng::new(seed);
+    let mut world = draw_world(seed, &mut rng)?;
+    let mut traffic = Traffic::new(rng.fork(), world.cluster.map().settings.id_window);
+    let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
+    let schedule = Schedule {
+        point_every: rng.millis(100..700),
+        base_every: Duration::from_secs(rng.pick(&[2, 5, 3600])),
+        keep: Duration::from_secs(rng.pick(&[4, 3600, 3600])),
+    };
+    let (backups, restorable) = (Backups::new(rng.fork()), Vec::new());
+    let mut follower = Follower { backups, schedule, next_kill: Time::ZERO, restorable };
+    let end = world.now() + FAULT_PHASE;
+    while world.now() < end {
+        world.step()?;
+        traffic.act(&mut world)?;
+        follower.act(&mut world, Some(&mut traffic))?;
+        nemesis.act(&mut world, &mut traffic);
+    }
+    nemesis.finish(&mut world.cluster);
+    world.recover_and_judge()?;
+
+    let (backups, mut hash) = (follower.restorable.len() as u64, world.cluster.hash());
+    let mut chosen = follower.restorable.clone();
+    let last = follower.await_point(&mut world)?;
+    chosen.retain(|&taken| taken + schedule.keep >= wall_clock(world.now()));
+    while chosen.len() > RESTORES_MAX {
+        chosen.remove(rng.within(0..chosen.len()));
+    }
+    for taken in chosen.into_iter().chain([last]) {
+        let found = block_on(follower.backups.repository.at(taken));
+        let manifest = found.map_err(|why| Violation(format!("{taken:?} is lost: {why}")))?;
+        require!(manifest.taken == taken, "{taken:?} is restored as {:?}", manifest.taken);
+        let mut restored = follower.backups.restore(&manifest, &world)?;
+        let began = taken - wall_clock(Time::ZERO);
+        world.history.judge_restore(began, &restored.read_state(&world.history)?)?;
+        follower.backups.check_request_ids(&mut restored)?;
+        hash ^= restored.cluster.hash();
+    }
+    let (simulated, commits) = (world.now(), world.history.commits() as u64);
+    let faults = nemesis.inflicted;
+    Ok(Report { runs: 1, simulated, commits, faults, hash, backups, ..Report::default() })
+}
+
+impl Follower {
+    /// Follows every step of the world. With `traffic`, it sends batches while cuts are taken.
+    fn act(&mut self, world: &mut World, traffic: Option<&mut Traffic>) -> Judgement {
+        let backups = &mut self.backups;
+        if world.now() >= self.next_kill {
+            self.next_kill = world.now() + backups.rng.millis(500..20_000);
+            backups.running =
+                Some(backups.start(world, Duration::from_secs(4), Some(self.schedule)));
+        }
+        let run = backups.running.as_mut().expect("it has been started");
+        if let Some(Err(error)) = run.act(world) {
+            return Err(Violation(format!("a continuous backup ended: {error}")));
+        }
+        self.restorable.extend(run.take_restorable());
+        let has_begun_cut = run.has_begun_cut() && !self.restorable.is_empty();
+        traffic.into_iter().for_each(|traffic| backups.send_batches(has_begun_cut, world, traffic));
+        Ok(())
+    }
+
+    /// Restarts the backup of a cluster that is well, and returns its second new cut.
+    fn await_point(&mut self, world: &mut World) -> Judgement<Timestamp> {
+        let began = world.now();
+        self.next_kill = began;
+        loop {
+            self.act(world, None)?;
+            self.next_kill = Time::MAX;
+            if let [.., before, last] = self.restorable[..]
+                && before > wall_clock(began)
+            {
+                return Ok(last);
+            }
+            require!(world.now() < began + RECOVERY_TIMEOUT, "the backup does not go on");
+            world.step()?;
+        }
+    }
+}
