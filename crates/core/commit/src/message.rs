@@ -45,6 +45,39 @@ pub enum Message {
     NoRoom { attempt: Attempt },
 }
 
+kore_partition::codec_enums! {
+    enum Message {
+        0 => Prepare { attempt, priority, sub_batch },
+        1 => Vote { attempt, vote },
+        2 => Resolve { attempt, position, decision },
+        3 => Ack { attempt, ack },
+        7 => Decide { decide, serial, floor },
+        8 => Decided { attempt, result, window },
+    }
+}
+
+impl Message {
+    /// The bytes of keys and values that it carries, or `None` if it may carry values that were read.
+    #[inline]
+    pub fn payload_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Prepare { sub_batch, .. } => Some(sub_batch.len()),
+            Self::Decide { decide, .. } => decide.votes.is_ok().then(|| decide.sub_batch.len()),
+            Self::Vote { vote: Vote::Yes { results, .. }, .. } => {
+                (results.read_bytes() == 0).then_some(0)
+            }
+            Self::Resolve { decision: Decision::Commit(Some(receipt)), .. }
+            | Self::Decided { result: DecideResult::Final(Ok(receipt)), .. } => {
+                receipt.reads.is_empty().then_some(0)
+            }
+            Self::Vote { vote: Vote::No { .. } | Vote::Duplicate(_), .. }
+            | Self::Resolve { decision: Decision::RecordAbort(_), .. }
+            | Self::Decided { .. } => None,
+            _ => Some(0),
+        }
+    }
+}
+
 /// Something that a leader asks its node to do. `C` identifies a caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TxnAction<C> {

@@ -6,7 +6,11 @@
 //!
 //! One thread drives every worker in simulated time. Envelopes are encoded and decoded, and take one
 //! iteration, as a flush does. There are no sockets, files or checkpoints, and nothing expires.
-#![expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is a program, and no part of the crate")]
+#![expect(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "this is a program, and no part of the crate"
+)]
 
 use std::mem::take;
 use std::time::Duration;
@@ -20,8 +24,8 @@ use kore_model::{
     Retention, Timestamp,
 };
 use kore_node::{
-    Caller, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now, TICK,
-    WalPosition, Worker, WorkerId,
+    Caller, DiskState, Effect, Incarnation, Input, Job, NodeConfig, Now, TICK, WalPosition, Worker,
+    WorkerId,
 };
 
 #[global_allocator]
@@ -157,11 +161,8 @@ impl Cluster {
                 worker.step(self.now, input, effects);
             }
             for (from, encoded) in (1..).map(NodeId).zip(&mut envelopes[0]) {
-                let mut rest = &encoded[..];
-                while !rest.is_empty() {
-                    let envelope = Envelope::take(&mut rest).expect("a worker encoded it");
-                    worker.step(self.now, Input::Peer { from, envelope }, effects);
-                }
+                let stepped = worker.step_envelopes(self.now, from, encoded, &|_| true, effects);
+                stepped.expect("a worker encoded them");
                 encoded.clear();
             }
             worker.finish(self.now, effects);
@@ -178,6 +179,13 @@ impl Cluster {
                 let before = out.len();
                 envelope.encode(out);
                 self.sent_bytes += out.len() - before;
+            }
+            Effect::SendRun { to, run } => {
+                for (group, bytes) in run.encoded() {
+                    let to = place(to, WorkerId::of(group, SHARDS));
+                    self.drivers[to].envelopes[1][from].extend_from_slice(bytes);
+                }
+                self.sent_bytes += run.bytes().len();
             }
             Effect::SendLocal { to, envelope } => {
                 self.drivers[place(NodeId(from as u32 + 1), to)].inputs.push(Input::Local(envelope))

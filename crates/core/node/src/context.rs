@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
+use crate::outbox::Outbox;
 use crate::state::{CatchUpBudget, DiskTrust, Limits, PeerHealth, ScanBudget, returned_groups};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
@@ -53,6 +54,7 @@ pub(crate) struct WorkerState {
     /// How many jobs and peer messages this worker has been given.
     pub inputs: u64,
     pub wal: WorkerWal,
+    pub outbox: Outbox,
     pub rng: ChaCha8Rng,
     pub scan_budget: ScanBudget,
     pub read_budget: ReadBudget,
@@ -93,6 +95,7 @@ impl WorkerState {
             health: PeerHealth::default(),
             inputs: 0,
             wal: WorkerWal::default(),
+            outbox: Outbox::default(),
             rng,
             scan_budget: ScanBudget::default(),
             read_budget: ReadBudget::new(0, []),
@@ -247,10 +250,25 @@ impl Context<'_> {
     }
 
     /// Sends a message to a peer, unless the peer has been retired from the cluster.
+    #[inline]
     pub fn send(&mut self, to: NodeId, group: GroupId, body: PeerMessage) {
-        if !self.state.map.is_retired(to) {
+        if !self.send_in_run(to, group, &body) {
             self.effects.push(Effect::Send { to, envelope: Envelope { group, body } });
         }
+    }
+
+    /// Like [`Self::send`], for a message that the caller keeps.
+    pub fn send_copy(&mut self, to: NodeId, group: GroupId, body: &PeerMessage) {
+        if !self.send_in_run(to, group, body) {
+            self.send(to, group, body.clone());
+        }
+    }
+
+    /// Returns false if the message has yet to be sent.
+    fn send_in_run(&mut self, to: NodeId, group: GroupId, body: &PeerMessage) -> bool {
+        let WorkerState { map, outbox, .. } = self.state;
+        (!outbox.has_run_for(to) && map.is_retired(to))
+            || outbox.try_put(to, group, body, self.effects)
     }
 
     pub fn send_local(&mut self, worker: WorkerId, message: LocalMessage) {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Bottleneck, Collection, CompactionProgress, NodeId, RaftGroupId, Term};
+use kore_partition::codec::{Codec, Reader};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
@@ -80,10 +81,53 @@ pub(crate) struct TxnMessage {
     pub message: kore_commit::Message,
 }
 
+kore_partition::codec_enums! {
+    enum PeerMessage { 0 => Replica { 0: message }, 1 => Txn { 0: message } }
+}
+
+kore_partition::codec_structs! {
+    struct TxnMessage { from, origin, relayed, reservation, message }
+}
+
+/// An encoded envelope begins with the length of its body and the number of its group, so that a
+/// driver can route it undecoded. The body is a [`PeerMessage`], as postcard encodes it.
+const HEADER_BYTES: usize = 8;
+const CONTROL_GROUP: u32 = u32::MAX;
+
+impl PeerMessage {
+    /// Appends the envelope that carries this to `group`.
+    pub fn encode(&self, group: GroupId, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&[0; HEADER_BYTES]);
+        self.write(out);
+        let len = u32::try_from(out.len() - start - HEADER_BYTES).expect("it is far below 4 GiB");
+        let group = group.data_group().map_or(CONTROL_GROUP, |it| it.0);
+        let header = u64::from(group) << u32::BITS | u64::from(len);
+        out[start..][..HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
+    }
+
+    #[inline]
+    pub fn is_unawaited(&self) -> bool {
+        use kore_commit::Message;
+        use kore_partition::{Ack, Decision};
+        match self {
+            PeerMessage::Replica(it) => it.is_heartbeat() || it.is_empty_append(),
+            PeerMessage::Txn(it) => matches!(
+                it.message,
+                Message::Resolve { decision: Decision::Commit(None), .. }
+                    | Message::Ack { ack: Ack::Resolved, .. }
+                    | Message::AllResolved(_)
+            ),
+            _ => false,
+        }
+    }
+}
+
 impl Envelope {
     /// The limit on an encoded envelope. It is well above the largest batch together with all that
     /// the batch may read.
     pub const BYTES_MAX: usize = 32 << 20;
+    pub const HEADER_BYTES: usize = HEADER_BYTES;
 
     /// Announces the leader of a term. A driver's tests use it as an envelope with a number.
     #[doc(hidden)]
@@ -133,18 +177,7 @@ impl Envelope {
 
     /// Whether no client waits for it. A driver may hold these back for longer.
     pub fn is_unawaited(&self) -> bool {
-        use kore_commit::Message;
-        use kore_partition::{Ack, Decision};
-        match &self.body {
-            PeerMessage::Replica(it) => it.is_heartbeat() || it.is_empty_append(),
-            PeerMessage::Txn(it) => matches!(
-                it.message,
-                Message::Resolve { decision: Decision::Commit(None), .. }
-                    | Message::Ack { ack: Ack::Resolved, .. }
-                    | Message::AllResolved(_)
-            ),
-            _ => false,
-        }
+        self.body.is_unawaited()
     }
 
     /// Whether it belongs to a round of ReadIndex. A leader that gets only these logs entries, but commits none.
@@ -211,7 +244,7 @@ impl Envelope {
 
     /// Appends the encoding to `out`. Framing is up to the driver.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("memory has no limit");
+        self.body.encode(self.group, out);
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Corrupt> {
@@ -219,14 +252,24 @@ impl Envelope {
     }
 
     /// Decodes the first of several consecutive envelopes, and advances `bytes` past it.
+    #[inline]
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Corrupt> {
-        let envelope;
-        (envelope, *bytes) = postcard::take_from_bytes(bytes)?;
-        Ok(envelope)
+        let (group, encoded) = Self::take_encoded(bytes)?;
+        match Reader(&encoded[HEADER_BYTES..]).read() {
+            Some(body) => Ok(Self { group, body }),
+            None => Err(Corrupt::new("an envelope is malformed")),
+        }
     }
 
-    /// Reads the group of an encoded envelope without decoding the rest.
-    pub fn peek_group(bytes: &[u8]) -> Result<GroupId, Corrupt> {
-        Ok(postcard::from_bytes(bytes)?)
+    /// Like [`Self::take`], but returns the envelope still encoded, with its group.
+    #[inline]
+    pub fn take_encoded<'a>(bytes: &mut &'a [u8]) -> Result<(GroupId, &'a [u8]), Corrupt> {
+        let cut_short = || Corrupt::new("an envelope is cut short");
+        let header = u64::from_le_bytes(*bytes.first_chunk().ok_or_else(cut_short)?);
+        let group = match (header >> u32::BITS) as u32 {
+            CONTROL_GROUP => GroupId::Control,
+            group => RaftGroupId(group).into(),
+        };
+        Ok((group, bytes.split_off(..HEADER_BYTES + header as u32 as usize).ok_or_else(cut_short)?))
     }
 }

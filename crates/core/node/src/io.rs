@@ -228,6 +228,12 @@ pub enum Effect {
         to: NodeId,
         envelope: Envelope,
     },
+    /// Like [`Self::Send`], for several envelopes that are already encoded. Each must reach the worker
+    /// of its own group.
+    SendRun {
+        to: NodeId,
+        run: crate::EnvelopeRun,
+    },
     /// Sends a message to a worker of this node, as [`Input::Local`]. These are never lost or
     /// reordered.
     SendLocal {

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_control::ClusterMap;
-use kore_model::RaftGroupId;
+use kore_control::{ClusterMap, GroupId};
+use kore_model::{NodeId, RaftGroupId};
 
 use crate::context::{Context, WorkerState};
 use crate::memory::MemoryBudget;
 use crate::shard::Shard;
 use crate::system::SystemWorker;
 use crate::wal::read_chunk;
-use crate::{Corrupt, Effect, Input, NodeConfig, Now, WalPosition, WorkerId};
+use crate::{Corrupt, Effect, Envelope, Input, NodeConfig, Now, WalPosition, WorkerId};
 
 /// One single-threaded state machine of a node: the system worker or a shard.
 ///
@@ -140,7 +140,11 @@ impl Worker {
             Input::AcceptedBefore(epoch) => _ = self.state.disk.accepted_before.insert(*epoch),
             Input::Stopping => self.state.is_stopping = true,
             Input::LogGrew { bytes, end } => self.state.wal.note_growth(*bytes, *end),
-            Input::Local(envelope) => self.state.learn(&envelope.0),
+            Input::Local(envelope) => {
+                // A new map may retire a node, whose run must then take no more.
+                self.state.outbox.close_all(effects);
+                self.state.learn(&envelope.0)
+            }
             _ => {}
         }
         let cx = &mut Context { now, state: &mut self.state, effects };
@@ -148,6 +152,40 @@ impl Worker {
             Role::System(system) => system.step(input, cx),
             Role::Shard(shard) => shard.step(input, cx),
         }
+    }
+
+    /// Handles encoded envelopes, each as if it were an [`Input::Peer`], but drops one that
+    /// [names epochs](Envelope::holder_epochs) unless the driver `admits` it.
+    ///
+    /// Returns how many there were. It stops at one that is malformed, or is for the other
+    /// kind of worker.
+    pub fn step_envelopes(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        mut bytes: &[u8],
+        admits: &dyn Fn(&Envelope) -> bool,
+        effects: &mut Vec<Effect>,
+    ) -> Result<usize, Corrupt> {
+        let (is_retired, mut count) = (self.state.map.is_retired(from), 0);
+        let cx = &mut Context { now, state: &mut self.state, effects };
+        while !bytes.is_empty() && !is_retired {
+            let envelope = Envelope::take(&mut bytes)?;
+            (count, cx.state.inputs) = (count + 1, cx.state.inputs + 1);
+            if envelope.holder_epochs().next().is_some() && !admits(&envelope) {
+                continue;
+            }
+            match (&mut self.role, envelope.group) {
+                (Role::Shard(shard), GroupId::Data(id)) => {
+                    shard.receive(from, id, envelope.body, cx)
+                }
+                (Role::System(system), GroupId::Control) => {
+                    system.step(Input::Peer { from, envelope }, cx)
+                }
+                _ => return Err(Corrupt::new("an envelope reached the wrong kind of worker")),
+            }
+        }
+        Ok(count)
     }
 
     /// Ends an iteration, but not its round. It is like [`Self::finish`], except that a shard's
@@ -167,5 +205,6 @@ impl Worker {
             Role::System(system) => system.finish(cx),
             Role::Shard(shard) => shard.finish(cx),
         }
+        self.state.outbox.close_all(effects);
     }
 }

@@ -205,7 +205,9 @@ impl SubBatch {
         })
     }
 
-    pub(crate) fn len(&self) -> usize {
+    /// The size of its encoding.
+    #[expect(clippy::len_without_is_empty, reason = "it always has a header")]
+    pub fn len(&self) -> usize {
         self.0.len()
     }
 

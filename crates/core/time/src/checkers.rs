@@ -12,14 +12,14 @@ use crate::{LEAP_MIN, NodeTime};
 /// A follower's time, in its answer to a ReadIndex.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FollowerTime {
-    pub(crate) elapsed: Timestamp,
+    pub elapsed: Timestamp,
     /// That time has had no leap since it was this.
-    pub(crate) steady_since: Timestamp,
+    pub steady_since: Timestamp,
     /// It was this when it last made up for a pause.
-    pub(crate) woke: Timestamp,
+    pub woke: Timestamp,
     /// Whether it may yet dispute a later time, and the sum of the leaps that it knows as disputed.
-    pub(crate) is_apart: bool,
-    pub(crate) disputed: Duration,
+    pub is_apart: bool,
+    pub disputed: Duration,
 }
 
 /// The followers that have checked this replica's time, and the age of its log.

@@ -45,12 +45,14 @@ async fn read_frames(mut bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-fn read_body(body: &[u8]) {
+fn read_body(mut body: &[u8]) {
     _ = postcard::from_bytes::<Hello>(body);
     _ = postcard::from_bytes::<HelloResponse>(body);
     _ = postcard::from_bytes::<Option<Awaited>>(body);
-    if let Ok(envelope) = Envelope::decode(body) {
+    while let Ok(envelope) = Envelope::take(&mut body) {
         let bytes = encode(&envelope);
+        let derived = postcard::to_allocvec(&envelope).expect("memory has no limit");
+        assert!(derived.ends_with(&bytes[Envelope::HEADER_BYTES..]), "the body is postcard's");
         assert_eq!(Envelope::decode(&bytes).as_ref().map(encode), Ok(bytes));
     }
 }

@@ -232,6 +232,9 @@ impl Rig {
                 let input = Input::Peer { from: id, envelope };
                 self.pending_inputs.push_back((to.0 as usize - 1, worker, input));
             }
+            Effect::SendRun { to, run } => run
+                .decoded()
+                .for_each(|envelope| self.carry_out(index, worker, Effect::Send { to, envelope })),
             Effect::SendLocal { to, envelope } => {
                 self.pending_inputs.push_back((index, to, Input::Local(envelope)))
             }

@@ -39,6 +39,23 @@ pub(crate) enum Message {
     Summary(Box<StateSummary>),
 }
 
+kore_partition::codec_enums! {
+    enum Eligibility { 7 => Eligible {} }
+    enum Message {
+        0 => FastAppend { 0: append },
+        1 => FastAppendAck { 0: ack },
+        5 => ReadIndex { 0: request },
+        6 => ReadIndexAck { 0: request, 1: time, 2: log_age },
+    }
+}
+
+kore_partition::codec_structs! {
+    struct FastAppend { log_id, commit, payload }
+    struct FastAppendAck { log_id, eligibility }
+    struct LogId { term, index }
+    struct ReadIndexId { term, round }
+}
+
 /// An append of one entry. That entry and the one before it both have the leader's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FastAppend {

@@ -19,6 +19,7 @@ use raft::eraftpb::{self, Entry, MessageType};
 
 use super::{RaftGroup, raft_internals};
 use crate::context::Context;
+use crate::envelope::PeerMessage;
 use crate::message::{Eligibility, FastAppend, FastAppendAck, Message};
 use crate::record::{LogEntry, LogId};
 
@@ -50,9 +51,13 @@ impl RaftGroup {
         assert_eq!(last.term, self.raft.term, "a leader opens its term with an entry");
         let log_id = LogId { index: last.index + 1, ..last };
         let fast_append = FastAppend { log_id, commit: self.raft.raft_log.committed, payload };
-        let send = |to| cx.send(to, self.group, Message::FastAppend(fast_append.clone()).into());
+        let message = Message::FastAppend(fast_append).into();
+        let send = |to| cx.send_copy(to, self.group, &message);
         let behind =
             raft_internals::send_to_up_to_date_followers(&mut self.raft, log_id.index, send);
+        let PeerMessage::Replica(Message::FastAppend(fast_append)) = message else {
+            unreachable!("it was made just above")
+        };
         self.extend(fast_append.into_entry(), cx);
         for follower in behind {
             self.raft.send_append(follower);

@@ -261,7 +261,11 @@ impl Shard {
                     self.start(job.partition, request, cx);
                 }
             }
-            Input::Peer { from, envelope } => self.receive(from, envelope, cx),
+            Input::Peer { from, envelope: Envelope { group, body } } => {
+                if let Some(id) = group.data_group() {
+                    self.receive(from, id, body, cx)
+                }
+            }
             Input::Written { position } => {
                 let (chunk, groups) = cx.state.wal.synced(position);
                 for group in groups {
@@ -399,58 +403,55 @@ impl Shard {
         replica.admit(LeaderInput::Job { caller, body, deadline }, cx);
     }
 
-    fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, cx: &mut Context) {
-        if let PeerMessage::Txn(txn) = &body {
-            self.routes.confirm(txn, from, cx);
-            if cx.state.read_budget.is_full() {
-                self.count_reads(cx);
-            }
-        }
-        if let (PeerMessage::Elected { term }, Some(partition)) = (&body, group.data_group())
-            && !cx.holds(group)
-        {
-            cx.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
-            return cx.send_to_shards(&LocalMessage::Elected(partition, from));
-        }
-        // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
-        if let PeerMessage::Replica(message::Message::ReadIndex(request)) = body {
-            let replica = group.data_group().and_then(|id| self.replicas.get(id));
-            if let Some(replica) = replica {
-                replica.raft.answer_read_index(from, request, cx);
-            }
+    /// Handles a peer's message for the group `id`.
+    #[inline]
+    pub fn receive(&mut self, from: NodeId, id: RaftGroupId, body: PeerMessage, cx: &mut Context) {
+        let group = id.into();
+        if self.is_halted {
             return;
         }
-        let Some(replica) = group.data_group().and_then(|id| self.replicas.mark_ready(id)) else {
-            let is_kept = group.data_group().is_some_and(|id| self.recovered.contains_key(&id));
-            if let PeerMessage::Replica(message::Message::RecoveryRequest(_)) = body
-                && !(is_kept || cx.holds(group))
-            {
-                cx.send(from, group, message::Message::NoReplica(cx.state.map.version).into());
-            }
-            return;
-        };
+        if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
+            return cx.forward(to, Input::Peer { from, envelope: Envelope { group, body } });
+        }
         match body {
-            PeerMessage::Replica(message) => replica.receive(from, message, &mut self.permits, cx),
-            PeerMessage::Txn(txn) => replica.admit(LeaderInput::Txn(txn), cx),
-            PeerMessage::Transfer(message) => {
-                replica.receive_transfer(from, message, &mut self.throttle, cx)
+            PeerMessage::Txn(txn) => {
+                self.routes.confirm(&txn, from, cx);
+                if cx.state.read_budget.is_full() {
+                    self.count_reads(cx);
+                }
+                if let Some(replica) = self.replicas.mark_ready(id) {
+                    replica.admit(LeaderInput::Txn(txn), cx);
+                }
             }
-            PeerMessage::NumberingAnswer(version) => replica.confirm_numbering(version),
-            PeerMessage::Heartbeat(_)
-            | PeerMessage::Padding(_)
-            | PeerMessage::Stamp(_)
-            | PeerMessage::Map(_)
-            | PeerMessage::MapChanges(_)
-            | PeerMessage::MapQuestion(_)
-            | PeerMessage::MapAnswer { .. }
-            | PeerMessage::Compaction(_)
-            | PeerMessage::Dropped(..)
-            | PeerMessage::NumberingQuestion(..)
-            | PeerMessage::Tear(..)
-            | PeerMessage::PressureReport(_)
-            | PeerMessage::Elected { .. }
-            | PeerMessage::Ping
-            | PeerMessage::Pong => {}
+            // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
+            PeerMessage::Replica(message::Message::ReadIndex(request)) => {
+                if let Some(replica) = self.replicas.get(id) {
+                    replica.raft.answer_read_index(from, request, cx);
+                }
+            }
+            PeerMessage::Replica(message) => match (self.replicas.mark_ready(id), message) {
+                (Some(replica), message) => replica.receive(from, message, &mut self.permits, cx),
+                (None, message::Message::RecoveryRequest(_))
+                    if !(self.recovered.contains_key(&id) || cx.holds(group)) =>
+                {
+                    cx.send(from, group, message::Message::NoReplica(cx.state.map.version).into());
+                }
+                (None, _) => {}
+            },
+            PeerMessage::Transfer(message) => {
+                if let Some(replica) = self.replicas.mark_ready(id) {
+                    replica.receive_transfer(from, message, &mut self.throttle, cx);
+                }
+            }
+            PeerMessage::NumberingAnswer(version) => {
+                self.with_replica(group, |it| it.confirm_numbering(version))
+            }
+            PeerMessage::Elected { term } if !cx.holds(group) => {
+                cx.effects.push(Effect::LeaderElsewhere { partition: id, leader: from, term });
+                cx.send_to_shards(&LocalMessage::Elected(id, from));
+            }
+            // The rest are for the system worker.
+            _ => {}
         }
     }
 

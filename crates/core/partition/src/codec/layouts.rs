@@ -1,81 +1,25 @@
 //! The order of the fields, and the numbers of the common variants, of each type that has a [`Codec`].
 
 use kore_model::{
-    AbortReason, EventLogId, EventOffset, FinalOutcome, Offset, PartitionId, RaftGroupId, Receipt,
-    Row, StreamId, StreamPartition, TableId, Term, Timestamp, Version, WriteResult,
+    AbortReason, EventLogId, EventOffset, FinalOutcome, NodeId, Offset, PartitionId, RaftGroupId,
+    Receipt, Row, StreamId, StreamPartition, TableId, Term, Timestamp, Version, WriteResult,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Codec, Reader};
+use super::Codec;
 use crate::checkpoint::Item;
 use crate::part::{EventRef, ExpectRef};
 use crate::results::PartResult;
 use crate::table::RowRef;
 use crate::{
-    Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, Decide, Decision, IdLifetime, KeyRef,
-    PartResults, Participant, PartitionCommand, Priority, RequestIdPart, SessionId, SubBatchHeader,
-    Vote,
+    Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, Decide, DecideResult, Decision, IdLifetime,
+    KeyRef, PartResults, Participant, PartitionCommand, Priority, RequestIdPart, SessionId,
+    SubBatchHeader, Vote,
 };
 
-macro_rules! structs {
-    ($($(impl[$($generics:tt)*])? struct $type:ty { $($field:tt),* })*) => {$(
-        impl<'a, $($($generics)*)?> Codec<'a> for $type {
-            #[inline(always)]
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
-                Some(Self { $($field: from.read()?),* })
-            }
-
-            #[inline]
-            fn write(&self, out: &mut Vec<u8>) {
-                $(self.$field.write(out);)*
-            }
-        }
-    )*};
-}
-
-/// A variant that is not listed is left to the derived code.
-macro_rules! enums {
-    ($($(impl[$($generics:tt)*])? enum $type:ty {
-        $($number:literal => $variant:ident { $($field:tt $(: $name:ident)?),* }),* $(,)?
-    })*) => {$(
-        impl<'a, $($($generics)*)?> Codec<'a> for $type {
-            #[inline(always)]
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
-                Self::read_then(from, |value| value)
-            }
-
-            #[inline(always)]
-            fn read_then<R>(from: &mut Reader<'a>, mut then: impl FnMut(Self) -> R) -> Option<R> {
-                match from.0 {
-                    $([$number, rest @ ..] => {
-                        from.0 = rest;
-                        Some(then(Self::$variant { $($field: from.read()?),* }))
-                    })*
-                    _ => Some(then(from.derived()?)),
-                }
-            }
-
-            #[inline]
-            fn write(&self, out: &mut Vec<u8>) {
-                $(if let Self::$variant { $($field $(: $name)?),* } = self {
-                    out.push($number);
-                    $(first!($($name)? $field).write(out);)*
-                    return;
-                })*
-                crate::encode(self, out);
-            }
-        }
-    )*};
-}
-
-macro_rules! first {
-    ($first:tt $($rest:tt)?) => {
-        $first
-    };
-}
-
-structs! {
+crate::codec_structs! {
     struct ApplyPosition { 0 }
+    struct NodeId { 0 }
     struct Offset { 0 }
     struct PartResults { 0 }
     struct PartitionId { 0 }
@@ -91,6 +35,7 @@ structs! {
     struct EventLogId { stream, partition }
     struct EventOffset { partition, offset }
     struct EventRef<'a> { key, value, headers, created }
+    struct kore_time::FollowerTime { elapsed, steady_since, woke, is_apart, disputed }
     struct KeyRef<'a> { table, bytes }
     struct Participant { partition, position, has_id, has_events }
     struct Priority { arrived, first }
@@ -101,7 +46,7 @@ structs! {
     impl[S: Codec<'a>] struct Decide<S> { attempt, priority, sub_batch, votes, participants }
 }
 
-enums! {
+crate::codec_enums! {
     enum Ack { 1 => Resolved {} }
     enum BatchPart<'a> {
         0 => Expect { 0: key, 1: expect },
@@ -111,6 +56,7 @@ enums! {
         8 => EventIn { 0: log, 1: partition, 2: event },
     }
     enum ChangeRef<'a> { 0 => Put { value, ttl }, 1 => Delete {} }
+    enum DecideResult { 0 => Final { 0: outcome } }
     enum Decision { 0 => Abort {}, 2 => Commit { 0: receipt } }
     enum ExpectRef<'a> { 0 => Absent {}, 1 => Present {}, 2 => Version { 0: version } }
     enum FinalOutcome { 0 => Ok { 0: receipt } }
@@ -129,20 +75,4 @@ enums! {
     enum WriteResult { 0 => Version { 0: version }, 2 => Added {} }
 }
 
-/// These are left wholly to the derived code.
-macro_rules! derived {
-    ($($type:ty),*) => {$(
-        impl<'a> Codec<'a> for $type {
-            #[inline(always)]
-            fn read(from: &mut Reader<'a>) -> Option<Self> {
-                from.derived()
-            }
-
-            fn write(&self, out: &mut Vec<u8>) {
-                crate::encode(self, out);
-            }
-        }
-    )*};
-}
-
-derived!(Row, &'a str);
+crate::codec_derived!(Row, &'a str);

@@ -4,6 +4,7 @@
 //! define the format and handle the rare variants, and tests compare the two. See `journal/apply-path.md`.
 
 mod layouts;
+mod macros;
 #[cfg(test)]
 mod tests;
 pub(crate) mod varint;
@@ -50,6 +51,11 @@ impl<'a> Reader<'a> {
         (value, self.0) = take(self.0)?;
         Some(value)
     }
+}
+
+/// Writes any type, by its derived code.
+pub fn write_derived(value: &impl serde::Serialize, out: &mut Vec<u8>) {
+    crate::encode(value, out);
 }
 
 macro_rules! unsigned {
@@ -107,6 +113,30 @@ impl<'a> Codec<'a> for &'a serde_bytes::Bytes {
     #[inline(always)]
     fn write(&self, out: &mut Vec<u8>) {
         <&[u8]>::write(&&self[..], out);
+    }
+}
+
+impl Codec<'_> for bytes::Bytes {
+    #[inline]
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.read().map(Self::copy_from_slice)
+    }
+
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        <&[u8]>::write(&&self[..], out);
+    }
+}
+
+impl<'a, T: Codec<'a>> Codec<'a> for Box<T> {
+    #[inline]
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        from.read().map(Self::new)
+    }
+
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        T::write(self, out);
     }
 }
 

@@ -73,14 +73,16 @@ impl ChannelReader {
             };
             metrics::received(metrics::SocketKind::Peer, len);
             peers.fence.check(connection.peer, connection.epoch)?;
-            while let Some(body) = connection.frames.take()? {
-                let group = Envelope::peek_group(body).map_err(malformed)?;
-                let control = group.data_group().is_none().then(|| Envelope::decode(body));
-                let control = control.transpose().map_err(malformed)?;
-                if let Some(stamp) = control.as_ref().and_then(Envelope::stamp) {
-                    peers.rollback.hear(connection.peer, stamp);
-                } else {
-                    by_worker[peers.node.worker_of(group).0].extend_from_slice(body);
+            while let Some(mut run) = connection.frames.take()? {
+                while !run.is_empty() {
+                    let (group, body) = Envelope::take_encoded(&mut run).map_err(malformed)?;
+                    if group.data_group().is_none()
+                        && let Some(stamp) = Envelope::decode(body).map_err(malformed)?.stamp()
+                    {
+                        peers.rollback.hear(connection.peer, stamp);
+                    } else {
+                        by_worker[peers.node.worker_of(group).0].extend_from_slice(body);
+                    }
                 }
             }
             // A short read has emptied the socket, so another read would be a wasted system call.

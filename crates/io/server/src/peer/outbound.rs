@@ -6,7 +6,7 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 
 use kore_model::{Instant, NodeId};
-use kore_node::{Envelope, WorkerId};
+use kore_node::{Envelope, EnvelopeRun, WorkerId};
 use tokio::runtime::Handle;
 
 use super::channel::Channel;
@@ -69,6 +69,29 @@ impl PeerOutbox {
         let is_bulk = envelope.snapshot_chunk_end().is_some();
         let lane = self.lane.map(|usual| if is_bulk { PeerLane::Bulk } else { usual });
         let lane = lane.or_else(|| self.broadcast_lane(peer, envelope));
+        let index = self.route(peer, lane, envelope.is_unawaited());
+        let frames = &mut self.routes[index].frames;
+        if let Some(round_trip) = envelope.heartbeat_round_trip() {
+            self.peers.channels.note_round_trip(round_trip);
+            self.peers.rollback.put_stamp(peer, frames);
+        }
+        if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {
+            metrics::local(|it| it.peer_messages_sent.add(1));
+            peer_frames::put(frames, |out| envelope.encode(out));
+        }
+    }
+
+    pub fn put_run(&mut self, peer: NodeId, run: &EnvelopeRun) {
+        let index = self.route(peer, self.lane, run.is_unawaited());
+        let frames = &mut self.routes[index].frames;
+        if frames.len() < ITERATION_BYTES_MAX {
+            metrics::local(|it| it.peer_messages_sent.add(run.count() as u64));
+            peer_frames::put(frames, |out| out.extend_from_slice(run.bytes()));
+        }
+    }
+
+    /// The index of the route, for a caller that is about to add to its frames.
+    fn route(&mut self, peer: NodeId, lane: Option<PeerLane>, is_unawaited: bool) -> usize {
         let index = *self.route_index.entry((peer, lane)).or_insert_with(|| {
             let connection = match lane {
                 None => Connection::System(SystemConnection::new(&self.peers, peer)),
@@ -83,18 +106,11 @@ impl PeerOutbox {
             self.routes.len() - 1
         });
         let Route { frames, is_awaited, .. } = &mut self.routes[index];
-        *is_awaited = *is_awaited || !envelope.is_unawaited();
+        *is_awaited |= !is_unawaited;
         if frames.is_empty() {
             self.filled.push(index);
         }
-        if let Some(round_trip) = envelope.heartbeat_round_trip() {
-            self.peers.channels.note_round_trip(round_trip);
-            self.peers.rollback.put_stamp(peer, frames);
-        }
-        if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {
-            metrics::local(|it| it.peer_messages_sent.add(1));
-            peer_frames::put(frames, |out| envelope.encode(out));
-        }
+        index
     }
 
     /// In a large cluster, a system worker reaches nodes that are not its neighbours over the

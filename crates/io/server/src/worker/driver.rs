@@ -117,23 +117,10 @@ impl WorkerDriver {
     }
 
     pub fn step(&mut self, now: Now, input: Input) {
-        if !matches!(&input, Input::Peer { envelope, .. } if !self.has_saved_epochs(envelope)) {
+        if !matches!(&input, Input::Peer { envelope, .. } if !has_saved_epochs(&self.peers, &self.runtimes, envelope))
+        {
             self.worker.step(now, input, &mut self.effects);
         }
-    }
-
-    /// Whether the epochs that the envelope names are saved. If not, it begins to save them, and the
-    /// replica will be told again.
-    fn has_saved_epochs(&self, envelope: &Envelope) -> bool {
-        let mut has_saved = true;
-        for (node, epoch) in envelope.holder_epochs() {
-            if node != self.node.id && self.peers.fence.compare(node, epoch) == EpochOrder::Newer {
-                has_saved = false;
-                let peers = self.peers.clone();
-                self.runtimes.peers.spawn(async move { peers.fence.accept(node, epoch).await });
-            }
-        }
-        has_saved
     }
 
     /// Returns the [`Caller`] for a new job, whose response will go to `reply_to`. The high half is
@@ -171,21 +158,10 @@ impl WorkerDriver {
     }
 
     /// Decodes a peer's envelopes and gives them to the worker. Returns how many there were.
-    pub fn step_envelopes(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
-        let (is_system, mut count) = (self.id == WorkerId::SYSTEM, 0);
-        while !bytes.is_empty() {
-            match Envelope::take(&mut bytes) {
-                Ok(envelope) if is_system == envelope.group().data_group().is_none() => {
-                    self.step(now, Input::Peer { from, envelope });
-                }
-                _ => {
-                    warn!(%from, "dropped malformed envelopes");
-                    break;
-                }
-            }
-            count += 1;
-        }
-        count
+    pub fn step_envelopes(&mut self, now: Now, from: NodeId, bytes: &[u8]) -> usize {
+        let admits = |envelope: &Envelope| has_saved_epochs(&self.peers, &self.runtimes, envelope);
+        let count = self.worker.step_envelopes(now, from, bytes, &admits, &mut self.effects);
+        count.inspect_err(|error| warn!(%from, %error, "dropped malformed envelopes")).unwrap_or(1)
     }
 
     pub fn finish(&mut self, now: Now, ends_round: bool, out: &mut OutputBuffers) {
@@ -214,6 +190,7 @@ impl WorkerDriver {
                 envelope.set_holder_epochs(|node| self.peers.fence.of(node));
                 out.send(to, envelope);
             }
+            Effect::SendRun { to, run } => out.send_run(to, &run),
             Effect::SendLocal { to, envelope } if envelope.is_routine() => {
                 node.inbox(to).post_routine(Input::Local(envelope));
             }
@@ -314,4 +291,18 @@ impl WorkerDriver {
             node.inbox(id).post([Input::Read { group, ticket, spans }]);
         });
     }
+}
+
+/// Whether the epochs that the envelope names are saved. If not, it begins to save them, and the
+/// replica will be told again.
+fn has_saved_epochs(peers: &Arc<Peers>, runtimes: &Runtimes, envelope: &Envelope) -> bool {
+    let mut has_saved = true;
+    for (node, epoch) in envelope.holder_epochs() {
+        if node != peers.node.id && peers.fence.compare(node, epoch) == EpochOrder::Newer {
+            has_saved = false;
+            let peers = peers.clone();
+            runtimes.peers.spawn(async move { peers.fence.accept(node, epoch).await });
+        }
+    }
+    has_saved
 }

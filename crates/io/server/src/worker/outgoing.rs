@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_model::{NodeId, PartitionId, Response, StreamId};
-use kore_node::{Envelope, Input, WorkerId, WorkerStatus};
+use kore_node::{Envelope, EnvelopeRun, Input, WorkerId, WorkerStatus};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -68,6 +68,15 @@ impl OutputBuffers {
         match &mut self.local[worker.0] {
             encoded if encoded.len() < ENCODED_BYTES_MAX => envelope.encode(encoded),
             _ => self.node.inbox(worker).post([Input::Peer { from: to, envelope }]),
+        }
+    }
+
+    pub fn send_run(&mut self, to: NodeId, run: &EnvelopeRun) {
+        if to != self.node.id {
+            return self.outbox.put_run(to, run);
+        }
+        for (group, encoded) in run.encoded() {
+            self.local[self.node.worker_of(group).0].extend_from_slice(encoded);
         }
     }
 

@@ -490,6 +490,11 @@ impl Cluster {
                     self.post(host, worker, Input::Peer { from: to, envelope });
                 }
                 Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
+                // Each envelope of a run meets its own fate.
+                Effect::SendRun { to, run } => {
+                    let sends = run.decoded().map(|envelope| Effect::Send { to, envelope });
+                    self.run_effects(host, worker, sends.collect());
+                }
                 Effect::SendLocal { to, envelope } => self.post(host, to, Input::Local(envelope)),
                 Effect::Migrate { partition, to, migration } => {
                     // Sometimes keep the old route, so that the source shard must forward the
