@@ -8,7 +8,7 @@
 //!
 //! - `admission` queues it fairly, and sheds load. `in_flight` bounds the bytes of started batches,
 //!   and `vote_window` their number while other leaders are behind.
-//! - `partition_replica` refuses or holds it, unless this node leads the partition.
+//! - `leadership` refuses or holds it, unless this node leads the partition.
 //! - `leader_state` gives a batch to two-phase commit, and a read to `reads`.
 //! - `entry` gathers the resulting commands into log entries, and `applier` applies those that
 //!   commit.
@@ -26,6 +26,7 @@ pub(crate) mod entry;
 mod hot_partition;
 mod in_flight;
 mod leader_state;
+mod leadership;
 mod migration;
 mod numbering;
 mod partition_replica;
@@ -63,7 +64,7 @@ use self::checkpoints::CheckpointPermits;
 use self::in_flight::InFlightBudget;
 use self::migration::MigratingReplica;
 pub use self::migration::Migration;
-use self::partition_replica::{LeaderInput, PartitionReplica};
+use self::partition_replica::PartitionReplica;
 use self::replica_table::{PartitionSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
 use self::snapshot_transfer::TransferThrottle;
@@ -400,7 +401,7 @@ impl Shard {
             let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
             return cx.refuse(caller, NotAttempted::not_leader(id, leader));
         };
-        replica.admit(LeaderInput::Job { caller, body, deadline }, cx);
+        replica.admit_job(caller, body, deadline, cx);
     }
 
     /// Handles a peer's message for the group `id`.
@@ -420,7 +421,7 @@ impl Shard {
                     self.count_reads(cx);
                 }
                 if let Some(replica) = self.replicas.mark_ready(id) {
-                    replica.admit(LeaderInput::Txn(txn), cx);
+                    replica.admit_message(txn, cx);
                 }
             }
             // Answering a ReadIndex changes no state, so the replica need not be marked as ready.

@@ -1,0 +1,304 @@
+//! A replica's part as leader: when it has a [`LeaderState`], and where inputs go while it has none.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kore_commit::{BatchPlan, HeldReads};
+use kore_model::{Instant, NotAttempted, PartitionId, RaftGroupId, Term, TierCommand};
+use kore_partition::{PartitionCommand, TimeBounds};
+
+use super::leader_state::{BUSY, LeaderState};
+use super::partition_replica::PartitionReplica;
+use super::routes::LeaderRoutes;
+use crate::Caller;
+use crate::context::Context;
+use crate::envelope::{PeerMessage, TxnMessage};
+use crate::job::JobBody;
+
+/// Inputs that arrive during an election or a leadership transfer are held: at most this many, and
+/// for about as long as an election takes.
+const HELD_MAX: usize = 4096;
+const HOLD_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// What a replica keeps for the inputs that only a leader can handle.
+#[derive(Default)]
+pub(super) struct Leadership {
+    pub state: Option<Box<LeaderState>>,
+    /// The inputs that wait for the partition to have a leader, each with the time that it arrived.
+    held: VecDeque<(Instant, LeaderInput)>,
+    pub requests: u64,
+}
+
+enum LeaderInput {
+    Job { caller: Caller, body: JobBody, deadline: Instant },
+    Txn(TxnMessage),
+}
+
+impl PartitionReplica {
+    /// Starts the job if we lead. Otherwise redirects its caller, or holds it until there is a leader.
+    pub fn admit_job(
+        &mut self,
+        caller: Caller,
+        body: JobBody,
+        deadline: Instant,
+        cx: &mut Context,
+    ) {
+        let is_open = self.is_open();
+        if deadline <= cx.now.instant || is_open && self.has_foreign_map(cx) {
+            cx.refuse(caller, BUSY);
+        } else if is_open && let Some(leader_state) = &mut self.leadership.state {
+            self.leadership.requests += 1;
+            leader_state.submit(caller, body, deadline, &self.applier.partition, cx);
+        } else if self.raft.is_leader() || self.raft.is_candidate() {
+            self.hold(LeaderInput::Job { caller, body, deadline }, cx);
+        } else {
+            let leader = self.raft.leader().or(self.raft.transferee());
+            cx.refuse(caller, NotAttempted::not_leader(self.id(), leader));
+        }
+    }
+
+    /// Handles the message if we lead. Otherwise relays it to the leader, or holds it until there is one.
+    #[inline]
+    pub fn admit_message(&mut self, txn: TxnMessage, cx: &mut Context) {
+        let is_open = self.is_open();
+        let is_foreign = txn.reservation > 0
+            && !self.applier.partition.reservations().has_version(txn.reservation);
+        if is_open && (is_foreign || self.has_foreign_map(cx)) {
+            return;
+        }
+        if is_open
+            && let Some(leader_state) = &mut self.leadership.state
+            && !self.scanner.holds_back(&txn.message, cx)
+        {
+            self.leadership.requests += 1;
+            let (reads, partition) = (&mut cx.state.read_budget, &self.applier.partition);
+            leader_state.receive(txn.from, txn.message, reads, partition, cx.now.instant);
+        } else {
+            self.relay_or_hold(txn, cx);
+        }
+    }
+
+    /// Whether we lead, and take new work.
+    fn is_open(&self) -> bool {
+        self.leadership.state.is_some() && self.raft.is_leader() && self.raft.transferee().is_none()
+    }
+
+    #[cold]
+    fn relay_or_hold(&mut self, txn: TxnMessage, cx: &mut Context) {
+        match self.raft.leader().filter(|leader| *leader != cx.id()) {
+            Some(_) if txn.relayed => {}
+            Some(leader) => {
+                let relayed = TxnMessage { relayed: true, ..txn };
+                cx.send(leader, self.id().into(), PeerMessage::Txn(relayed));
+            }
+            None => self.hold(LeaderInput::Txn(txn), cx),
+        }
+    }
+
+    fn hold(&mut self, input: LeaderInput, cx: &mut Context) {
+        if self.leadership.held.len() < HELD_MAX {
+            self.leadership.held.push_back((cx.now.instant, input));
+        } else {
+            input.refuse(self.refusal_of_held(cx), cx);
+        }
+    }
+
+    /// If we lead, serves reads, sends the commit protocol's messages and proposes its commands.
+    pub fn lead(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        self.update_leader_state(routes, cx);
+        let is_ending = self.raft.transferee().is_some();
+        let Some(leader_state) = &mut self.leadership.state else {
+            if is_ending {
+                self.raft.advance_leader_transfer(true);
+            }
+            return;
+        };
+        leader_state.advance_rounds(&self.applier.partition, &mut self.raft, cx);
+        leader_state.serve_reads(&self.applier.partition, &self.raft, cx);
+        self.scanner.serve(&mut leader_state.reads.scans, &mut self.applier.partition, cx);
+        let partition = &self.applier.partition;
+        if is_ending {
+            leader_state.flush_lingering(partition, routes, cx);
+        }
+        leader_state.run_actions(partition, routes, cx);
+        leader_state.advance_rounds(partition, &mut self.raft, cx);
+        while self.raft.can_propose()
+            && let Some(entry) = leader_state.next_entry(partition, cx)
+        {
+            assert_eq!(leader_state.term, self.raft.term(), "a command outlived its term");
+            self.raft.propose(entry, cx);
+        }
+        // The successor must get every command, and some wait for the end of the round.
+        if is_ending && !cx.state.is_mid_round {
+            self.raft.advance_leader_transfer(leader_state.reads.are_confirmed());
+        }
+    }
+
+    /// Returns whether there is now work for [`Self::lead`].
+    pub fn tick_leadership(&mut self, cx: &mut Context) -> bool {
+        while self
+            .leadership
+            .held
+            .front()
+            .is_some_and(|(since, _)| cx.now.instant - *since > HOLD_TIMEOUT)
+        {
+            let (_, input) = self.leadership.held.pop_front().expect("it is there");
+            input.refuse(self.refusal_of_held(cx), cx);
+        }
+        self.leadership.state.as_mut().is_some_and(|it| it.tick(&self.applier.partition, cx))
+    }
+
+    /// Answers everyone who still waits.
+    pub fn end_leadership(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        if let Some(leader_state) = self.leadership.state.take() {
+            leader_state.step_down(None, &self.applier.partition, routes, cx);
+        }
+        self.leadership.held.drain(..).for_each(|(_, input)| input.refuse(BUSY, cx));
+    }
+
+    /// The bytes of the batches that this replica coordinates, or `None` unless it leads.
+    pub fn bytes_in_flight(&self) -> Option<usize> {
+        self.leadership.state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
+    }
+
+    /// The bytes of those whose home is this partition of our group.
+    pub fn bytes_in_flight_for(&self, partition: PartitionId) -> usize {
+        self.leadership.state.as_ref().map_or(0, |it| it.bytes_in_flight_for(partition))
+    }
+
+    /// What this replica has read as a participant, if it leads.
+    pub fn held_reads(&self) -> Option<HeldReads> {
+        self.leadership.state.as_ref().map(|it| it.held_reads(&self.applier.partition))
+    }
+
+    /// Whether we lead, and the batch needs a partition whose votes are overdue.
+    pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
+        self.leadership.state.as_ref().is_some_and(|it| it.would_be_stuck(plan))
+    }
+
+    /// Returns whether there are now actions to run.
+    pub fn shed_stuck(&mut self, room: usize, now: Instant) -> bool {
+        self.leadership
+            .state
+            .as_mut()
+            .is_some_and(|it| it.shed_stuck(room, &self.applier.partition, now))
+    }
+
+    /// False while we lead, and late votes limit our batches to those that are in flight.
+    pub fn has_room_for_batch(&self, now: Instant) -> bool {
+        self.leadership
+            .state
+            .as_ref()
+            .is_none_or(|leader_state| leader_state.has_room_for_batch(now))
+    }
+
+    pub fn confirm_numbering(&mut self, version: u64) {
+        self.leadership.state.iter_mut().for_each(|it| it.numbering.confirmed = Some(version));
+    }
+
+    /// Whether we lead, and our map is not of the partition's history.
+    pub fn has_foreign_map(&mut self, cx: &Context) -> bool {
+        let partition = &self.applier.partition;
+        self.leadership
+            .state
+            .as_mut()
+            .is_some_and(|it| it.numbering.conflicts(partition, &cx.state.map))
+    }
+
+    /// Holds back this leader's proposals until `end`, if we lead.
+    pub fn set_pause(&mut self, end: Instant) {
+        if let Some(leader_state) = &mut self.leadership.state {
+            leader_state.paused_until = end;
+        }
+    }
+
+    pub fn awaits_round_end(&self) -> bool {
+        self.raft.transferee().is_some()
+            || self.leadership.state.as_ref().is_some_and(|it| it.awaits_round_end())
+    }
+
+    pub fn is_paused(&self, now: Instant) -> bool {
+        self.leadership.state.as_ref().is_some_and(|it| now < it.paused_until)
+    }
+
+    /// Proposes the command if we lead in `term`.
+    pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>) {
+        if let Some(leader_state) = self.leadership.state.as_mut().filter(|it| it.term == term) {
+            leader_state.propose(PartitionCommand::Tier(command));
+        }
+    }
+
+    /// The time for a Cut's entry.
+    pub fn time_for_cut(&self, cx: &Context) -> TimeBounds {
+        let leader_state = self.leadership.state.as_ref();
+        leader_state.map(|it| it.time_for_cut(cx)).unwrap_or_default()
+    }
+
+    /// A rebooted node may wait for the time for longer than a call lasts. That is not overload, and a
+    /// client that heard "busy" would go on shedding calls after the wait has ended.
+    /// One that heard "unavailable" would spend its retry budget, and give up long before its deadline.
+    fn refusal_of_held(&self, cx: &Context) -> NotAttempted {
+        match cx.state.clock {
+            Some(_) => BUSY,
+            None => NotAttempted::not_leader(self.id(), None),
+        }
+    }
+
+    /// Tells two-phase commit that these partitions have new leaders. Returns whether the replica
+    /// may now have work for [`Self::process_ready`].
+    pub fn on_leaders_changed(
+        &mut self,
+        new_leaders: &BTreeSet<RaftGroupId>,
+        now: Instant,
+    ) -> bool {
+        self.leadership
+            .state
+            .as_mut()
+            .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.partition, now))
+    }
+
+    /// Creates or drops the leader state to match Raft's role, and retries the held inputs once
+    /// there is a leader.
+    pub fn update_leader_state(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        // A leader must not propose until it knows cluster time, because each entry carries that
+        // time.
+        let term = self.raft.established_term().filter(|_| cx.state.clock.is_some());
+        if let Some(ended) =
+            self.leadership.state.take_if(|leader_state| Some(leader_state.term) != term)
+        {
+            let successor = self.raft.leader().or(self.raft.transferee());
+            ended.step_down(successor, &self.applier.partition, routes, cx);
+        }
+        if let (None, Some(term)) = (&self.leadership.state, term) {
+            if cx.peers(self.id().into()).is_empty() {
+                // A lone replica has no peer to tell it that its log lost its last entries, so the
+                // event store may be ahead of the state.
+                self.applier.truncate_events(cx.effects);
+            }
+            self.record_unsettled();
+            super::tier::announce_leading(&self.applier.partition, term, cx.effects);
+            self.leadership.state =
+                Some(Box::new(LeaderState::new(term, &self.applier.partition, cx)));
+        }
+        let is_led = self.raft.leader().is_some() && !self.raft.is_leader();
+        if !self.leadership.held.is_empty() && (is_led || self.is_open()) {
+            for (_, input) in std::mem::take(&mut self.leadership.held) {
+                match input {
+                    LeaderInput::Job { caller, body, deadline } => {
+                        self.admit_job(caller, body, deadline, cx)
+                    }
+                    LeaderInput::Txn(txn) => self.admit_message(txn, cx),
+                }
+            }
+        }
+    }
+}
+
+impl LeaderInput {
+    /// Refuses a job. A transaction message is just dropped, because its sender will repeat it.
+    fn refuse(self, why: NotAttempted, cx: &mut Context) {
+        if let Self::Job { caller, .. } = self {
+            cx.refuse(caller, why);
+        }
+    }
+}
