@@ -1,6 +1,5 @@
 //! What the answers to a leader's ReadIndex rounds show of the time that its followers have measured.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Timestamp};
@@ -27,8 +26,8 @@ pub struct FollowerTime {
 pub struct Checkers {
     /// The quorum of the last round that ended, and those that have answered the open one. One that
     /// knew no time, or was ahead, is `None`.
-    last: BTreeMap<NodeId, Option<Checker>>,
-    open: BTreeMap<NodeId, Option<Checker>>,
+    last: Vec<(NodeId, Option<Checker>)>,
+    open: Vec<(NodeId, Option<Checker>)>,
     /// At this instant, every command in our log was at least this old.
     log_age: (Instant, Duration),
 }
@@ -44,7 +43,7 @@ struct Checker {
 
 impl Checkers {
     pub fn new(now: Instant) -> Self {
-        Self { last: BTreeMap::new(), open: BTreeMap::new(), log_age: (now, Duration::ZERO) }
+        Self { last: Vec::new(), open: Vec::new(), log_age: (now, Duration::ZERO) }
     }
 
     /// Our log has got a command, or a snapshot.
@@ -65,7 +64,7 @@ impl Checkers {
     /// Another leader may have had rounds before the first of our term.
     pub fn begin_round(&mut self, is_first_of_term: bool) {
         self.open.clear();
-        self.last.retain(|_, _| !is_first_of_term);
+        self.last.retain(|_| !is_first_of_term);
     }
 
     /// A quorum has answered the open round.
@@ -95,19 +94,25 @@ impl Checkers {
         ours: &NodeTime,
         now: Instant,
     ) {
-        let earlier = self.last.get(&from).copied().flatten();
+        let earlier = self.last.iter().find(|(node, _)| *node == from).and_then(|(_, it)| *it);
         let checker = theirs.filter(|&it| !ours.is_behind(it, now)).map(|it| Checker {
             elapsed: ClockReading::new(it.elapsed, now),
             steady_since: it.steady_since,
             woke: it.woke,
             checks_since: earlier.map_or(ours.for_leader(now).elapsed, |it| it.checks_since),
         });
-        self.open.insert(from, checker);
+        self.open.retain(|(node, _)| *node != from);
+        self.open.push((from, checker));
     }
 
     /// Whether a node of our quorum has found since then that it had been paused.
     pub(crate) fn knows_of_a_pause(&self, since: Timestamp, ours: &NodeTime) -> bool {
-        self.last.values().flatten().map(|it| it.woke).chain([ours.woke]).any(|woke| woke > since)
+        self.last
+            .iter()
+            .filter_map(|(_, it)| *it)
+            .map(|it| it.woke)
+            .chain([ours.woke])
+            .any(|woke| woke > since)
     }
 
     /// The furthest elapsed time that has been measured from every check since `since`.
@@ -116,7 +121,7 @@ impl Checkers {
     /// no leap since has measured all that it shows. It takes one node that was in every check, or
     /// else a whole quorum, which has a node of each.
     pub(crate) fn measured(&self, since: Timestamp, ours: &NodeTime) -> Option<ClockReading> {
-        let steady = self.last.values().map(|it| it.filter(|it| it.steady_since <= since));
+        let steady = self.last.iter().map(|(_, it)| it.filter(|it| it.steady_since <= since));
         let own = (ours.steady_since <= since).then_some(ours.ours.elapsed.earliest);
         let by_quorum = steady.clone().map(|it| Some(it?.elapsed)).fold(own, Ord::min);
         let in_every_check = steady.flatten().filter(|it| it.checks_since <= since);

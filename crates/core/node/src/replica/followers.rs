@@ -52,6 +52,9 @@ impl RaftGroup {
     fn next_to_catch_up_from_memory(&self) -> Option<(u64, u64)> {
         let log = self.raft.store();
         let withheld = log.first_in_memory()..=log.withheld_through.min(log.last());
+        if withheld.is_empty() {
+            return None;
+        }
         let followers = self.raft.prs().iter().filter(|&(&follower, progress)| {
             withheld.contains(&progress.next_idx)
                 && follower != self.raft.id

@@ -85,6 +85,11 @@ impl LogStorage {
         self.base.index + self.locations.len() as u64
     }
 
+    pub(super) fn last_log_id(&self) -> LogId {
+        let term = self.terms.last().map_or(self.base.term, |&(_, term)| term);
+        LogId { term, index: self.last() }
+    }
+
     pub fn first_in_memory(&self) -> u64 {
         self.last() + 1 - self.tail.len() as u64
     }

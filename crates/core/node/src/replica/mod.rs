@@ -207,7 +207,8 @@ impl RaftGroup {
 
     /// Our term, if we lead and have applied an entry of this term, and so every earlier entry.
     pub fn established_term(&self) -> Option<Term> {
-        (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.term())
+        let applied = || self.raft.store().log_id_at(self.raft.raft_log.applied);
+        (self.is_leader() && applied()?.term == self.raft.term).then_some(self.term())
     }
 
     pub fn term(&self) -> Term {

@@ -13,6 +13,7 @@ use crate::{Corrupt, Effect};
 
 /// An entry is closed once it is this large, to keep messages modest.
 const ENTRY_BYTES: usize = 256 << 10;
+const CAPACITY_MAX: usize = 8 << 10;
 /// A record batch of a change stream is closed once it is this large. A small entry can expire
 /// thousands of rows, and a reader must be able to fetch any record batch whole.
 const CHANGES_BYTES: usize = 256 << 10;
@@ -28,6 +29,8 @@ pub(super) struct PendingEntries {
     builders: VecDeque<(EntryBuilder, u64)>,
     /// When the commands must be proposed, if there are any.
     due: Option<Instant>,
+    /// About the size of the largest recent entry, so that the next seldom has to grow.
+    capacity: usize,
 }
 
 impl PendingEntries {
@@ -39,7 +42,8 @@ impl PendingEntries {
             }
             last => {
                 let round = last.map_or(round, |(_, awaited)| round.max(*awaited));
-                self.builders.push_back((EntryBuilder::new(command), round))
+                self.builders
+                    .push_back((EntryBuilder::with_capacity(command, self.capacity), round))
             }
         }
         // The client already has its answer when these commands are made.
@@ -72,6 +76,7 @@ impl PendingEntries {
     pub fn pop(&mut self, bounds: TimeBounds, confirmed_round: u64) -> Option<Vec<u8>> {
         self.builders.front().filter(|(_, round)| *round <= confirmed_round)?;
         let (builder, _) = self.builders.pop_front()?;
+        self.capacity = builder.bytes().max(self.capacity - self.capacity / 8).min(CAPACITY_MAX);
         self.due = self.due.filter(|_| !self.is_empty());
         Some(builder.finish(bounds))
     }

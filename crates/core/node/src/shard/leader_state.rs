@@ -405,6 +405,7 @@ impl LeaderState {
     }
 }
 
+#[inline(always)]
 fn run_action(
     action: TxnAction<Requester>,
     from: RaftGroupId,
@@ -416,18 +417,8 @@ fn run_action(
         // Only a leader that has stepped down comes here with one.
         TxnAction::Propose(_) => {}
         TxnAction::Send { to, message, is_resend } => {
-            let node = match message {
-                _ if to == from => Some(cx.id()),
-                Message::Inquire { .. } if is_resend => routes.choose_for_inquire(to, cx),
-                _ => routes.choose(to, is_resend, cx),
-            };
             let txn = TxnMessage { from, origin: cx.id(), relayed: false, reservation, message };
-            if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
-                cx.send(detour, to.into(), PeerMessage::Txn(txn.clone()));
-            }
-            if let Some(node) = node {
-                cx.send(node, to.into(), PeerMessage::Txn(txn));
-            }
+            routes.send(to, txn, is_resend, cx);
         }
         TxnAction::Refuse { caller: Requester::Batch(caller) | Requester::Get(caller), late } => {
             let is_led = routes.is_led(late, cx.now.instant);

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
+use kore_commit::Message;
 use kore_model::{Instant, NodeId, RaftGroupId};
 use rand::seq::IndexedRandom;
 
 use crate::context::Context;
-use crate::envelope::TxnMessage;
+use crate::envelope::{PeerMessage, TxnMessage};
 
 /// A guess that is younger than this is kept, however many messages go unanswered.
 const GUESS_LIFETIME_MIN: Duration = Duration::from_millis(100);
@@ -55,12 +56,6 @@ impl LeaderRoutes {
         }
     }
 
-    /// The follower that should get a second copy of each message, because the direct one may not
-    /// get through.
-    pub fn detour(&self, to: RaftGroupId) -> Option<NodeId> {
-        self.routes.get(&to)?.detour
-    }
-
     /// Records that the partition has elected this leader.
     pub fn learn(&mut self, partition: RaftGroupId, leader: NodeId, cx: &Context) {
         self.routes.insert(partition, Route::new(leader, cx.now.instant));
@@ -87,7 +82,7 @@ impl LeaderRoutes {
     /// Chooses where to resend an Inquire, which may rightly get no answer. It tries a random
     /// replica, so as to find a new leader in the end. It leaves the route alone, so that other
     /// messages still go to a leader that is healthy.
-    pub fn choose_for_inquire(&mut self, to: RaftGroupId, cx: &mut Context) -> Option<NodeId> {
+    fn choose_for_inquire(&mut self, to: RaftGroupId, cx: &mut Context) -> Option<NodeId> {
         let guess = self.choose(to, false, cx)?;
         if cx.now.instant - self.routes[&to].since < GUESS_LIFETIME_MIN {
             return Some(guess);
@@ -99,13 +94,38 @@ impl LeaderRoutes {
     /// Returns the guessed leader. The guess first moves on to the next replica if the last message
     /// went unanswered, or if the node is down or no longer holds the partition.
     pub fn choose(&mut self, to: RaftGroupId, unanswered: bool, cx: &Context) -> Option<NodeId> {
+        self.route(to, unanswered, cx).map(|route| route.guess)
+    }
+
+    /// Sends the message to the group's leader, and a second copy by any detour.
+    #[inline]
+    pub fn send(&mut self, to: RaftGroupId, txn: TxnMessage, is_resend: bool, cx: &mut Context) {
+        let detour = |routes: &Self| routes.routes.get(&to)?.detour;
+        let (node, detour) = match txn.message {
+            _ if to == txn.from => (Some(cx.id()), detour(self)),
+            Message::Inquire { .. } if is_resend => (self.choose_for_inquire(to, cx), detour(self)),
+            _ => {
+                self.route(to, is_resend, cx).map_or((None, None), |it| (Some(it.guess), it.detour))
+            }
+        };
+        let body = PeerMessage::Txn(txn);
+        if let Some(detour) = detour.filter(|&detour| Some(detour) != node) {
+            cx.send_copy(detour, to.into(), &body);
+        }
+        if let Some(node) = node {
+            cx.send(node, to.into(), body);
+        }
+    }
+
+    fn route(&mut self, to: RaftGroupId, unanswered: bool, cx: &Context) -> Option<&Route> {
         let (now, replicas) = (cx.now.instant, || cx.replicas(to.into()));
-        let Route { guess, since, .. } = match self.routes.entry(to) {
+        let route = match self.routes.entry(to) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(unknown) => {
                 unknown.insert(Route::new(cx.state.map.likely_leader(to.into())?, now))
             }
         };
+        let Route { guess, since, .. } = route;
         let has_died = self.down.get(guess).is_some_and(|down| down >= since);
         let is_doubtful = || {
             // In a large cluster, only the map tells us of most nodes that are down.
@@ -117,7 +137,7 @@ impl LeaderRoutes {
             let next = replicas().iter().position(|node| node == guess).map_or(0, |at| at + 1);
             (*guess, *since) = (replicas()[next % replicas().len()], now);
         }
-        Some(*guess)
+        Some(route)
     }
 }
 

@@ -465,6 +465,9 @@ impl RaftGroup {
 
     pub(in crate::replica) fn last_log_id(&self) -> LogId {
         let log = &self.raft.raft_log;
+        if log.unstable.entries.is_empty() && log.unstable.snapshot.is_none() {
+            return log.store.last_log_id();
+        }
         LogId { term: log.last_term(), index: log.last_index() }
     }
 }
