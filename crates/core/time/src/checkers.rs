@@ -72,6 +72,13 @@ impl Checkers {
         std::mem::swap(&mut self.last, &mut self.open);
     }
 
+    /// Goes on to a round that overlaps the one that has just ended. The last answers of some
+    /// followers were to that round too.
+    pub fn carry_over(&mut self, has_answered: impl Fn(NodeId) -> bool) {
+        self.open.clear();
+        self.open.extend(self.last.iter().filter(|(node, _)| has_answered(*node)));
+    }
+
     /// Whether a new leader must first hear what this follower's node makes of our time. The log may have
     /// lifetimes that a paused majority confirmed, which only that node knows of.
     pub fn must_await(

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use kore_model::{Instant, LogIndex, NodeId, Row, TermReport, UnconfirmedRead};
 use kore_partition::rare;
-use kore_time::{Checkers, FollowerTime};
+use kore_time::{Checkers, FollowerTime, NodeTime};
+use smallvec::SmallVec;
 
 use super::RaftGroup;
 use crate::context::Context;
@@ -25,29 +26,79 @@ use crate::message::{Message, ReadIndexId};
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(10);
 const RETRY_PERIOD: Duration = Duration::from_millis(50);
 
-/// A leader's latest round of ReadIndex.
+/// A round may begin while others are open, once the last is half a round trip old. A read then
+/// waits about a quarter of a round trip for its round to begin, and not half of one.
+const OPEN_ROUNDS_MAX: usize = 3;
+/// A shorter wait is not worth the messages.
+const ROUND_GAP_MIN: Duration = Duration::from_micros(400);
+
+type Voters = SmallVec<[NodeId; 4]>;
+
+/// A leader's open rounds of ReadIndex. An answer to one counts for all before it too.
 #[derive(Debug, Default)]
 pub(super) struct ReadIndexState {
+    /// The latest round.
     request: ReadIndexId,
-    /// The commit index when the round began. It is `None` once the result has been taken.
-    index: Option<LogIndex>,
-    /// The voters that have acknowledged the round, including this one.
-    acked: Vec<NodeId>,
-    began: Instant,
+    /// Oldest first.
+    open: SmallVec<[OpenRound; OPEN_ROUNDS_MAX]>,
+    /// The latest answer of each follower that counts towards the oldest open round.
+    answers: SmallVec<[Answer; 1]>,
+    /// The voters to ask: those of the last quorum, or those that were asked since.
+    quorum: Voters,
+    /// How long the last round took.
+    round_trip: Duration,
     retry_at: Instant,
     /// Whether a follower has reported since the round began that it cannot lead. Its node may be
     /// about to stop, so the next round asks every voter.
     pub must_ask_all: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct OpenRound {
+    number: u64,
+    began: Instant,
+    /// The commit index when it began.
+    index: LogIndex,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    follower: NodeId,
+    round: OpenRound,
+}
+
 impl RaftGroup {
-    /// Begins a round, in place of any that is under way. It asks the voters that made up the last
+    /// Begins a round, in place of any that are under way. It asks the voters that made up the last
     /// quorum.
     pub fn begin_read_index(&mut self, cx: &mut Context) {
+        self.read_index.must_ask_all |= !self.read_index.open.is_empty();
+        self.read_index.open.clear();
+        self.read_index.answers.clear();
+        self.read_index.retry_at = cx.now.instant + FIRST_ANSWER_TIMEOUT;
+        self.checkers.begin_round(self.read_index.request.term != self.term());
+        self.open_round(cx);
+    }
+
+    /// Begins a round beside those that are open, unless it is too soon. Returns whether it did.
+    pub fn try_overlap_read_index(&mut self, cx: &mut Context) -> bool {
+        let ReadIndexState { open, round_trip, .. } = &self.read_index;
+        let is_old =
+            |it: &OpenRound| cx.now.instant - it.began >= ROUND_GAP_MIN.max(*round_trip / 2);
+        let is_due = open.len() < OPEN_ROUNDS_MAX && open.last().is_some_and(is_old);
+        if is_due {
+            self.open_round(cx);
+        }
+        is_due
+    }
+
+    pub fn open_rounds(&self) -> u64 {
+        self.read_index.open.len() as u64
+    }
+
+    fn open_round(&mut self, cx: &mut Context) {
         let term = self.established_term().expect("only an established leader has reads");
-        let were_enough = self.membership().has_quorum(&self.read_index.acked);
-        let mut asked = std::mem::take(&mut self.read_index.acked);
-        if !were_enough || self.read_index.must_ask_all {
+        let mut asked = self.read_index.quorum.clone();
+        if self.read_index.must_ask_all || !self.membership().has_quorum(&asked) {
             asked = self.membership().all_voters().collect();
         }
         if asked.iter().any(|node| *node != cx.id() && cx.state.health.slow_nodes.contains(node)) {
@@ -57,24 +108,17 @@ impl RaftGroup {
                 .membership()
                 .all_voters()
                 .filter(|it| !cx.state.health.slow_nodes.contains(it));
-            let quick: Vec<_> = quick.collect();
+            let quick: Voters = quick.collect();
             if self.membership().has_quorum(&quick) {
                 asked = quick;
             }
         }
-        self.checkers.begin_round(self.read_index.request.term != term);
-        let request = ReadIndexId { term, round: self.read_index.request.round + 1 };
-        self.send_read_index(request, asked.drain(..), cx);
-        asked.push(cx.id());
-        let (index, retry_at) = (self.commit_index(), cx.now.instant + FIRST_ANSWER_TIMEOUT);
-        self.read_index = ReadIndexState {
-            request,
-            index: Some(index),
-            acked: asked,
-            began: cx.now.instant,
-            retry_at,
-            must_ask_all: false,
-        };
+        let (number, index) = (self.read_index.request.round + 1, self.commit_index());
+        let request = ReadIndexId { term, round: number };
+        self.send_read_index(request, asked.iter().copied(), cx);
+        let state = &mut self.read_index;
+        (state.request, state.quorum, state.must_ask_all) = (request, asked, false);
+        state.open.push(OpenRound { number, began: cx.now.instant, index });
     }
 
     /// Makes the next round ask every voter.
@@ -82,19 +126,50 @@ impl RaftGroup {
         self.read_index.must_ask_all = true;
     }
 
-    /// Once a quorum has acknowledged the round, returns the index that must be applied before its
-    /// reads are served.
-    pub fn take_read_index(&mut self) -> Option<LogIndex> {
-        let ReadIndexState { request, index, acked, .. } = &self.read_index;
-        index.filter(|_| request.term == self.term() && self.membership().has_quorum(acked))?;
+    /// Ends the rounds that a quorum has acknowledged, if there are any. Returns the index that must be
+    /// applied before their reads are served.
+    pub fn take_read_index(&mut self, cx: &Context) -> Option<LogIndex> {
+        let ReadIndexState { request, open, answers, .. } = &self.read_index;
+        let latest = *open.last()?;
+        let acked = self.acked(cx);
+        if !(request.term == self.term() && self.membership().has_quorum(&acked)) {
+            return None;
+        }
+        let round = answers.iter().map(|it| it.round).min_by_key(|it| it.number).unwrap_or(latest);
+        let (clocks, now) = (self.checked_time(cx), cx.now);
+        // The whole quorum may have been paused with us.
+        if clocks.is_some_and(|it| it.may_have_woken(round.began, now.wall, now.instant)) {
+            return None;
+        }
+        let state = &mut self.read_index;
+        state.open.retain(|it| it.number > round.number);
+        state.answers.retain(|it| it.round.number > round.number);
         self.checkers.end_round();
-        self.read_index.index.take()
+        self.checkers.carry_over(|node| state.answers.iter().any(|it| it.follower == node));
+        (state.quorum, state.round_trip) = (acked, now.instant - round.began);
+        if let Some(oldest) = state.open.first() {
+            state.retry_at = oldest.began + FIRST_ANSWER_TIMEOUT;
+        }
+        Some(round.index)
+    }
+
+    /// The voters that count towards the oldest open round, including this one.
+    fn acked(&self, cx: &Context) -> Voters {
+        let mut acked = Voters::new();
+        acked.push(cx.id());
+        self.read_index.answers.iter().for_each(|it| acked.push(it.follower));
+        acked
+    }
+
+    /// The time that this group's rounds check. The control group's check none.
+    fn checked_time<'a>(&self, cx: &'a Context) -> Option<&'a NodeTime> {
+        self.group.data_group().and(cx.state.clock.as_ref())
     }
 
     /// Asks every voter, if the round is overdue.
     pub fn retry_read_index(&mut self, cx: &mut Context) {
-        let ReadIndexState { request, index, retry_at, .. } = self.read_index;
-        if index.is_some()
+        let ReadIndexState { request, retry_at, .. } = self.read_index;
+        if self.open_rounds() > 0
             && cx.now.instant >= retry_at
             && self.established_term() == Some(request.term)
         {
@@ -152,20 +227,26 @@ impl RaftGroup {
         time: Option<FollowerTime>,
         cx: &Context,
     ) {
-        let clocks = self.group.data_group().and(cx.state.clock);
-        let (began, now) = (self.read_index.began, cx.now.instant);
+        let state = &self.read_index;
+        let round = state.open.iter().find(|it| it.number == request.round);
+        let Some(&round) = round.filter(|_| request.term == state.request.term) else { return };
+        let (clocks, began, now) = (self.checked_time(cx), round.began, cx.now.instant);
         if clocks.is_some_and(|it| it.may_lag(time, began, now))
-            || clocks.is_some_and(|it| self.checkers.must_await(time, &it, began))
+            || clocks.is_some_and(|it| self.checkers.must_await(time, it, began))
         {
             return;
         }
-        let is_needed = !self.membership().has_quorum(&self.read_index.acked);
-        let read_index = &mut self.read_index;
-        if is_needed && request == read_index.request && !read_index.acked.contains(&follower) {
-            read_index.acked.push(follower);
-            if let Some(clocks) = &clocks {
-                self.checkers.note_answer(follower, time, clocks, now);
+        match state.answers.iter().position(|it| it.follower == follower) {
+            Some(at) if state.answers[at].round.number < round.number => {
+                self.read_index.answers[at].round = round
             }
+            None if !self.membership().has_quorum(&self.acked(cx)) => {
+                self.read_index.answers.push(Answer { follower, round })
+            }
+            _ => return,
+        }
+        if let Some(clocks) = clocks {
+            self.checkers.note_answer(follower, time, clocks, now);
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Instant, Invalid, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
+    Instant, Invalid, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
 };
 use kore_partition::{
     ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
@@ -21,6 +21,7 @@ use super::hot_partition::HotPartitionDetector;
 use super::numbering::NumberingCheck;
 use super::reads::{PendingRead, ReadQueue};
 use super::receipts::ReceiptAllowance;
+use super::rounds::Rounds;
 use super::routes::LeaderRoutes;
 use super::time::{LeaderTime, node_time};
 use super::vote_window::VoteWindow;
@@ -43,6 +44,7 @@ pub(super) struct LeaderState {
     pub term: Term,
     entries: PendingEntries,
     time: LeaderTime,
+    pub rounds: Rounds,
     pub reads: ReadQueue,
     txn_leader: TxnLeader<Requester>,
     actions: Vec<TxnAction<Requester>>,
@@ -76,6 +78,7 @@ impl LeaderState {
             term,
             entries: PendingEntries::default(),
             time: LeaderTime::new(partition),
+            rounds: Rounds::default(),
             reads: ReadQueue::default(),
             txn_leader,
             actions,
@@ -94,6 +97,7 @@ impl LeaderState {
         caller: Caller,
         body: JobBody,
         deadline: Instant,
+        commit: LogIndex,
         partition: &Partition,
         cx: &mut Context,
     ) {
@@ -135,13 +139,15 @@ impl LeaderState {
                 cx.refuse(caller, BUSY)
             }
             JobBody::Read(query) => {
-                self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed: false })
+                let read = PendingRead { caller, query, deadline, is_unconfirmed: false };
+                self.reads.push(read, commit, &mut self.rounds)
             }
             JobBody::UnconfirmedRead(query) => {
                 // A client cannot check our time, so a row with a TTL needs our own round.
                 let is_unconfirmed =
                     !matches!(&query, ReadQuery::Row(key) if partition.has_ttl(key.into()));
-                self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed })
+                let read = PendingRead { caller, query, deadline, is_unconfirmed };
+                self.reads.push(read, commit, &mut self.rounds)
             }
             JobBody::Term | JobBody::Cut(_) | JobBody::Snapshot(_) => {
                 unreachable!("the shard answers it, whoever leads")
@@ -247,8 +253,12 @@ impl LeaderState {
     }
 
     pub fn serve_reads(&mut self, partition: &Partition, raft: &RaftGroup, cx: &mut Context) {
+        let round = self.rounds.confirmed();
+        if !self.reads.has_confirmed(round) {
+            return;
+        }
         let time = self.time.read_time(partition, cx);
-        for (caller, plan, deadline) in self.reads.serve(partition, raft, time, cx) {
+        for (caller, plan, deadline) in self.reads.serve(partition, raft, round, time, cx) {
             self.coordinate(Requester::Get(caller), plan, deadline, partition, cx);
         }
     }
@@ -309,12 +319,12 @@ impl LeaderState {
         raft: &mut RaftGroup,
         cx: &mut Context,
     ) {
-        self.time.advance(&mut self.reads, partition, raft, cx);
+        self.time.advance(&mut self.rounds, partition, raft, cx);
     }
 
     /// Whether the end of the round may have an entry to propose, or a ReadIndex to begin.
     pub fn awaits_round_end(&self) -> bool {
-        !self.entries.is_empty() || self.reads.wants_round()
+        !self.entries.is_empty() || self.rounds.is_wanted()
     }
 
     /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
@@ -330,7 +340,7 @@ impl LeaderState {
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());
-        let round = self.reads.confirmed_round();
+        let round = self.rounds.confirmed();
         if is_wanted { self.entries.pop(self.time.stamp(cx)?, round) } else { None }
     }
 
@@ -355,12 +365,12 @@ impl LeaderState {
             }
             match action {
                 TxnAction::Propose(command) => {
-                    let (command, round) = self.time.schedule(command, partition, &mut self.reads);
+                    let (command, round) = self.time.schedule(command, partition, &mut self.rounds);
                     self.entries.push(&command, round, cx.now.instant);
                 }
                 action => {
                     if let TxnAction::Send { message, is_resend: false, .. } = &action {
-                        self.time.note_send(message, &mut self.reads);
+                        self.time.note_send(message, &mut self.rounds);
                     }
                     run_action(action, partition.id(), self.numbering.settled, routes, cx);
                 }

@@ -48,7 +48,8 @@ impl PartitionReplica {
             cx.refuse(caller, BUSY);
         } else if is_open && let Some(leader_state) = &mut self.leadership.state {
             self.leadership.requests += 1;
-            leader_state.submit(caller, body, deadline, &self.applier.partition, cx);
+            let commit = self.raft.commit_index();
+            leader_state.submit(caller, body, deadline, commit, &self.applier.partition, cx);
         } else if self.raft.is_leader() || self.raft.is_candidate() {
             self.hold(LeaderInput::Job { caller, body, deadline }, cx);
         } else {
@@ -121,7 +122,9 @@ impl PartitionReplica {
             leader_state.flush_lingering(partition, routes, cx);
         }
         leader_state.run_actions(partition, routes, cx);
-        leader_state.advance_rounds(partition, &mut self.raft, cx);
+        if leader_state.rounds.is_wanted() {
+            leader_state.advance_rounds(partition, &mut self.raft, cx);
+        }
         while self.raft.can_propose()
             && let Some(entry) = leader_state.next_entry(partition, cx)
         {
@@ -130,7 +133,7 @@ impl PartitionReplica {
         }
         // The successor must get every command, and some wait for the end of the round.
         if is_ending && !cx.state.is_mid_round {
-            self.raft.advance_leader_transfer(leader_state.reads.are_confirmed());
+            self.raft.advance_leader_transfer(!leader_state.rounds.is_open());
         }
     }
 

@@ -34,6 +34,7 @@ mod reads;
 mod rebuild;
 mod receipts;
 mod replica_table;
+mod rounds;
 mod routes;
 mod scans;
 mod shared_events;

@@ -2,20 +2,20 @@
 //!
 //! A read is answered only after a quorum has confirmed the leader in a round that began after the
 //! read arrived, and after the log is applied as far as it was committed then. All the reads that
-//! arrive during one round share the next round.
+//! arrive before a round begins share it.
 //!
 //! An *unconfirmed* get skips the round, because its client checks the quorum itself. It still
 //! waits for the log to be applied, and for intents. See [`kore_model::UnconfirmedRead`] and
 //! `journal/one-round-trip-reads.md`.
 
 use std::collections::VecDeque;
-use std::mem::take;
 
 use kore_commit::BatchPlan;
 use kore_model::{Instant, LogIndex, NotAttempted, Offset, Response, UnknownOutcome};
 use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, epoch, rare};
 
 use super::leader_state::BUSY;
+use super::rounds::Rounds;
 use super::scans::{PendingScan, SCANS_MAX};
 use crate::Caller;
 use crate::context::Context;
@@ -25,6 +25,9 @@ use crate::replica::RaftGroup;
 /// The most reads that may wait. That is far more than one round gathers, unless the quorum is lost
 /// or a key stays locked.
 const READS_MAX: usize = 16_384;
+
+/// An empty queue keeps room for this many.
+const READS_KEPT: usize = 64;
 
 /// A read that has yet to be answered.
 #[derive(Debug)]
@@ -36,20 +39,20 @@ pub(super) struct PendingRead {
     pub is_unconfirmed: bool,
 }
 
+/// A read, with the round that must end and the index that must be applied before it is served.
+#[derive(Debug)]
+struct ArrivedRead {
+    round: u64,
+    index: LogIndex,
+    read: PendingRead,
+}
+
 /// A leader's pending reads. Each read moves through the fields in order.
 #[derive(Debug, Default)]
 pub(super) struct ReadQueue {
-    /// The reads that wait for a ReadIndex round to begin.
-    next_round: Vec<PendingRead>,
-    /// The reads that the open round will confirm.
-    current_round: Vec<PendingRead>,
-    is_round_open: bool,
-    round_began: Instant,
-    /// How many rounds have begun, and the last that a command waits for.
-    rounds: u64,
-    wanted_round: u64,
-    /// The confirmed reads, with the index that must be applied before they are served.
-    confirmed: VecDeque<(LogIndex, Vec<PendingRead>)>,
+    /// The reads that wait for a round, in order of arrival. Unconfirmed gets need none, and so have
+    /// a queue of their own.
+    arrived: [VecDeque<ArrivedRead>; 2],
     /// The reads that wait only for intents. Each ignores intents that were made after its
     /// position.
     waiting: Vec<(ApplyPosition, PendingRead)>,
@@ -60,67 +63,28 @@ pub(super) struct ReadQueue {
 
 impl ReadQueue {
     pub fn is_full(&self) -> bool {
-        self.next_round.len() + self.waiting.len() >= READS_MAX
+        self.arrived.iter().map(VecDeque::len).sum::<usize>() + self.waiting.len() >= READS_MAX
     }
 
-    pub fn push(&mut self, read: PendingRead) {
-        self.next_round.push(read);
+    /// Whether any read no longer waits for a round.
+    pub fn has_confirmed(&self, round: u64) -> bool {
+        let mut oldest = self.arrived.iter().filter_map(VecDeque::front);
+        oldest.any(|it| it.round <= round) || self.is_waiting()
+    }
+
+    /// `index` is the commit index.
+    pub fn push(&mut self, read: PendingRead, index: LogIndex, rounds: &mut Rounds) {
+        let round = if read.is_unconfirmed { 0 } else { rounds.want() };
+        self.arrived[usize::from(read.is_unconfirmed)].push_back(ArrivedRead {
+            round,
+            index,
+            read,
+        });
     }
 
     /// Whether any read waits for an intent to be resolved.
     pub fn is_waiting(&self) -> bool {
         !self.waiting.is_empty() || !self.scans.is_empty()
-    }
-
-    /// Whether no ReadIndex round is open.
-    pub fn are_confirmed(&self) -> bool {
-        !self.is_round_open
-    }
-
-    /// Asks for a round that begins after now, and returns its number.
-    pub fn want_round(&mut self) -> u64 {
-        self.wanted_round = self.rounds + 1;
-        self.wanted_round
-    }
-
-    pub fn wants_round(&self) -> bool {
-        !self.next_round.is_empty() || self.wanted_round > self.rounds
-    }
-
-    /// The number of the last round that a quorum has answered.
-    pub fn confirmed_round(&self) -> u64 {
-        self.rounds - u64::from(self.is_round_open)
-    }
-
-    /// Ends the open ReadIndex round if a quorum has answered, and opens the next one.
-    pub fn advance_read_index(&mut self, raft: &mut RaftGroup, cx: &mut Context) {
-        let unconfirmed: Vec<_> = self.next_round.extract_if(.., |it| it.is_unconfirmed).collect();
-        if !unconfirmed.is_empty() {
-            self.confirmed.push_back((raft.commit_index(), unconfirmed));
-        }
-        loop {
-            if self.is_round_open {
-                // The whole quorum may have been paused with us.
-                let clocks = cx.state.clock.as_ref();
-                if clocks.is_some_and(|it| {
-                    it.may_have_woken(self.round_began, cx.now.wall, cx.now.instant)
-                }) {
-                    return;
-                }
-                let Some(index) = raft.take_read_index() else { return };
-                if !self.current_round.is_empty() {
-                    self.confirmed.push_back((index, take(&mut self.current_round)));
-                }
-            }
-            self.is_round_open = self.wants_round() && !cx.state.is_mid_round;
-            if !self.is_round_open {
-                return;
-            }
-            assert!(self.current_round.is_empty(), "the last round left reads unconfirmed");
-            self.current_round = take(&mut self.next_round);
-            (self.rounds, self.round_began) = (self.rounds + 1, cx.now.instant);
-            raft.begin_read_index(cx);
-        }
     }
 
     /// Answers the reads that can be answered, and returns those that must go through the log.
@@ -129,13 +93,16 @@ impl ReadQueue {
         &mut self,
         partition: &Partition,
         raft: &RaftGroup,
+        confirmed_round: u64,
         time: ReadTime,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
         self.scans.iter_mut().for_each(|scan| scan.follow_retime(partition, time));
-        while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied_index()) {
-            let (_, reads) = self.confirmed.pop_front().expect("it is there");
-            for read in reads {
+        let is_due =
+            |it: &ArrivedRead| it.round <= confirmed_round && it.index <= raft.applied_index();
+        for queue in &mut self.arrived {
+            while queue.front().is_some_and(is_due) {
+                let read = queue.pop_front().expect("it is there").read;
                 match read.query {
                     ReadQuery::Scan(..)
                         if self.scans.len()
@@ -221,9 +188,12 @@ impl ReadQueue {
             }
             read.deadline > time
         };
-        self.next_round.retain(&mut keep);
-        self.current_round.retain(&mut keep);
-        self.confirmed.iter_mut().for_each(|(_, reads)| reads.retain(&mut keep));
+        for queue in &mut self.arrived {
+            queue.retain(|it| keep(&it.read));
+            if queue.is_empty() {
+                queue.shrink_to(READS_KEPT);
+            }
+        }
         self.waiting.retain(|(_, read)| keep(read));
         self.scans.retain(|scan| keep(&scan.read));
     }

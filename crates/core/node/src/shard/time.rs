@@ -4,13 +4,12 @@
 //! waits for a ReadIndex round that began after the batch arrived. That round runs beside the
 //! batch's Prepares, and is over before its Decide and its Resolves are made.
 
-use std::collections::BTreeMap;
-
+use hashbrown::HashMap;
 use kore_commit::Message;
-use kore_partition::{Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, rare};
+use kore_partition::{Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, Unordered, rare};
 use kore_time::{LoggedTime, NodeTime, Timekeeper};
 
-use super::reads::ReadQueue;
+use super::rounds::Rounds;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
@@ -21,7 +20,7 @@ use crate::replica::RaftGroup;
 pub(super) struct LeaderTime {
     keeper: Timekeeper,
     /// The attempts whose rounds have yet to end.
-    rounds: BTreeMap<Attempt, u64>,
+    unchecked: Unordered<HashMap<Attempt, u64>>,
     /// The round that the keeper waits for.
     settling: Option<u64>,
     is_new: bool,
@@ -35,7 +34,7 @@ impl LeaderTime {
         let keeper = Timekeeper::new(partition.time_basis().unwrap_or_default());
         Self {
             keeper,
-            rounds: BTreeMap::new(),
+            unchecked: Unordered::default(),
             settling: None,
             is_new: true,
             leap: None,
@@ -44,11 +43,11 @@ impl LeaderTime {
     }
 
     /// Begins the round for a batch that we coordinate, as its Prepares go out.
-    pub fn note_send(&mut self, message: &Message, reads: &mut ReadQueue) {
+    pub fn note_send(&mut self, message: &Message, rounds: &mut Rounds) {
         if let Message::Prepare { attempt, .. } = *message
             && !attempt.is_remote()
         {
-            self.rounds.entry(attempt).or_insert_with(|| reads.want_round());
+            self.unchecked.entry(attempt).or_insert_with(|| rounds.want());
         }
     }
 
@@ -57,25 +56,23 @@ impl LeaderTime {
         &mut self,
         command: PartitionCommand,
         partition: &Partition,
-        reads: &mut ReadQueue,
+        rounds: &mut Rounds,
     ) -> (PartitionCommand, u64) {
         let round = match command {
             PartitionCommand::Prepare { attempt, priority, sub_batch }
                 if !partition.needs_checked_time(&sub_batch) =>
             {
-                self.rounds.insert(attempt, reads.want_round());
+                self.unchecked.insert(attempt, rounds.want());
                 return (PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch }, 0);
             }
             PartitionCommand::Decide(ref decide)
                 if !decide.participants.is_empty() && !decide.attempt.is_remote() =>
             {
-                self.rounds.remove(&decide.attempt)
+                self.unchecked.remove(&decide.attempt)
             }
-            PartitionCommand::Prepare { .. } | PartitionCommand::Decide(_) => {
-                Some(reads.want_round())
-            }
+            PartitionCommand::Prepare { .. } | PartitionCommand::Decide(_) => Some(rounds.want()),
             // An earlier leader's Prepare is covered by the round with which our term began.
-            PartitionCommand::Resolve { attempt, .. } => self.rounds.remove(&attempt),
+            PartitionCommand::Resolve { attempt, .. } => self.unchecked.remove(&attempt),
             // These apply only batches that were checked before they were logged.
             _ => None,
         };
@@ -85,7 +82,7 @@ impl LeaderTime {
     /// Ends and begins ReadIndex rounds, including one to ask what the followers have measured.
     pub fn advance(
         &mut self,
-        reads: &mut ReadQueue,
+        rounds: &mut Rounds,
         partition: &Partition,
         raft: &mut RaftGroup,
         cx: &mut Context,
@@ -94,14 +91,17 @@ impl LeaderTime {
         if self.keeper.is_settled(node_time(cx)) {
             self.settling = None;
         } else if self.settling.is_none() && is_applied {
-            self.settling = Some(reads.want_round());
+            self.settling = Some(rounds.want());
             if std::mem::take(&mut self.is_new) {
                 raft.ask_all_voters();
             }
         }
-        reads.advance_read_index(raft, cx);
-        let confirmed = reads.confirmed_round();
-        self.rounds.retain(|_, round| *round > confirmed);
+        let before = rounds.confirmed();
+        rounds.advance(raft, cx);
+        let confirmed = rounds.confirmed();
+        if confirmed > before && !self.unchecked.is_empty() {
+            self.unchecked.retain(|_, round| *round > confirmed);
+        }
         if self.settling.take_if(|round| *round <= confirmed && is_applied).is_some() {
             let (log_time, starts) = (partition.time_bounds().latest, partition.starts());
             let leap = self.keeper.settle(

@@ -125,7 +125,7 @@ impl MapCheck {
         }
         let Some(round) = &mut self.round else { return };
         control.retry_read_index(cx);
-        round.index = round.index.or_else(|| control.take_read_index());
+        round.index = round.index.or_else(|| control.take_read_index(cx));
         if round.index.is_some_and(|index| index <= control.applied_index()) {
             for (node, question) in std::mem::take(&mut round.questions) {
                 cx.send(node, GroupId::Control, PeerMessage::MapAnswer { question, version: ours });
