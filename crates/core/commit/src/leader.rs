@@ -146,6 +146,7 @@ impl<C> TxnLeader<C> {
                     self.resolver.start_remote(attempt, record, cx);
                 }
             }
+            Message::Begun { .. } => {}
             Message::Reopen { attempt } => self.coordinator.reopen(attempt, cx),
             Message::AllResolved(attempts) => self.resolver.on_all_resolved(attempts),
         }

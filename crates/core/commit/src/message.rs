@@ -43,6 +43,9 @@ pub enum Message {
     /// The answer to a Prepare that was not logged, because the participant had no room for the
     /// values that it would read.
     NoRoom { attempt: Attempt },
+    /// From a remote coordinator to home: this attempt and the session's earlier ones have begun. Home's
+    /// node can then have its time checked before their Decides come.
+    Begun { attempt: Attempt },
 }
 
 kore_partition::codec_enums! {
@@ -53,6 +56,7 @@ kore_partition::codec_enums! {
         3 => Ack { attempt, ack },
         7 => Decide { decide, serial, floor },
         8 => Decided { attempt, result, window },
+        13 => Begun { attempt },
     }
 }
 

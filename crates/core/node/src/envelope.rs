@@ -94,6 +94,17 @@ kore_partition::codec_structs! {
 const HEADER_BYTES: usize = 8;
 const CONTROL_GROUP: u32 = u32::MAX;
 
+impl TxnMessage {
+    pub fn new(
+        from: RaftGroupId,
+        origin: NodeId,
+        reservation: u64,
+        message: kore_commit::Message,
+    ) -> Self {
+        Self { from, origin, relayed: false, reservation, message }
+    }
+}
+
 impl PeerMessage {
     /// Appends the envelope that carries this to `group`.
     pub fn encode(&self, group: GroupId, out: &mut Vec<u8>) {

@@ -199,6 +199,9 @@ impl LeaderState {
         partition: &Partition,
         now: Instant,
     ) {
+        if let Message::Begun { attempt } = message {
+            return self.time.note_begun(attempt, &mut self.rounds);
+        }
         if let Message::Vote { attempt, .. } = message
             && let Some(wait) = self.txn_leader.vote_wait(attempt, now)
         {
@@ -357,6 +360,10 @@ impl LeaderState {
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
+        if self.actions.is_empty() {
+            return;
+        }
+        let (id, reservation, mut last_begun) = (partition.id(), self.numbering.settled, None);
         for action in self.actions.drain(..) {
             if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action
                 && !decide.participants.is_empty()
@@ -369,10 +376,23 @@ impl LeaderState {
                     self.entries.push(&command, round, cx.now.instant);
                 }
                 action => {
-                    if let TxnAction::Send { message, is_resend: false, .. } = &action {
-                        self.time.note_send(message, &mut self.rounds);
+                    if let TxnAction::Send { message, is_resend: false, .. } = &action
+                        && let Message::Prepare { attempt, .. } = *message
+                        && last_begun.replace(attempt) != Some(attempt)
+                    {
+                        if attempt.is_remote() {
+                            let begun = TxnMessage::new(
+                                id,
+                                cx.id(),
+                                reservation,
+                                Message::Begun { attempt },
+                            );
+                            routes.send(attempt.home, begun, false, cx);
+                        } else {
+                            self.time.note_prepare_sent(attempt, &mut self.rounds);
+                        }
                     }
-                    run_action(action, partition.id(), self.numbering.settled, routes, cx);
+                    run_action(action, id, reservation, routes, cx);
                 }
             }
         }
@@ -427,7 +447,7 @@ fn run_action(
         // Only a leader that has stepped down comes here with one.
         TxnAction::Propose(_) => {}
         TxnAction::Send { to, message, is_resend } => {
-            let txn = TxnMessage { from, origin: cx.id(), relayed: false, reservation, message };
+            let txn = TxnMessage::new(from, cx.id(), reservation, message);
             routes.send(to, txn, is_resend, cx);
         }
         TxnAction::Refuse { caller: Requester::Batch(caller) | Requester::Get(caller), late } => {

@@ -2,12 +2,14 @@
 //!
 //! Our machine may have been paused, and only a follower can tell. So the entry that applies a batch
 //! waits for a ReadIndex round that began after the batch arrived. That round runs beside the
-//! batch's Prepares, and is over before its Decide and its Resolves are made.
+//! batch's Prepares, and is over before its Decide and its Resolves are made. A remote
+//! coordinator tells home that it has sent Prepares, so that home's round can run beside them too.
 
 use hashbrown::HashMap;
-use kore_commit::Message;
+use kore_model::RaftGroupId;
 use kore_partition::{Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, Unordered, rare};
 use kore_time::{LoggedTime, NodeTime, Timekeeper};
+use smallvec::SmallVec;
 
 use super::rounds::Rounds;
 use crate::WorkerId;
@@ -21,6 +23,9 @@ pub(super) struct LeaderTime {
     keeper: Timekeeper,
     /// The attempts whose rounds have yet to end.
     unchecked: Unordered<HashMap<Attempt, u64>>,
+    /// The attempts that each remote coordinator has said are begun, in order, each with a round that
+    /// began later. Of those whose rounds have ended, only the last is needed.
+    begun: HashMap<RaftGroupId, SmallVec<[(Attempt, u64); 2]>>,
     /// The round that the keeper waits for.
     settling: Option<u64>,
     is_new: bool,
@@ -35,6 +40,7 @@ impl LeaderTime {
         Self {
             keeper,
             unchecked: Unordered::default(),
+            begun: HashMap::new(),
             settling: None,
             is_new: true,
             leap: None,
@@ -43,12 +49,29 @@ impl LeaderTime {
     }
 
     /// Begins the round for a batch that we coordinate, as its Prepares go out.
-    pub fn note_send(&mut self, message: &Message, rounds: &mut Rounds) {
-        if let Message::Prepare { attempt, .. } = *message
-            && !attempt.is_remote()
-        {
-            self.unchecked.entry(attempt).or_insert_with(|| rounds.want());
+    pub fn note_prepare_sent(&mut self, attempt: Attempt, rounds: &mut Rounds) {
+        self.unchecked.entry(attempt).or_insert_with(|| rounds.want());
+    }
+
+    /// Begins the round for a remote coordinator's attempts up to this one.
+    pub fn note_begun(&mut self, attempt: Attempt, rounds: &mut Rounds) {
+        let begun = self.begun.entry(attempt.coordinator()).or_default();
+        if begun.last().is_none_or(|&(last, _)| last < attempt) {
+            let wanted = rounds.want();
+            let ended = begun.iter().map(|&(_, round)| round).rfind(|&it| it <= rounds.confirmed());
+            begun.retain(|&mut (_, round)| Some(round) >= ended && round < wanted);
+            begun.push((attempt, wanted));
         }
+    }
+
+    /// A round that begins, or began, after the remote coordinator had begun the attempt.
+    fn round_since_begun(&self, attempt: Attempt) -> Option<u64> {
+        let covers = |it: Attempt| {
+            (it.term, it.session) == (attempt.term, attempt.session)
+                && it.sequence >= attempt.sequence
+        };
+        let mut begun = self.begun.get(&attempt.coordinator())?.iter();
+        begun.find_map(|&(it, round)| covers(it).then_some(round))
     }
 
     /// Returns the command to log in place of this one, and the round that it must wait for, or 0.
@@ -69,6 +92,9 @@ impl LeaderTime {
                 if !decide.participants.is_empty() && !decide.attempt.is_remote() =>
             {
                 self.unchecked.remove(&decide.attempt)
+            }
+            PartitionCommand::Decide(ref decide) if decide.attempt.is_remote() => {
+                Some(self.round_since_begun(decide.attempt).unwrap_or_else(|| rounds.want()))
             }
             PartitionCommand::Prepare { .. } | PartitionCommand::Decide(_) => Some(rounds.want()),
             // An earlier leader's Prepare is covered by the round with which our term began.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kore_commit::Message;
 use kore_model::{
     Batch, Expect, GeneratedId, Key, PartitionId, RaftGroupId, Request, RequestId, Response,
 };
@@ -49,6 +50,48 @@ fn a_batch_on_two_partitions_waits_for_no_check_of_the_time() -> Judgement {
     let answer = world.ask(leader(&world, HOME), request, CALL_TIMEOUT)?;
     assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
     assert_eq!((world.now() - sent).as_micros() / round_trip.as_micros(), 3);
+    Ok(())
+}
+
+/// Has the leader of `AWAY` coordinate a put of each key, and returns how long that takes, if under 300 ms.
+fn put_remotely(world: &mut World, [here, there]: [Key; 2]) -> Judgement<Option<Duration>> {
+    let request = at_home(world, Batch::new().put(here, "").put(there, ""));
+    let (sent, operation) = (world.now(), world.history.begin(request));
+    world.send_remote_copy(leader(world, AWAY), operation, AWAY, CALL_TIMEOUT);
+    let is_done = |world: &mut World| {
+        matches!(world.history.last_answer(operation), Some(Response::Final(Ok(_))))
+    };
+    world.run_until(Duration::from_millis(300), is_done)?;
+    let took = is_done(world).then(|| world.now() - sent);
+    world.run_for(SECOND / 10)?;
+    Ok(took)
+}
+
+/// Its three round trips are to home, and to a follower of each leader.
+#[test]
+fn a_remote_coordinators_batch_waits_for_no_check_of_the_time() -> Judgement {
+    let (mut world, keys) = two_partitions(0)?;
+    world.cluster.network.conditions.latency_micros = 5000..5001;
+    world.cluster.hosts().for_each(|host| world.cluster[host].sync_micros = 10..11);
+    world.cluster.has_idle_cores = true;
+    put_remotely(&mut world, keys.clone())?.expect("the first batch opens the session");
+    assert_eq!(put_remotely(&mut world, keys)?.map(|took| took.as_millis() / 10), Some(3));
+    Ok(())
+}
+
+#[test]
+fn the_time_check_for_one_remote_batch_does_not_serve_a_later_one() -> Judgement {
+    for is_announced in [true, false] {
+        let (mut world, keys) = two_partitions(0)?;
+        put_remotely(&mut world, keys.clone())?.expect("nothing is lost yet");
+        world.cluster.network.intercept(move |packet| {
+            let is_begun = matches!(packet.envelope.commit_message(), Some(Message::Begun { .. }));
+            let is_lost = packet.envelope.group() == RaftGroupId(HOME.0).into()
+                && (packet.envelope.is_read_index() || is_begun && !is_announced);
+            if is_lost { Delivery::Drop } else { Delivery::Pass }
+        });
+        assert_eq!(put_remotely(&mut world, keys)?, None);
+    }
     Ok(())
 }
 
@@ -108,5 +151,22 @@ fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judge
         let answer = world.call(request, 2 * CALL_TIMEOUT)?.ignoring_replay();
         assert!(matches!(answer, Response::Final(Ok(_))), "seed {seed}: {answer:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_get_during_an_open_round_gets_a_round_of_its_own_at_once() -> Judgement {
+    let (mut world, [key, _]) = two_partitions(0)?;
+    world.cluster.network.conditions.latency_micros = 4000..4001;
+    world.cluster.has_idle_cores = true;
+    let (host, get) = (leader(&world, HOME), Request::Get(key));
+    world.ask(host, get.clone(), CALL_TIMEOUT)?;
+    let earlier = world.history.begin(get.clone());
+    world.send_copy(host, earlier, CALL_TIMEOUT);
+    world.run_for(Duration::from_millis(5))?;
+    let sent = world.now();
+    assert_eq!(world.ask(host, get, CALL_TIMEOUT)?, Some(Response::Row(None)));
+    let took = (world.now() - sent).as_millis();
+    assert!((8..10).contains(&took), "a round trip takes 8 ms, and the get took {took}");
     Ok(())
 }

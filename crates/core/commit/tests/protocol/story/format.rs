@@ -34,6 +34,7 @@ impl fmt::Display for Envelope {
             }
             Message::Decided { attempt, .. } => ("result", attempt),
             Message::LookUp { attempt, .. } => ("look up", attempt),
+            Message::Begun { attempt } => ("begun", attempt),
             Message::NoRoom { attempt } => ("no room", attempt),
             Message::Reopen { attempt } => ("reopen", attempt),
             Message::Open { .. } => return f.write_str("open session"),
