@@ -252,6 +252,13 @@ impl History {
         self.operations[id.0].copies.last()?.answer.as_ref().map(|(_, answer)| answer)
     }
 
+    /// Like [`Self::last_answer`], but passes over refused copies, which a later copy may have overtaken.
+    pub fn last_attempted_answer(&self, id: OperationId) -> Option<&Response> {
+        let mut answers =
+            self.operations[id.0].copies.iter().map(|it| Some(&it.answer.as_ref()?.1));
+        answers.rfind(|it| !matches!(it, Some(Response::NotAttempted(_))))?
+    }
+
     /// Every key that anybody tried to write, as often as they did.
     pub fn written(&self) -> impl Iterator<Item = &Key> {
         let batches = self.operations.iter().filter_map(Operation::batch);

@@ -54,7 +54,7 @@ fn no_batch_waits_for_a_timer(shape: Shape) -> Judgement {
             world.run_for(Duration::from_micros(500))?;
             open.retain(|&(operation, began)| {
                 slowest = slowest.max(world.now() - began);
-                !matches!(world.history.last_answer(operation), Some(Response::Final(_)))
+                !matches!(world.history.last_attempted_answer(operation), Some(Response::Final(_)))
             });
         }
         assert!(slowest < RESEND_TIMEOUT / 2, "with seed {seed} a batch took {slowest:?}");
