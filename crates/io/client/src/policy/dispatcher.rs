@@ -1,10 +1,10 @@
 //! The state machine that runs all of one client's calls.
 //!
 //! A call that succeeds takes two steps and has no timer of its own. Timeouts and retries are
-//! handled in a *review*, which is one pass over all pending calls. A review runs when the
-//! dispatcher's single timer fires, or when a node describes the cluster.
+//! handled in a *review*. When the dispatcher's single timer fires, it reviews the calls that are
+//! due. When a route may have changed, it reviews them all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::backoff::RetryBudget;
+use super::call_table::CallTable;
 use super::hot_homes::HotHomes;
 use super::id_clock::IdClock;
 use super::metadata_refresh::RefreshScheduler;
@@ -48,7 +49,7 @@ const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 pub struct Dispatcher<W> {
     /// Keyed by the correlation ID of the latest copy, so a response to an abandoned copy is
     /// ignored.
-    calls: BTreeMap<u64, Box<WaitingCall<W>>>,
+    calls: CallTable<Box<WaitingCall<W>>>,
     last_correlation_id: u64,
     router: Router,
     hot_homes: HotHomes,
@@ -60,6 +61,8 @@ pub struct Dispatcher<W> {
     budget: RetryBudget,
     shedder: LoadShedder,
     next_review: Option<Instant>,
+    /// Whether that review is of all calls.
+    have_routes_changed: bool,
     /// When the client's last stall ended. Silence before this does not count against any node.
     awake_since: Instant,
     /// The nodes that have refused our token since any node last accepted it.
@@ -77,7 +80,7 @@ struct WaitingCall<W> {
 impl<W> Dispatcher<W> {
     pub fn new(map: Arc<ClusterMap>, seed: u64) -> Self {
         Self {
-            calls: BTreeMap::new(),
+            calls: CallTable::default(),
             last_correlation_id: 0,
             router: Router::new(map),
             hot_homes: HotHomes::default(),
@@ -88,6 +91,7 @@ impl<W> Dispatcher<W> {
             budget: RetryBudget::full(),
             shedder: LoadShedder::default(),
             next_review: None,
+            have_routes_changed: false,
             awake_since: Instant(0),
             refused_by: BTreeSet::new(),
             stats: ClientStats::default(),
@@ -132,7 +136,7 @@ impl<W> Dispatcher<W> {
                         pending.deadline = pending.deadline.min(now);
                     }
                 }
-                self.review(now, effects);
+                self.review_all(now, effects);
             }
             Input::Timer => self.on_timer(now, effects),
         }
@@ -193,6 +197,7 @@ impl<W> Dispatcher<W> {
     /// together, so if that is unexpected, the metadata is refreshed from that node too.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {
         if self.router.redirect(node, group, hint) {
+            self.have_routes_changed = true;
             self.refreshes.request([node]);
         }
     }
@@ -225,6 +230,7 @@ impl<W> Dispatcher<W> {
             self.learn_date(now, date);
         }
         self.router.learn(description);
+        self.have_routes_changed = true;
     }
 
     pub fn learn_date(&mut self, now: Instant, date: CopyDate) {
@@ -284,7 +290,7 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         if self.router.note_response(now, node) {
-            self.review_by(now);
+            self.note_route_change(now);
         }
         if let Response::Unknown(UnknownOutcome::TooOld)
         | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdFromFuture)) = response
@@ -295,13 +301,12 @@ impl<W> Dispatcher<W> {
                 self.id_clock.suspect_wall_clock();
             }
         }
-        let confirmation =
-            self.calls.get_mut(&correlation_id).and_then(|it| it.pending.confirmation.as_mut());
+        let mut call = self.calls.remove(correlation_id);
+        let confirmation = call.as_mut().and_then(|it| it.pending.confirmation.as_mut());
         let response = match confirmation {
             Some(confirmation) => confirmation.on_response(now, node, response),
             None => Some(response),
         };
-        let mut call = self.calls.remove(&correlation_id);
         let Some(response) = response else {
             return self.confirm(
                 now,
@@ -344,7 +349,8 @@ impl<W> Dispatcher<W> {
         let confirmation =
             call.pending.confirmation.as_ref().expect("the client confirms this get");
         match confirmation.progress(now) {
-            ReadProgress::AwaitingLeader => _ = self.calls.insert(correlation_id, call),
+            // The review that is already planned will check on the leader.
+            ReadProgress::AwaitingLeader => self.calls.insert(correlation_id, now, call),
             ReadProgress::AwaitingFollowers { until } => {
                 self.schedule(now, correlation_id, call, until)
             }
@@ -402,7 +408,7 @@ impl<W> Dispatcher<W> {
         if is_replaced {
             self.disconnect(now, node, effects);
         }
-        self.review(now, effects);
+        self.review_all(now, effects);
     }
 
     fn on_login_refused(
@@ -435,7 +441,7 @@ impl<W> Dispatcher<W> {
         }
         // The review waits for the timer, because the responses that follow the update may show
         // that a copy was not run.
-        self.review_by(now);
+        self.note_route_change(now);
     }
 
     fn on_timer(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
@@ -471,15 +477,21 @@ impl<W> Dispatcher<W> {
     }
 
     fn take_calls(&mut self, is_wanted: impl Fn(CallStage) -> bool) -> Vec<Box<WaitingCall<W>>> {
-        let matching = self.calls.iter().filter(|(_, call)| is_wanted(call.pending.stage));
-        let ids: Vec<u64> = matching.map(|(&correlation_id, _)| correlation_id).collect();
-        ids.iter().filter_map(|correlation_id| self.calls.remove(correlation_id)).collect()
+        let taken = self.calls.take(|_, call| is_wanted(call.pending.stage));
+        taken.into_iter().map(|(_, call)| call).collect()
     }
 
-    /// Checks every pending call for a passed deadline, a new leader, a silent node or a due retry.
+    fn review_all(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
+        self.note_route_change(now);
+        self.review(now, effects);
+    }
+
+    /// Checks calls for a passed deadline, a new leader, a silent node or a due retry.
     fn review(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
-        self.next_review = None;
-        for (correlation_id, call) in std::mem::take(&mut self.calls) {
+        let is_of_all = std::mem::take(&mut self.have_routes_changed);
+        let reviewed = self.calls.take(|review_at, _| is_of_all || review_at <= now);
+        self.next_review = self.calls.next_review();
+        for (correlation_id, call) in reviewed {
             let is_confirming =
                 |it: &Confirmation| it.progress(now) != ReadProgress::AwaitingLeader;
             match call.pending.stage {
@@ -657,9 +669,14 @@ impl<W> Dispatcher<W> {
         call: Box<WaitingCall<W>>,
         wake: Instant,
     ) {
-        self.review_by(wake.max(now + REVIEW_GAP).min(call.pending.deadline));
-        let replaced = self.calls.insert(correlation_id, call);
-        assert!(replaced.is_none(), "two pending calls have correlation ID {correlation_id}");
+        let review_at = wake.max(now + REVIEW_GAP).min(call.pending.deadline);
+        self.review_by(review_at);
+        self.calls.insert(correlation_id, review_at, call);
+    }
+
+    fn note_route_change(&mut self, now: Instant) {
+        self.have_routes_changed = true;
+        self.review_by(now);
     }
 
     fn review_by(&mut self, at: Instant) {

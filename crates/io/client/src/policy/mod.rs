@@ -14,6 +14,7 @@
 //! See `journal/client.md` and `journal/failover.md`.
 
 mod backoff;
+mod call_table;
 mod dispatcher;
 mod follower_choice;
 mod hot_homes;
