@@ -192,7 +192,7 @@ impl Driver {
         Some((node, report?))
     }
 
-    fn link<'a>(&self, state: &'a mut State, node: NodeId) -> &'a Link {
+    fn link<'a>(&self, state: &'a mut State, node: NodeId) -> &'a mut Link {
         let State { links, last_link, dispatcher, .. } = state;
         let open = links.get_or_insert_with(node, || {
             last_link.0 += 1;
@@ -206,7 +206,7 @@ impl Driver {
             OpenLink { id, link, idle_intervals: 0 }
         });
         open.idle_intervals = 0;
-        &open.link
+        &mut open.link
     }
 
     fn report(&self, node: NodeId, link: LinkId, report: LinkReport) {

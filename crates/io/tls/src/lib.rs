@@ -10,6 +10,7 @@ mod authority;
 mod certificates;
 mod connector;
 mod session;
+mod direct_writer;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+pub use direct_writer::DirectWriter;
 pub use stream::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 
 /// The DNS name that every node's certificate has, and that no other may have. So an authority

@@ -17,7 +17,7 @@ use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::send_queue::{QueuedMessage, SendQueue};
+use super::send_queue::{CallSender, QueuedMessage};
 use super::{AbortOnDrop, ConnectTarget, GrpcClient, log_in, responses};
 
 const QUEUED_CHANGES_MAX: usize = 1 << 10;
@@ -48,7 +48,7 @@ pub enum LinkReport {
 pub struct Link {
     is_tls: bool,
     grpc: Arc<LazyGrpc>,
-    send_queue: Arc<SendQueue>,
+    sender: CallSender,
     changes: mpsc::Sender<(u64, AlterCluster)>,
     _task: AbortOnDrop,
 }
@@ -84,8 +84,8 @@ impl Link {
         let (changes, queued_changes) = mpsc::channel(QUEUED_CHANGES_MAX);
         let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
         let grpc = Arc::new(LazyGrpc { target, attempt: Mutex::default() });
-        let send_queue = Arc::new(SendQueue::default());
-        let (grpc_for_changes, queue_to_drain) = (grpc.clone(), send_queue.clone());
+        let sender = CallSender::default();
+        let (grpc_for_changes, queue_to_drain) = (grpc.clone(), sender.queue.clone());
         let task = AbortOnDrop::spawn(async move {
             let socket = match log_in(&pipeline, &MAGIC).await {
                 Ok(Ok(socket)) => socket,
@@ -102,7 +102,7 @@ impl Link {
             }
             report(LinkReport::Broken);
         });
-        Self { is_tls, grpc, send_queue, changes, _task: task }
+        Self { is_tls, grpc, sender, changes, _task: task }
     }
 
     /// If the link is still logging in, drops its queued calls and returns true, and the caller
@@ -110,7 +110,7 @@ impl Link {
     /// and would never finish if each client gave up and began again. The login has its own
     /// timeouts.
     pub fn keep_logging_in(&self) -> bool {
-        self.is_tls && self.send_queue.clear_if_unconnected()
+        self.is_tls && self.sender.queue.clear_if_unconnected()
     }
 
     /// Returns the connection for requests that bypass the dispatcher.
@@ -119,18 +119,18 @@ impl Link {
     }
 
     /// Sends a call. Like the methods below, it returns a report at once if the queue is full.
-    pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<LinkReport> {
+    pub fn call(&mut self, now: Instant, call: Call<Arc<Request>>) -> Option<LinkReport> {
         let correlation_id = call.correlation_id;
-        self.send_queue.send(now, QueuedMessage::Call(call)).err().map(|_| busy(correlation_id))
+        self.sender.send(now, QueuedMessage::Call(call)).err().map(|_| busy(correlation_id))
     }
 
     pub fn ask_term(
-        &self,
+        &mut self,
         now: Instant,
         correlation_id: u64,
         partition: PartitionId,
     ) -> Option<LinkReport> {
-        self.send_queue
+        self.sender
             .send(now, QueuedMessage::AskTerm { correlation_id, partition })
             .err()
             .map(|_| busy(correlation_id))
@@ -140,8 +140,8 @@ impl Link {
         self.changes.try_send((correlation_id, request)).err().map(|_| busy(correlation_id))
     }
 
-    pub fn refresh_metadata(&self, now: Instant, known_version: u64) -> Option<LinkReport> {
-        self.send_queue
+    pub fn refresh_metadata(&mut self, now: Instant, known_version: u64) -> Option<LinkReport> {
+        self.sender
             .send(now, QueuedMessage::RefreshMetadata { known_version })
             .err()
             .map(|_| LinkReport::Broken)

@@ -4,8 +4,9 @@
 //! is queued for the link's task, which runs as soon as the callers yield, and sends everything
 //! queued in one write. No message is delayed to wait for others.
 //!
-//! A caller writes only if nothing is queued and the task has not taken the socket, so messages are
-//! never reordered or interleaved.
+//! Only the holder of the socket writes. The [`CallSender`] keeps it between lone calls, which so
+//! touch no memory of the queue's. It hands the socket over with a message that must be queued, and
+//! takes it back only once all of those are written. So messages are never reordered or interleaved.
 //!
 //! A node counts a call's timeout from its arrival. So the time that a call waits here is taken off
 //! its timeout, and a call with none left is not sent. Otherwise a backlog would go on loading the
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Request};
-use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
+use kore_tls::{ACK_PAUSE, DirectWriter, MaybeTlsStream, delay_acks};
 use kore_wire::{Call, framed};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -34,6 +35,8 @@ const BURST_GAP: Duration = Duration::from_micros(500);
 const WRITE_BYTES: usize = 64 << 10;
 /// Timeouts travel in milliseconds.
 const TIMEOUT_UNIT: Duration = Duration::from_millis(1);
+
+type Socket = MaybeTlsStream<OwnedWriteHalf>;
 
 thread_local! {
     /// A buffer for each connection would be out of the CPU's cache whenever it was needed.
@@ -68,30 +71,53 @@ pub struct SendQueue {
 
 #[derive(Debug, Default)]
 struct State {
-    /// `None` until the link has connected, and while the task is writing.
-    socket: Option<MaybeTlsStream<OwnedWriteHalf>>,
+    /// `None` until the link has connected, and while the task or the sender has it.
+    socket: Option<Socket>,
     has_connected: bool,
     /// The messages, each with the time that it was queued.
     queued: VecDeque<(Instant, QueuedMessage)>,
     /// When the first of them was queued, by a clock that the task can read.
     first_queued: Option<std::time::Instant>,
+}
+
+/// The callers' end of a [`SendQueue`].
+#[derive(Debug, Default)]
+pub struct CallSender {
+    socket: Option<DirectWriter>,
     last_send: Instant,
+    pub queue: Arc<SendQueue>,
+}
+
+impl CallSender {
+    pub fn send(&mut self, now: Instant, mut message: QueuedMessage) -> Result<(), Full> {
+        let pause = now - std::mem::replace(&mut self.last_send, now);
+        if pause >= BURST_GAP {
+            if self.socket.is_none() {
+                self.socket = self.queue.take_idle_socket().map(DirectWriter::new);
+            }
+            if let Some(socket) = &self.socket {
+                if pause >= ACK_PAUSE {
+                    delay_acks(socket);
+                }
+                let Some(remainder) = message.try_write(socket) else { return Ok(()) };
+                message = remainder;
+            }
+        }
+        self.queue.push(now, message, self.socket.take().map(DirectWriter::into_inner))
+    }
 }
 
 impl SendQueue {
-    pub fn send(&self, now: Instant, mut message: QueuedMessage) -> Result<(), Full> {
-        let State { socket, queued, first_queued, last_send, .. } = &mut *self.state.lock();
-        let pause = now - std::mem::replace(last_send, now);
-        let is_alone = pause >= BURST_GAP;
-        if let Some(socket) = socket.as_ref().filter(|_| pause >= ACK_PAUSE) {
-            delay_acks(socket.tcp().as_ref());
-        }
+    fn take_idle_socket(&self) -> Option<Socket> {
+        let State { socket, queued, .. } = &mut *self.state.lock();
+        socket.take_if(|_| queued.is_empty())
+    }
+
+    fn push(&self, now: Instant, message: QueuedMessage, lent: Option<Socket>) -> Result<(), Full> {
+        let State { socket, queued, first_queued, .. } = &mut *self.state.lock();
+        *socket = socket.take().or(lent);
         match queued.len() {
             0 => {
-                if let Some(socket) = socket.as_ref().filter(|_| is_alone) {
-                    let Some(remainder) = message.try_write(socket) else { return Ok(()) };
-                    message = remainder;
-                }
                 *first_queued = Some(std::time::Instant::now());
                 self.has_queued.notify_one();
             }
@@ -113,7 +139,7 @@ impl SendQueue {
     }
 
     /// Writes queued messages until the connection fails. The link's task runs this.
-    pub async fn drain(&self, socket: MaybeTlsStream<OwnedWriteHalf>) -> io::Result<Infallible> {
+    pub async fn drain(&self, socket: Socket) -> io::Result<Infallible> {
         {
             let mut state = self.state.lock();
             (state.socket, state.has_connected) = (Some(socket), true);
@@ -122,7 +148,8 @@ impl SendQueue {
             self.has_queued.notified().await;
             let (mut socket, mut queued, first_queued) = {
                 let State { socket, queued, first_queued, .. } = &mut *self.state.lock();
-                let socket = socket.take().expect("only this task takes it");
+                // The sender can have it only if the messages were dropped unsent.
+                let Some(socket) = socket.take() else { continue };
                 (socket, std::mem::take(queued), *first_queued)
             };
             let first = queued.front().map(|it| it.0).unwrap_or_default();
@@ -148,7 +175,7 @@ impl SendQueue {
 impl QueuedMessage {
     /// Writes without blocking, and returns what is left. If the socket has failed, that is the
     /// whole message, and the task will see the failure too.
-    fn try_write(&self, socket: &MaybeTlsStream<OwnedWriteHalf>) -> Option<Self> {
+    fn try_write(&self, socket: &DirectWriter) -> Option<Self> {
         let mut bytes = BUFFER.take();
         self.encode(&mut bytes);
         let written = socket.try_write(&bytes).unwrap_or(0);
@@ -219,15 +246,15 @@ mod tests {
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (far, _) =
             framed::split::<pb::Call, pb::CallResponse>(listener.accept().await.unwrap().0);
-        let send_queue = Arc::new(SendQueue::default());
+        let mut sender = CallSender::default();
         let (draining, (_reading, socket)) =
-            (send_queue.clone(), MaybeTlsStream::plain(near).into_split());
+            (sender.queue.clone(), MaybeTlsStream::plain(near).into_split());
         let _task = AbortOnDrop::spawn(async move { _ = draining.drain(socket).await });
 
         for correlation_id in 0..200 {
             // Every third one comes in a burst with the one before.
             let now = Instant(0) + BURST_GAP * (correlation_id - correlation_id / 3) as u32;
-            send_queue.send(now, QueuedMessage::Call(call(correlation_id))).unwrap();
+            sender.send(now, QueuedMessage::Call(call(correlation_id))).unwrap();
             tokio::task::yield_now().await;
         }
         let received: Vec<pb::Call> = far.take(200).try_collect().await.unwrap();
@@ -243,15 +270,15 @@ mod tests {
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut far, _) =
             framed::split::<pb::Call, pb::CallResponse>(listener.accept().await.unwrap().0);
-        let (send_queue, mut impatient) = (SendQueue::default(), call(1));
+        let (mut sender, mut impatient) = (CallSender::default(), call(1));
         impatient.options.timeout = WAIT;
         for call in [impatient, call(2)] {
-            send_queue.send(Instant(0), QueuedMessage::Call(call)).unwrap();
+            sender.send(Instant(0), QueuedMessage::Call(call)).unwrap();
         }
         tokio::time::sleep(WAIT).await;
 
         let (_reading, socket) = MaybeTlsStream::plain(near).into_split();
-        let _task = AbortOnDrop::spawn(async move { _ = send_queue.drain(socket).await });
+        let _task = AbortOnDrop::spawn(async move { _ = sender.queue.drain(socket).await });
         let first = Call::try_from(far.next().await.unwrap().unwrap()).unwrap();
         assert_eq!(first.correlation_id, 2);
         assert!(first.options.timeout <= TIMEOUT - WAIT);
