@@ -24,6 +24,7 @@ use super::id_clock::IdClock;
 use super::metadata_refresh::RefreshScheduler;
 use super::pending_call::{CallStage, PendingCall};
 use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
+use super::repeats::{PROBE_GAP, RepeatPacer, RequestDigest};
 use super::router::Router;
 use super::shedding::LoadShedder;
 use super::{ClientStats, ClientTask, Effect, Input};
@@ -60,6 +61,7 @@ pub struct Dispatcher<W> {
     refreshes: RefreshScheduler,
     budget: RetryBudget,
     shedder: LoadShedder,
+    repeats: RepeatPacer<Box<WaitingCall<W>>>,
     next_review: Option<Instant>,
     /// Whether that review is of all calls.
     have_routes_changed: bool,
@@ -90,6 +92,7 @@ impl<W> Dispatcher<W> {
             refreshes: RefreshScheduler::default(),
             budget: RetryBudget::full(),
             shedder: LoadShedder::default(),
+            repeats: RepeatPacer::default(),
             next_review: None,
             have_routes_changed: false,
             awake_since: Instant(0),
@@ -103,8 +106,9 @@ impl<W> Dispatcher<W> {
         match input {
             Input::Submit { waiter, mut task, timeout, wall_time } => {
                 let reason = self.admit(now, &mut task, wall_time).err();
-                let call =
-                    Box::new(WaitingCall { waiter, pending: PendingCall::new(now, task, timeout) });
+                let mut pending = PendingCall::new(now, task, timeout);
+                pending.repeats = pending.request().and_then(|it| self.repeats.recognize(now, it));
+                let call = Box::new(WaitingCall { waiter, pending });
                 let reason = reason.or_else(|| self.shed(now, &call.pending));
                 if reason.is_none() {
                     self.budget.earn();
@@ -130,6 +134,7 @@ impl<W> Dispatcher<W> {
             }
             Input::LoginRefused { node, why } => self.on_login_refused(now, node, why, effects),
             Input::Expire(groups) => {
+                self.repeats.take_all().for_each(|(id, call)| self.calls.insert(id, now, call));
                 let catalog = &self.router.map().catalog;
                 for WaitingCall { pending, .. } in self.calls.values_mut().map(Box::as_mut) {
                     if pending.group(catalog).is_ok_and(|group| groups.contains(&group)) {
@@ -140,6 +145,9 @@ impl<W> Dispatcher<W> {
             }
             Input::Timer => self.on_timer(now, effects),
         }
+        while let Some(call) = self.repeats.pop_next(now) {
+            self.advance(now, call, None, effects);
+        }
         for node in self.refreshes.start(now, &self.router, &mut self.rng) {
             self.stats.metadata_refreshes += 1;
             effects.push(Effect::RefreshMetadata { node, known_version: self.map().version });
@@ -148,7 +156,8 @@ impl<W> Dispatcher<W> {
 
     /// Returns when [`Input::Timer`] is next due. Any method that takes `&mut self` may change it.
     pub fn next_timer(&self) -> Option<Instant> {
-        self.next_review.into_iter().chain(self.refreshes.next_timer()).min()
+        let timers = [self.next_review, self.refreshes.next_timer(), self.repeats.next_timer()];
+        timers.into_iter().flatten().min()
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -256,7 +265,7 @@ impl<W> Dispatcher<W> {
         task: &mut ClientTask,
         wall_time: Timestamp,
     ) -> Result<(), NotAttempted> {
-        if self.calls.len() >= CALLS_MAX {
+        if self.calls.len() + self.repeats.waiting() >= CALLS_MAX {
             return Err(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT });
         }
         if let ClientTask::Request(request) = task {
@@ -271,9 +280,9 @@ impl<W> Dispatcher<W> {
         Ok(())
     }
 
-    /// Decides whether to fail a new call as busy without sending it.
+    /// Decides whether to fail a new call as busy without sending it. A repeat is paced instead.
     fn shed(&mut self, now: Instant, pending: &PendingCall) -> Option<NotAttempted> {
-        self.shedder.is_active(now).then_some(())?;
+        (pending.repeats.is_none() && self.shedder.is_active(now)).then_some(())?;
         let partition = pending.partition(&self.map().catalog).ok()?;
         let leader = self.router.leader(self.map().group_of(partition?))?;
         let (class, _) = pending.class(leader, partition)?;
@@ -452,6 +461,15 @@ impl<W> Dispatcher<W> {
         while let Some(node) = self.refreshes.overdue(now) {
             self.disconnect(now, node, effects);
         }
+        self.repeats.note_timer(now);
+        if let Some(probe) = self.repeats.pop_next(now) {
+            self.advance(now, probe, None, effects);
+        }
+        while let Some(call) = self.repeats.pop_expired(now) {
+            let busy = NotAttempted::Busy { retry_after: PROBE_GAP };
+            let response = call.pending.not_attempted_or_unknown(busy);
+            self.advance(now, call, Some(response), effects);
+        }
         self.review(now, effects);
     }
 
@@ -557,6 +575,12 @@ impl<W> Dispatcher<W> {
         {
             self.hot_homes.on_decided_at(home);
         }
+        if let CallStage::Sent { at, .. } = sent
+            && response.as_ref().is_some_and(|it| !invites_retry(it))
+        {
+            let pending = &call.pending;
+            self.repeats.note_served(pending.repeats.is_some(), now - at, pending.timeout());
+        }
         // When a remote coordinator is busy, the cause is the batch's home.
         if let CallStage::Sent { node, .. } = sent
             && let Some((class, partition)) = call.pending.class(node, call.pending.routed_to)
@@ -584,29 +608,39 @@ impl<W> Dispatcher<W> {
         let expired =
             || (now >= call.pending.deadline).then(|| call.pending.expire(&self.map().catalog));
         if let Some(response) = response.or_else(expired) {
+            let digest = || RequestDigest::of(call.pending.request()?);
+            if invites_retry(&response)
+                && let Some(digest) = call.pending.repeats.or_else(digest)
+            {
+                self.repeats.note_failure(now, digest);
+            }
             let WaitingCall { waiter, pending: PendingCall { task, attempts, .. } } = *call;
             self.stats.record(&task, attempts);
             return effects.push(Effect::Finish { waiter, response, attempts });
         }
         self.last_correlation_id += 1;
         let wake = match call.pending.stage {
-            CallStage::Ready(at) if now < at => at,
-            CallStage::Refreshing(_) => self.request_map(now),
+            CallStage::Ready(at) if now < at => Some(at),
+            CallStage::Refreshing(_) => Some(self.request_map(now)),
             _ => self.send(now, &mut call.pending, effects),
         };
-        self.schedule(now, self.last_correlation_id, call, wake);
+        match wake {
+            Some(wake) => self.schedule(now, self.last_correlation_id, call, wake),
+            None => self.repeats.hold(call.pending.deadline, self.last_correlation_id, call),
+        }
     }
 
-    /// Sends a copy if a leader is known. Returns when to check on the call again.
+    /// Sends a copy if a leader is known. Returns when to check on the call again, or `None` for a
+    /// repeat that must wait for its turn.
     fn send(
         &mut self,
         now: Instant,
         pending: &mut PendingCall,
         effects: &mut Vec<Effect<W>>,
-    ) -> Instant {
+    ) -> Option<Instant> {
         let Ok(partition) = pending.partition(&self.map().catalog) else {
             pending.stage = CallStage::Refreshing(now);
-            return self.request_map(now);
+            return Some(self.request_map(now));
         };
         pending.routed_to = partition;
         pending.coordinator =
@@ -617,8 +651,11 @@ impl<W> Dispatcher<W> {
         let group = target.map_or(GroupId::Control, |it| self.map().group_of(it));
         let Some(node) = self.find_leader(group) else {
             pending.has_lost_leader = true;
-            return self.refreshes.next_round();
+            return Some(self.refreshes.next_round());
         };
+        if pending.repeats.is_some() && !self.repeats.take_turn(now) {
+            return None;
+        }
         pending.confirmation = pending
             .is_first_get_attempt()
             .then(|| self.begin_confirmation(now, node, group))
@@ -644,7 +681,7 @@ impl<W> Dispatcher<W> {
                 partition,
             }));
         }
-        self.router.expect_response(now, node) + SILENCE_TIMEOUT
+        Some(self.router.expect_response(now, node) + SILENCE_TIMEOUT)
     }
 
     /// Requests the latest map, from the control group's leader if possible. Returns when to check
@@ -681,6 +718,15 @@ impl<W> Dispatcher<W> {
 
     fn review_by(&mut self, at: Instant) {
         self.next_review = Some(self.next_review.map_or(at, |due| due.min(at)));
+    }
+}
+
+/// Whether a caller that gets this response may well make the same call again.
+fn invites_retry(response: &Response) -> bool {
+    match response {
+        Response::NotAttempted(reason) => reason.is_retryable(),
+        Response::Unknown(_) => true,
+        _ => false,
     }
 }
 

@@ -8,6 +8,7 @@
 //!   connection has failed, or another node leads. Slowness alone never causes another copy.
 //! - A leader's unconfirmed response to a get reaches the caller only after followers have
 //!   confirmed it.
+//! - An application's own retries are paced, so that they cannot keep a cluster overloaded.
 //! - While a partition has no known leader, its calls wait. One rate-limited metadata refresh looks
 //!   for the leaders of all partitions at once.
 //!
@@ -24,6 +25,7 @@ mod metadata_refresh;
 mod owned_partitions;
 mod pending_call;
 mod read_confirmation;
+mod repeats;
 mod router;
 mod shedding;
 mod subscriptions;

@@ -20,6 +20,7 @@ use rand::Rng;
 use super::ClientTask;
 use super::backoff::{RetryBudget, backoff};
 use super::read_confirmation::Confirmation;
+use super::repeats::RequestDigest;
 use super::shedding::CallClass;
 
 /// Retries after a leader change that have no backoff. A batch can meet two leadership transfers in
@@ -47,6 +48,8 @@ pub struct PendingCall {
     pub must_send_to_home: bool,
     /// Set if the copy in flight is a get that the client will confirm.
     pub confirmation: Option<Box<Confirmation>>,
+    /// Set if the call repeats one that has just failed.
+    pub repeats: Option<RequestDigest>,
     submitted_at: Instant,
     /// The call's turn in a backlog. It is not sent again before this time.
     staggered_until: Option<Instant>,
@@ -103,6 +106,7 @@ impl PendingCall {
             routed_to: None,
             must_send_to_home: false,
             confirmation: None,
+            repeats: None,
             submitted_at: now,
             staggered_until: None,
             retry_cutoff: now + (timeout - timeout / 8),
@@ -158,9 +162,16 @@ impl PendingCall {
         self.batch().filter(|_| !self.must_send_to_home && !self.is_awaiting_barrier())
     }
 
+    pub fn request(&self) -> Option<&Request> {
+        if let ClientTask::Request(request) = &self.task { Some(request) } else { None }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.deadline - self.submitted_at
+    }
+
     fn batch(&self) -> Option<&Batch> {
-        let ClientTask::Request(request) = &self.task else { return None };
-        if let Request::Batch(batch) = &**request { Some(batch) } else { None }
+        if let Request::Batch(batch) = self.request()? { Some(batch) } else { None }
     }
 
     /// Whether this is a remote coordinator's response that the batch must go to its home.

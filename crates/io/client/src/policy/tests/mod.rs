@@ -7,6 +7,7 @@ mod hot_homes;
 mod id_clock;
 mod load;
 mod names;
+mod repeats;
 mod tailing;
 mod unknown_outcomes;
 
