@@ -22,6 +22,7 @@ pub mod producer_offsets;
 mod quota;
 mod read_quorum;
 mod recovery;
+mod prefetch;
 mod request;
 mod request_id;
 mod reservations;
@@ -58,6 +59,7 @@ pub use outcome::{
 pub use quota::StreamQuota;
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use recovery::{NO_EPOCH, RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
+pub use prefetch::prefetch;
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId, place_digest};
 pub use reservations::Reservations;

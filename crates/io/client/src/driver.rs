@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 use crate::ClientBuilder;
 use crate::policy::{ClientTask, Dispatcher, Effect, Input};
 use crate::small_map::SmallMap;
-use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkReport};
+use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkOwner, LinkReport};
 
 /// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
 /// idle while all the nodes that it knows were replaced could not find the cluster again.
@@ -70,6 +70,26 @@ struct OpenLink {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct LinkId(u64);
 
+/// How one link reaches its driver.
+#[derive(Clone)]
+struct LinkHandle {
+    driver: Weak<Driver>,
+    node: NodeId,
+    id: LinkId,
+}
+
+impl LinkOwner for LinkHandle {
+    fn report(&self, report: LinkReport) {
+        if let Some(driver) = self.driver.upgrade() {
+            driver.report(self.node, self.id, report);
+        }
+    }
+
+    fn expect_report(&self) {
+        prefetch(self.driver.as_ptr());
+    }
+}
+
 impl Driver {
     pub fn start(map: Arc<ClusterMap>, credentials: Arc<ClientCredentials>) -> Arc<Self> {
         let (timer, deadlines) = watch::channel(None);
@@ -108,6 +128,7 @@ impl Driver {
 
     /// Submits a task to the dispatcher, and waits for its response.
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
+        prefetch(self);
         let (waiter, response) = oneshot::channel();
         self.step(
             &mut self.state.lock(),
@@ -148,12 +169,16 @@ impl Driver {
         let now = self.now();
         let mut effects = EFFECTS.take();
         let mut immediate_reports = VecDeque::new();
-        let mut next = Some(input);
-        while let Some(input) = next {
+        state.dispatcher.step(now, input, &mut effects);
+        loop {
+            for effect in effects.drain(..) {
+                if let Some(report) = self.perform(state, now, effect) {
+                    immediate_reports.push_back(report);
+                }
+            }
+            let Some((node, report)) = immediate_reports.pop_front() else { break };
+            let input = state.input(node, report);
             state.dispatcher.step(now, input, &mut effects);
-            immediate_reports
-                .extend(effects.drain(..).filter_map(|effect| self.perform(state, now, effect)));
-            next = immediate_reports.pop_front().map(|(node, report)| state.input(node, report));
         }
         EFFECTS.set(effects);
         state.set_timer();
@@ -196,13 +221,9 @@ impl Driver {
         let State { links, last_link, dispatcher, .. } = state;
         let open = links.get_or_insert_with(node, || {
             last_link.0 += 1;
-            let (id, driver) = (*last_link, self.weak_self.clone());
-            let report = move |report| {
-                if let Some(driver) = driver.upgrade() {
-                    driver.report(node, id, report);
-                }
-            };
-            let link = Link::open(self.member(dispatcher.map(), node), report);
+            let id = *last_link;
+            let owner = LinkHandle { driver: self.weak_self.clone(), node, id };
+            let link = Link::open(self.member(dispatcher.map(), node), owner);
             OpenLink { id, link, idle_intervals: 0 }
         });
         open.idle_intervals = 0;
@@ -319,6 +340,11 @@ impl State {
             sender.send_replace(due);
         }
     }
+}
+
+/// A process with many clients finds each one cold, and a step reads most of its state.
+fn prefetch(driver: *const Driver) {
+    kore_model::prefetch(std::ptr::slice_from_raw_parts(driver, 1));
 }
 
 pub fn wall_time() -> Timestamp {

@@ -105,6 +105,7 @@ impl<W> Dispatcher<W> {
     pub fn step(&mut self, now: Instant, input: Input<W>, effects: &mut Vec<Effect<W>>) {
         match input {
             Input::Submit { waiter, mut task, timeout, wall_time } => {
+                self.router.prefetch();
                 let reason = self.admit(now, &mut task, wall_time).err();
                 let mut pending = PendingCall::new(now, task, timeout);
                 pending.repeats = pending.request().and_then(|it| self.repeats.recognize(now, it));
@@ -311,6 +312,7 @@ impl<W> Dispatcher<W> {
             }
         }
         let mut call = self.calls.remove(correlation_id);
+        call.iter().for_each(|it| it.pending.prefetch());
         let confirmation = call.as_mut().and_then(|it| it.pending.confirmation.as_mut());
         let response = match confirmation {
             Some(confirmation) => confirmation.on_response(now, node, response),

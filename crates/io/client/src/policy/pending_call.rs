@@ -7,12 +7,13 @@
 //! could be forgotten. Its later copies are also dated
 //! from that copy's date, so that none runs once the ID is forgotten, however long it is delayed.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
     Batch, Catalog, CopyDate, Instant, Invalid, Layout, NodeId, NotAttempted, PRODUCERS,
-    PartitionId, Request, RequestId, Response, UnknownOutcome, limits,
+    PartitionId, Request, RequestId, Response, UnknownOutcome, limits, prefetch,
 };
 use kore_wire::CallOptions;
 use rand::Rng;
@@ -29,6 +30,7 @@ const IMMEDIATE_RETRIES: u32 = 2;
 /// A younger call has waited for no more than a leadership transfer, and is not staggered.
 const BACKLOG_AGE: Duration = Duration::from_millis(40);
 const STAGGER_MAX: Duration = Duration::from_millis(400);
+const PREFETCHED_PARTS: usize = 2;
 
 /// The retry state of one call.
 #[derive(Debug)]
@@ -164,6 +166,17 @@ impl PendingCall {
 
     pub fn request(&self) -> Option<&Request> {
         if let ClientTask::Request(request) = &self.task { Some(request) } else { None }
+    }
+
+    /// Begins to load what finishing the call will read or free. It has left the cache since it was sent.
+    pub fn prefetch(&self) {
+        prefetch(from_ref(self));
+        self.request().into_iter().for_each(|request| prefetch(from_ref(request)));
+        if let Some(Batch { conditions, writes, events, .. }) = self.batch() {
+            prefetch(&conditions[..conditions.len().min(PREFETCHED_PARTS)]);
+            prefetch(&writes[..writes.len().min(PREFETCHED_PARTS)]);
+            prefetch(&events[..events.len().min(PREFETCHED_PARTS)]);
+        }
     }
 
     pub fn timeout(&self) -> Duration {

@@ -13,6 +13,8 @@ use crate::small_map::SmallMap;
 
 /// How many nodes of a large cluster a client chooses from, when any node could answer.
 const CONTACTS_MAX: usize = 8;
+/// The default number of groups.
+const PREFETCHED_ROUTES: usize = 48;
 
 /// The cluster map, with the presumed leaders and the suspected nodes.
 #[derive(Debug)]
@@ -53,6 +55,11 @@ impl Router {
             .map(|it| Route::guess(RaftGroupId(it), &map))
             .collect();
         Self { map, control, groups, health: SmallMap::default() }
+    }
+
+    /// Begins to load the routes, so that a call need not wait for its own.
+    pub fn prefetch(&self) {
+        kore_model::prefetch(&self.groups[..self.groups.len().min(PREFETCHED_ROUTES)]);
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {

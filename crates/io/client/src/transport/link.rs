@@ -43,6 +43,21 @@ pub enum LinkReport {
     LoginRefused(NotAttempted),
 }
 
+/// Takes a link's reports.
+pub trait LinkOwner {
+    fn report(&self, report: LinkReport);
+
+    /// The link is about to read its socket, which gives time to load what a report will need.
+    fn expect_report(&self) {}
+}
+
+#[cfg(test)]
+impl<F: Fn(LinkReport)> LinkOwner for F {
+    fn report(&self, report: LinkReport) {
+        self(report);
+    }
+}
+
 /// The connections to one node, and the task that serves them.
 #[derive(Debug)]
 pub struct Link {
@@ -79,7 +94,7 @@ impl LazyGrpc {
 impl Link {
     pub fn open(
         target: ConnectTarget,
-        report: impl Fn(LinkReport) + Clone + Send + Sync + 'static,
+        owner: impl LinkOwner + Clone + Send + Sync + 'static,
     ) -> Self {
         let (changes, queued_changes) = mpsc::channel(QUEUED_CHANGES_MAX);
         let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
@@ -89,18 +104,18 @@ impl Link {
         let task = AbortOnDrop::spawn(async move {
             let socket = match log_in(&pipeline, &MAGIC).await {
                 Ok(Ok(socket)) => socket,
-                Ok(Err(reason)) => return report(LinkReport::LoginRefused(reason)),
-                Err(_) => return report(LinkReport::Unreachable),
+                Ok(Err(reason)) => return owner.report(LinkReport::LoginRefused(reason)),
+                Err(_) => return owner.report(LinkReport::Unreachable),
             };
             let (reader, writer) = socket.into_split();
             // Reading has its own task, so that a response wakes nothing else.
-            let _reading = AbortOnDrop::spawn(responses::read(reader, report.clone()));
+            let _reading = AbortOnDrop::spawn(responses::read(reader, owner.clone()));
             tokio::select! {
                 biased;
                 _ = queue_to_drain.drain(writer) => {}
-                _ = send_changes(grpc_for_changes, queued_changes, &report) => {}
+                _ = send_changes(grpc_for_changes, queued_changes, &owner) => {}
             }
-            report(LinkReport::Broken);
+            owner.report(LinkReport::Broken);
         });
         Self { is_tls, grpc, sender, changes, _task: task }
     }
@@ -157,7 +172,7 @@ fn busy(correlation_id: u64) -> LinkReport {
 async fn send_changes(
     grpc: Arc<LazyGrpc>,
     mut changes: mpsc::Receiver<(u64, AlterCluster)>,
-    report: &impl Fn(LinkReport),
+    owner: &impl LinkOwner,
 ) -> Option<()> {
     let send = |(correlation_id, request)| {
         let grpc = grpc.get();
@@ -172,7 +187,7 @@ async fn send_changes(
     loop {
         tokio::select! {
             change = changes.recv() => open.push(send(change?)),
-            Some(response) = open.next() => report(response?),
+            Some(response) = open.next() => owner.report(response?),
         }
     }
 }

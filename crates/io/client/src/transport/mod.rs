@@ -8,7 +8,7 @@ mod responses;
 mod send_queue;
 
 pub use connection::{Grpc, GrpcClient};
-pub use link::{Link, LinkReport};
+pub use link::{Link, LinkOwner, LinkReport};
 pub use pushes::PushReader;
 
 use std::sync::Arc;

@@ -15,7 +15,7 @@ use prost::Message;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 
-use super::{LinkReport, maps};
+use super::{LinkOwner, LinkReport, maps};
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -26,21 +26,23 @@ thread_local! {
 struct ResponseReader<R> {
     socket: MaybeTlsStream<OwnedReadHalf>,
     unfinished: Vec<u8>,
-    report: R,
+    owner: R,
 }
 
 /// Reports each response until the connection ends or a message is invalid, and then reports the
 /// link as broken.
-pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, report: impl Fn(LinkReport)) {
-    let mut responses = ResponseReader { socket, unfinished: Vec::new(), report };
-    let mut poll = |context: &mut Context<'_>| {
-        BUFFER.with_borrow_mut(|buffer| responses.poll_read(context, buffer))
-    };
-    while poll_fn(&mut poll).await.is_ok() {}
-    (responses.report)(LinkReport::Broken);
+pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, owner: impl LinkOwner) {
+    let mut responses = ResponseReader { socket, unfinished: Vec::new(), owner };
+    poll_fn(|context| {
+        responses.owner.expect_report();
+        while ready!(BUFFER.with_borrow_mut(|it| responses.poll_read(context, it))).is_ok() {}
+        Poll::Ready(())
+    })
+    .await;
+    responses.owner.report(LinkReport::Broken);
 }
 
-impl<R: Fn(LinkReport)> ResponseReader<R> {
+impl<R: LinkOwner> ResponseReader<R> {
     /// Reads once. After a read that did not fill the buffer, Tokio makes no system call until more
     /// data arrives.
     fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<()>> {
@@ -65,9 +67,9 @@ impl<R: Fn(LinkReport)> ResponseReader<R> {
         while let Some(message) = framed::take(&mut bytes)? {
             let message = pb::CallResponse::decode(message)?;
             if let Some(has_spare) = message.has_spare_capacity {
-                (self.report)(LinkReport::Capacity { has_spare });
+                self.owner.report(LinkReport::Capacity { has_spare });
             }
-            (self.report)(translate(message).map_err(io::Error::other)?);
+            self.owner.report(translate(message).map_err(io::Error::other)?);
         }
         Ok(bytes)
     }

@@ -1,0 +1,24 @@
+//! A hint to the CPU, so that several cache misses overlap.
+
+/// Begins to load the items into the cache, and does not wait for them.
+#[inline]
+pub fn prefetch<T>(items: *const [T]) {
+    const LINE_BYTES: usize = 64;
+    let start = items.cast::<i8>();
+    let lead = start.addr() % LINE_BYTES;
+    for line in 0..(lead + items.len() * size_of::<T>()).div_ceil(LINE_BYTES) {
+        prefetch_line(start.wrapping_add(line * LINE_BYTES));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "the standard library has no stable safe form of this hint")]
+#[inline]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has the instruction, and it cannot fault at any address.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const i8) {}
