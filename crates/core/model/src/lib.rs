@@ -18,11 +18,11 @@ mod layout;
 pub mod limits;
 mod offset_commit;
 mod outcome;
+mod prefetch;
 pub mod producer_offsets;
 mod quota;
 mod read_quorum;
 mod recovery;
-mod prefetch;
 mod request;
 mod request_id;
 mod reservations;
@@ -56,10 +56,10 @@ pub use outcome::{
     AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,
     Resource, Row, UnknownOutcome, WriteResult,
 };
+pub use prefetch::prefetch;
 pub use quota::StreamQuota;
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use recovery::{NO_EPOCH, RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};
-pub use prefetch::prefetch;
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId, place_digest};
 pub use reservations::Reservations;

@@ -9,8 +9,8 @@
 mod authority;
 mod certificates;
 mod connector;
-mod session;
 mod direct_writer;
+mod session;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -21,11 +21,11 @@ use std::sync::Arc;
 pub use authority::CertificateAuthority;
 pub use certificates::NodeCertificates;
 pub use connector::Connector;
+pub use direct_writer::DirectWriter;
 use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-pub use direct_writer::DirectWriter;
 pub use stream::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 
 /// The DNS name that every node's certificate has, and that no other may have. So an authority

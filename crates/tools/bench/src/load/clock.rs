@@ -64,11 +64,14 @@ impl Pacer {
         Ok(Self { clock, timer: watch(timer)?, next_poll: watch(next_poll)? })
     }
 
-    /// Never early.
-    pub async fn wait_until(&self, due: Instant) -> io::Result<()> {
-        while let wait = due - self.clock.now()
-            && !wait.is_zero()
-        {
+    /// Returns the time, which is never before `due`.
+    pub async fn wait_until(&self, due: Instant) -> io::Result<Instant> {
+        loop {
+            let now = self.clock.now();
+            let wait = due - now;
+            if wait.is_zero() {
+                return Ok(now);
+            }
             if wait <= until_next_poll() {
                 // Each write is an event, so the counter need never be read.
                 rustix::io::write(&self.next_poll, &1_u64.to_ne_bytes())?;
@@ -81,7 +84,6 @@ impl Pacer {
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
             self.timer.readable().await?.clear_ready();
         }
-        Ok(())
     }
 }
 

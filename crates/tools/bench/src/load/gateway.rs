@@ -2,6 +2,9 @@
 //!
 //! Each gateway has a Poisson process of its own, at its clients' share of the rate. Together they
 //! make one Poisson process that picks among all clients evenly.
+//!
+//! A gateway that is short of CPU finishes the updates that it has begun before it begins many more.
+//! The wait counts in their latency, and is reported as lateness.
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +16,7 @@ use kore_model::Instant;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot;
 
 use super::clock::Pacer;
 use super::update_task::UpdateTask;
@@ -23,6 +27,10 @@ use crate::measure::Tally;
 /// Four seconds of an executor's work at 250,000 updates a second on 32 cores. An update that
 /// arrives beyond this is not sent, and counts as infinitely slow.
 const IN_FLIGHT_MAX: u64 = 65_536;
+/// Nor is one that the gateway comes to this late.
+const LATENESS_MAX: Duration = Duration::from_secs(5);
+/// After so many arrivals in a row, each of the executor's other tasks has its turn.
+const ARRIVALS_AT_ONCE: u32 = 128;
 /// Finished orders are gathered for this long and then read back by one client, so that their gets
 /// share a few packets. These gets are checks, and no part of the job.
 const READ_BACK_GAP: Duration = Duration::from_millis(10);
@@ -36,15 +44,20 @@ pub struct Gateway {
     pub timed_clients: Vec<Client>,
     pub tally: Mutex<Tally>,
     number: usize,
-    /// Update tasks, which count themselves.
-    pub in_flight: AtomicU64,
+    /// Updates and read-backs that have begun and not ended.
+    in_flight: AtomicU64,
+    /// Tasks that wait for another update. The last one's memory is likeliest to be in the cache.
+    pub idle_tasks: Mutex<Vec<oneshot::Sender<(Order, Instant)>>>,
+    /// Orders whose updates have ended, and when. They go to another gateway a few at a time.
+    pub ended: Mutex<Vec<(Instant, Order)>>,
 }
 
 impl Gateway {
     pub fn new(shared: Arc<Shared>, number: usize, clients: Vec<Client>) -> Self {
         let tally = Mutex::new(Tally::new(shared.measured.clone()));
         let timed_clients = clients.iter().map(|client| shared.caller.handle(client)).collect();
-        Self { shared, clients, timed_clients, tally, number, in_flight: AtomicU64::new(0) }
+        let (in_flight, idle_tasks, ended) = Default::default();
+        Self { shared, clients, timed_clients, tally, number, in_flight, idle_tasks, ended }
     }
 
     /// Returns once the arrivals are over, and all that they started has ended.
@@ -53,11 +66,23 @@ impl Gateway {
         let pacer = Pacer::new(*clock)?;
         let arrivals = Arrivals::new(per_second, *burst, SmallRng::from_rng(&mut rng));
         let (mut finished, mut next_read_back) = (Vec::new(), Instant(0));
+        let (mut now, mut in_a_row) = (Instant(0), 0);
         for due in
             arrivals.take_while(|&due| due < measured.end && !stopped.load(Ordering::Relaxed))
         {
-            pacer.wait_until(due).await?;
-            self.arrive(due, &mut finished, &mut rng);
+            if due > now || in_a_row == ARRIVALS_AT_ONCE {
+                self.pass_on(&mut rng);
+                if in_a_row == ARRIVALS_AT_ONCE {
+                    tokio::task::yield_now().await;
+                }
+                now = clock.now();
+                if due > now {
+                    (now, in_a_row) = (pacer.wait_until(due).await?, 0);
+                }
+                in_a_row %= ARRIVALS_AT_ONCE;
+            }
+            in_a_row += 1;
+            self.arrive(due, now, &mut finished, &mut rng);
             if due >= next_read_back {
                 next_read_back = due + READ_BACK_GAP;
                 self.read_back(&mut finished, &mut rng);
@@ -67,6 +92,8 @@ impl Gateway {
         while self.in_flight() > 0 {
             tokio::time::sleep(POLL).await;
         }
+        self.pass_on(&mut rng);
+        self.idle_tasks.lock().clear();
         Ok(())
     }
 
@@ -74,13 +101,30 @@ impl Gateway {
         self.in_flight.load(Ordering::Acquire)
     }
 
+    pub fn note_end(&self) {
+        self.in_flight.fetch_sub(1, Ordering::Release);
+    }
+
+    /// Gives the orders whose updates have ended to any gateway, and so to any client.
+    fn pass_on(&self, rng: &mut SmallRng) {
+        let waiting = &self.shared.waiting;
+        let mut queue = waiting[rng.random_range(0..waiting.len())].lock();
+        self.ended.lock().drain(..).for_each(|(at, order)| queue.push(at, order));
+    }
+
     /// Moves on the order that has waited longest, or else a new one. Finished orders that are
     /// ahead of it are set aside.
-    fn arrive(self: &Arc<Self>, intended: Instant, finished: &mut Vec<Order>, rng: &mut SmallRng) {
+    fn arrive(
+        self: &Arc<Self>,
+        intended: Instant,
+        now: Instant,
+        finished: &mut Vec<Order>,
+        rng: &mut SmallRng,
+    ) {
         let shared = &self.shared;
         let heat = shared.merchants.draw_heat(rng);
-        if self.in_flight() >= IN_FLIGHT_MAX {
-            return self.tally.lock().ended(intended, heat, false, shared.clock.now());
+        if self.in_flight() >= IN_FLIGHT_MAX || now > intended + LATENESS_MAX {
+            return self.tally.lock().ended(intended, heat, false, now);
         }
         let order = loop {
             match shared.waiting[self.number].lock().pop_ready(heat, intended) {
@@ -92,12 +136,17 @@ impl Gateway {
                 }
             }
         };
-        tokio::spawn(self.update_task(rng).update(order, intended));
+        self.in_flight.fetch_add(1, Ordering::Relaxed);
+        match self.idle_tasks.lock().pop() {
+            Some(task) => task.send((order, intended)).expect("an idle task waits for this"),
+            None => _ = tokio::spawn(self.update_task(rng).run(order, intended)),
+        }
     }
 
     fn read_back(self: &Arc<Self>, finished: &mut Vec<Order>, rng: &mut SmallRng) {
         let client = rng.random_range(0..self.clients.len());
         for order in finished.drain(..) {
+            self.in_flight.fetch_add(1, Ordering::Relaxed);
             tokio::spawn(self.update_task(rng).read_back(client, order));
         }
     }

@@ -1,4 +1,4 @@
-//! Runs one order update, from its get to its last check.
+//! Runs order updates, each from its get to its last check.
 //!
 //! The clock stops at the client library's answer. Whatever follows is verification, and extra
 //! load on the cluster.
@@ -15,6 +15,7 @@ use kore_model::{
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot;
 
 use super::caller::is_open;
 use super::gateway::Gateway;
@@ -52,15 +53,27 @@ impl Sent<'_> {
 
 impl UpdateTask {
     pub fn new(gateway: Arc<Gateway>, seed: u64) -> Self {
-        gateway.in_flight.fetch_add(1, Ordering::Relaxed);
         Self { gateway, rng: SmallRng::seed_from_u64(seed) }
     }
 
     pub async fn read_back(self, client: usize, order: Order) {
         audit::status(&self.gateway.shared, &self.gateway.clients[client], order).await;
+        self.gateway.note_end();
     }
 
-    pub async fn update(mut self, order: Order, intended: Instant) {
+    /// Runs this update, and then each one that its gateway hands it.
+    pub async fn run(mut self, order: Order, intended: Instant) {
+        let mut next = Ok((order, intended));
+        while let Ok((order, intended)) = next {
+            self.update(order, intended).await;
+            self.gateway.note_end();
+            let (idle, handed) = oneshot::channel();
+            self.gateway.idle_tasks.lock().push(idle);
+            next = handed.await;
+        }
+    }
+
+    async fn update(&mut self, order: Order, intended: Instant) {
         let client = self.any_client();
         let Gateway { shared, timed_clients, tally, .. } = &*self.gateway;
         tally.lock().started(intended, shared.clock.now());
@@ -75,22 +88,31 @@ impl UpdateTask {
         tally.lock().ended(intended, order.heat, committed, now);
         shared.pauses.iter().for_each(|pauses| pauses.ended(partitions, committed, now));
         match answer {
-            Ok((sent, outcome)) => self.follow_up(order, &sent, outcome).await,
-            Err(Unread::NoAnswer) => self.pass_on(order),
+            Ok((sent, outcome)) => self.follow_up(order, &sent, outcome, now).await,
+            Err(Unread::NoAnswer) => self.pass_on(order, now),
             Err(Unread::WrongAnswer) => {}
         }
     }
 
     /// The rarer steps are boxed, to keep every update's future small.
-    async fn follow_up(&mut self, order: Order, sent: &Sent<'_>, outcome: Outcome) {
+    async fn follow_up(
+        &mut self,
+        order: Order,
+        sent: &Sent<'_>,
+        outcome: Outcome,
+        mut now: Instant,
+    ) {
         let receipt = match outcome {
             Outcome::Committed(receipt) => receipt,
             Outcome::NotAttempted(refusal) if refusal.is_retryable() => {
-                self.pass_on(order);
+                self.pass_on(order, now);
                 return self.check_claim_sometimes(sent, None).await;
             }
             other => match Box::pin(self.settle(sent, other)).await {
-                Some(Ok(receipt)) => receipt,
+                Some(Ok(receipt)) => {
+                    now = self.shared().clock.now();
+                    receipt
+                }
                 // Nobody else writes this order, and it was read a moment ago.
                 Some(Err(abort_reason)) => {
                     return self.wrong("committed", Outcome::Aborted(abort_reason));
@@ -98,12 +120,12 @@ impl UpdateTask {
                 None => return self.shared().verifier.unsettled(sent.update),
             },
         };
-        let (Shared { verifier, clock, .. }, mut moved) = (self.shared(), order);
-        let claim = verifier.committed(&mut moved, sent.update, &receipt, sent.at, clock.now());
+        let (verifier, mut moved) = (&self.shared().verifier, order);
+        let claim = verifier.committed(&mut moved, sent.update, &receipt, sent.at, now);
         if claim.is_none() {
             return;
         }
-        self.pass_on(moved);
+        self.pass_on(moved, now);
         if self.rng.random_bool(RESENT) {
             Box::pin(self.resend(sent, Ok(receipt))).await;
         }
@@ -176,10 +198,8 @@ impl UpdateTask {
         commit(self.shared(), &self.gateway.clients[client], sent.batch()).await
     }
 
-    /// To any gateway, and so to any client.
-    fn pass_on(&mut self, order: Order) {
-        let Shared { waiting, clock, .. } = &*self.gateway.shared;
-        waiting[self.rng.random_range(0..waiting.len())].lock().push(clock.now(), order);
+    fn pass_on(&self, order: Order, now: Instant) {
+        self.gateway.ended.lock().push((now, order));
     }
 
     fn wrong(&self, expected: impl Into<String>, answer: Outcome) {
@@ -193,12 +213,6 @@ impl UpdateTask {
 
     fn shared(&self) -> &Shared {
         &self.gateway.shared
-    }
-}
-
-impl Drop for UpdateTask {
-    fn drop(&mut self) {
-        self.gateway.in_flight.fetch_sub(1, Ordering::Release);
     }
 }
 

@@ -165,7 +165,9 @@ impl Run<'_> {
             meter.close(address).await;
         }
         let (done, ()) = match fault {
-            Fault::KillHotLeader | Fault::KillTwoHotLeaders => ("Killed", cluster.lock().kill(node)),
+            Fault::KillHotLeader | Fault::KillTwoHotLeaders => {
+                ("Killed", cluster.lock().kill(node))
+            }
             Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
             Fault::IsolateHotLeader => ("Cut off", network::isolate(node, cluster.lock().nodes())?),
             Fault::SlowDisk => {
