@@ -38,6 +38,7 @@ type request struct {
 	// isRepeatable is set for a read or a group request. Its caller has no use for the knowledge that
 	// an earlier copy may have run, and needs to know why the last was invalid.
 	isRepeatable bool
+	isGet        bool
 }
 
 // call is one request across all its copies. It runs on its caller's goroutine.
@@ -62,6 +63,10 @@ type call struct {
 	// dateMs is the date of a chosen ID's first copy that may have run, or else of its last.
 	// A copy with noDateMs cannot have run.
 	dateMs uint64
+	// isRepeat is set if the call repeats one that has just failed. Each copy then needs a turn.
+	isRepeat bool
+	hasTurn  bool
+	lastSent time.Duration
 }
 
 // do runs the request until it has a response that is neither not_attempted nor unknown.
@@ -74,7 +79,14 @@ func (c *Client) do(ctx context.Context, req request) (result, error) {
 	call := call{request: req, client: c, ctx: ctx, began: now, deadline: now + timeout, retryCutoff: now + timeout - timeout/8}
 	c.budget.earn()
 	c.counters.calls.Add(1)
-	return call.run()
+	call.isRepeat = c.repeats.recognize(now, &req)
+	r, err := call.run()
+	if err == nil {
+		c.repeats.noteServed(call.isRepeat, call.lastSent, timeout)
+	} else if refusal, ok := err.(*NotAttemptedError); !ok || !refusal.Invalid {
+		c.repeats.noteFailure(monotonic(), req.digest())
+	}
+	return r, err
 }
 
 func (c *call) run() (result, error) {
@@ -114,6 +126,11 @@ func (c *call) run() (result, error) {
 			c.wait(changed, c.deadline-now)
 			continue
 		}
+		if c.isRepeat && !c.hasTurn {
+			c.awaitTurn(now)
+			continue
+		}
+		c.hasTurn, c.lastSent = false, now
 		r, refusal := c.send(p, g, now, options)
 		if refusal == nil && r.lost == "" {
 			if r.lost, refusal = c.interpret(r.response, node, g, options); refusal == nil && r.lost == "" {
@@ -123,6 +140,14 @@ func (c *call) run() (result, error) {
 		if err := c.prepareRetry(r.lost, refusal); err != nil {
 			return result{}, err
 		}
+	}
+}
+
+// awaitTurn returns when a repeat has got its turn, or should ask again.
+func (c *call) awaitTurn(now time.Duration) {
+	wait := func(granted <-chan struct{}) { c.wait(granted, min(c.deadline-now, probeGap)) }
+	if c.hasTurn = c.client.repeats.takeTurn(now, wait); !c.hasTurn && c.lastRefusal == nil {
+		c.lastRefusal = &NotAttemptedError{Reason: Busy, RetryAfter: probeGap}
 	}
 }
 

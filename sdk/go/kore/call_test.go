@@ -284,3 +284,27 @@ func TestATailCallsNoPartitionUnknownByAMapThatMayBeStale(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestACallerThatRepeatsARefusedCallAtOnceIsPaced(t *testing.T) {
+	forLong := &korepb.NotAttempted_Busy{RetryAfterMs: 3_600_000}
+	client, node := connectScripted(t, time.Minute, refuse(&korepb.NotAttempted{Reason: &korepb.NotAttempted_Busy_{Busy: forLong}}))
+	began := time.Now()
+	for range 15 {
+		if err := put(t.Context(), client); !errors.Is(err, ErrNotAttempted) {
+			t.Fatal(err)
+		}
+	}
+	if took, copies := time.Since(began), len(node.received()); copies != 15 || took < 9*probeGap {
+		t.Errorf("%d copies in %v", copies, took)
+	}
+}
+
+func TestAServedRepeatGivesItsTurnToOneThatWaits(t *testing.T) {
+	pacer := repeatPacer{nextProbe: monotonic() + time.Hour}
+	if pacer.takeTurn(0, func(<-chan struct{}) {}) {
+		t.Error("a repeat got a turn that nothing had earned")
+	}
+	if !pacer.takeTurn(0, func(<-chan struct{}) { pacer.noteServed(true, 0, 0) }) {
+		t.Error("the turn was not passed on")
+	}
+}

@@ -97,6 +97,20 @@ def test_the_budget_ends_retries() -> None:
     asyncio.run(run())
 
 
+def test_a_caller_that_repeats_a_refused_call_at_once_is_paced() -> None:
+    async def run() -> None:
+        for_long = CallResponse(not_attempted={"busy": {"retry_after_ms": 3_600_000}})
+        async with scripted([for_long] * 15 + [COMMITTED]) as (client, batches):
+            began = time.monotonic()
+            for _ in range(15):
+                with pytest.raises(kore.NotAttemptedError):
+                    await client.commit(BATCH)
+            await client.commit(BATCH)
+            assert time.monotonic() - began >= 0.9 and len(batches) == 16
+
+    asyncio.run(run())
+
+
 def test_a_refused_date_does_not_use_the_budget() -> None:
     async def run() -> None:
         too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")

@@ -15,6 +15,7 @@ from ._cluster_map import CONTROL, ClusterMap
 from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
 from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
 from ._pipeline import Attempt, Pipeline
+from ._repeats import RepeatPacer
 from ._router import Router, group_of
 from ._values import ChosenId, RequestId, to_seconds
 from ._waiting import RetryBudget, backoff
@@ -49,6 +50,7 @@ class Caller:
         self.router = router
         self.timeout = to_seconds(router.config.timeout)
         self.budget = RetryBudget()
+        self.repeats = RepeatPacer()
 
     async def call(
         self, request: Call, route: Route, *, id: RequestId | None = None, hold: float = 0, timeout: float | None = None
@@ -97,19 +99,30 @@ class _Call:
         # Set once any copy may have run.
         self.unknown: Reason | None = None
         self.last_refusal: NotAttemptedError | None = None
+        # Each copy of a call that repeats one which has just failed needs a turn.
+        self.is_repeat = caller.repeats.recognize(self.began, request)
+        self.last_sent = self.began
 
     async def run(self) -> CallResponse:
+        repeats = self.caller.repeats
         try:
-            return await self._run()
+            response = await self._run()
+        except (UnknownOutcomeError, asyncio.CancelledError):
+            repeats.note_failure(self.request)
+            raise
         except NotAttemptedError as refusal:
+            if refusal.retryable:
+                repeats.note_failure(self.request)
             # The caller of a read or a group request needs to know why it was invalid, and nothing else.
             changes_data = self.id is not None or self.kind == "alter_cluster"
             if self.unknown and (changes_data or refusal.retryable):
                 raise UnknownOutcomeError(self.unknown, f"a retry ended as {refusal.reason}", id=self.id) from None
             raise
+        repeats.note_served(self.is_repeat, monotonic() - self.last_sent, self.deadline - self.began)
+        return response
 
     async def _run(self) -> CallResponse:
-        router = self.router
+        router, has_turn = self.router, False
         while True:
             router.check_open()
             now = monotonic()
@@ -130,6 +143,12 @@ class _Call:
                     router.connect(node)
                 await router.changed.wait(self.deadline - now)
                 continue
+            if self.is_repeat and not has_turn:
+                has_turn = await self.caller.repeats.take_turn(self.deadline - now)
+                if not has_turn and not self.last_refusal:
+                    self.last_refusal = NotAttemptedError(Reason.BUSY, "too many calls are repeated", retryable=True)
+                continue
+            has_turn, self.last_sent = False, now
             result = await self._send(node.pipeline, group, now)
             if isinstance(result, CallResponse):
                 failure = self._failure_in(result, node.id, group)

@@ -74,6 +74,18 @@ final class BatchCall extends Call<Receipt> {
   }
 
   @Override
+  long digest() {
+    long digest = batch.getReadsList().hashCode();
+    for (var write : batch.getWritesList()) {
+      digest = digest * 31 + write.getKey().hashCode();
+    }
+    if (batch.getWritesCount() == 0 && batch.getEventsCount() > 0) {
+      digest += batch.getEvents(0).getEvent().getValue().hashCode();
+    }
+    return digest;
+  }
+
+  @Override
   int route(ClusterMap map) {
     int count = batch.getConditionsCount() + batch.getReadsCount() + batch.getWritesCount() + 2;
     for (Append append : batch.getEventsList()) {

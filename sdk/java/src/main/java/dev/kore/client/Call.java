@@ -72,6 +72,12 @@ abstract class Call<T> {
   /** The date of a chosen ID's first copy that may have run, or else of its last. */
   private long dateMs;
 
+  /** Set if the call repeats one that has just failed. Each copy then needs a turn. */
+  private boolean isRepeat;
+
+  private boolean hasTurn;
+  private long lastSent;
+
   Call(Router router) {
     this.router = router;
   }
@@ -123,6 +129,11 @@ abstract class Call<T> {
 
   void renewId() {}
 
+  /** Stands for a get's key, or for a batch's keys and its first event if it writes no key. */
+  long digest() {
+    return RepeatPacer.NO_DIGEST;
+  }
+
   /** Returns the failure as the caller should see it. */
   RuntimeException report(RuntimeException failure) {
     return failure;
@@ -135,6 +146,7 @@ abstract class Call<T> {
     deadline = began + timeout + hold;
     retryCutoff = deadline - (timeout + hold) / 8;
     router.budget.earn();
+    isRepeat = router.repeats.recognize(began, this);
     attempt();
     return result;
   }
@@ -216,6 +228,12 @@ abstract class Call<T> {
       }
       return;
     }
+    if (isRepeat && !hasTurn && !router.repeats.takeTurn()) {
+      router.repeats.awaitTurn(deadline - now, this::onTurn);
+      return;
+    }
+    hasTurn = false;
+    lastSent = now;
     copies++;
     sentTo = leader.id;
     sentFor = group;
@@ -230,6 +248,14 @@ abstract class Call<T> {
     } else {
       onRefusal(NotAttemptedException.passing(refused, ""));
     }
+  }
+
+  private void onTurn(boolean isGranted) {
+    hasTurn = isGranted;
+    if (!isGranted && lastRefusal == null) {
+      lastRefusal = NotAttemptedException.passing(Reason.BUSY, "too many calls are repeated");
+    }
+    attempt();
   }
 
   /**
@@ -271,6 +297,7 @@ abstract class Call<T> {
         default -> refuse(NotAttemptedException.invalid(Reason.of(error.getReasonCase()), ""));
       }
     } else {
+      router.repeats.noteServed(isRepeat, lastSent, deadline - began);
       T value;
       try {
         value = decode(response);
@@ -417,6 +444,7 @@ abstract class Call<T> {
 
   /** Ends a call that has run out of time, retries or interest. */
   private void giveUp() {
+    router.repeats.noteFailure(digest());
     if (unknown != null) {
       fail(new UnknownOutcomeException(router.isClosed ? Reason.CLOSED : unknown, id, ""));
     } else {

@@ -88,6 +88,12 @@ final class Query<T> extends Call<T> {
   }
 
   @Override
+  long digest() {
+    var call = request(CallOptions.getDefaultInstance());
+    return call.hasGet() ? call.getGet().hashCode() : RepeatPacer.NO_DIGEST;
+  }
+
+  @Override
   boolean isRepeatable() {
     return true;
   }

@@ -46,6 +46,7 @@ final class Router {
   final ClusterClock clock = new ClusterClock();
   final HotHomes hotHomes = new HotHomes();
   final RetryBudget budget = new RetryBudget();
+  final RepeatPacer repeats = new RepeatPacer(this);
   final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   volatile ClusterMap map;
   volatile boolean isClosed;

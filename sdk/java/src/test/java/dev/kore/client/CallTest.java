@@ -159,6 +159,19 @@ class CallTest {
   }
 
   @Test
+  void aCallerThatRepeatsARefusedCallAtOnceIsPaced() {
+    var forLong = NotAttempted.Busy.newBuilder().setRetryAfterMs(3_600_000);
+    var refusal = NotAttempted.newBuilder().setBusy(forLong);
+    respondWith(CallResponse.newBuilder().setNotAttempted(refusal));
+    long began = Time.now();
+    for (int i = 0; i < 15; i++) {
+      assertThrows(NotAttemptedException.class, () -> client.commit(batch));
+    }
+    assertEquals(15, calls.size());
+    assertTrue(Time.now() - began >= 900 * Time.MS);
+  }
+
+  @Test
   void aRefusalAfterALostCopyIsUnknown() {
     respondWith(INTERRUPTED, MALFORMED);
     var unknown = assertThrows(UnknownOutcomeException.class, () -> client.commit(batch));
