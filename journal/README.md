@@ -137,6 +137,8 @@ Read these five first:
 | [typescript-client](typescript-client.md) | How does Node get the same promises as the other libraries? | A port of the asyncio client, with `bigint` and `AbortSignal`. | Stands. Its figures are from a busy machine. |
 | [import](import.md) | How does an import read files as people save them? | The contents show the format, and nothing else is guessed. | Stands. |
 | [client-cost](client-cost.md) | What does a client cost? | A caller now writes to the socket itself, and the load generator batches its work. That took an update from 107 µs to 43. | Stands. |
+| [retry-storm](retry-storm.md) | What stops callers who retry at once from keeping a cluster overloaded? | A client knows a repeated call by its keys, and sends repeats only as fast as they are served. | Stands. |
+| [lean-client](lean-client.md) | Why does the generator cost more than the prototype's? | Cold memory in its own code. At equal load, the kernel's part is the same. | Stands. |
 | [lean-edges](lean-edges.md) | What can be saved in the clients, their sockets and the codec? | Little in the kernel: io_uring gained nothing. The direct codec still pays. | Stands. |
 
 ## Security and monitoring

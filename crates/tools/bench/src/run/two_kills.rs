@@ -12,6 +12,7 @@ use super::Run;
 use super::meter::Meter;
 use super::testbed::Testbed;
 use crate::Error;
+use crate::load::Shared;
 
 const FIRST_DOWN_FOR: Duration = Duration::from_secs(3);
 const SECOND_KILL_AFTER: Duration = Duration::from_secs(4);
@@ -24,6 +25,10 @@ impl Run<'_> {
         testbed: &Testbed,
         meter: &mut Meter,
     ) -> Result<Instant, Error> {
+        let Shared { clock, measured, .. } = &*self.load.shared;
+        if clock.now() + FIRST_DOWN_FOR + SECOND_KILL_AFTER > measured.end {
+            self.progress.say(format_args!("The run will end before the second kill."));
+        }
         let node = self.kill(first, testbed, meter).await?;
         sleep(FIRST_DOWN_FOR).await;
         let successor = self.single_out_hot_leader().await?;
@@ -35,6 +40,6 @@ impl Run<'_> {
         };
         tokio::join!(kill_second, self.wait_until_caught_up(first)).0?;
         self.progress.say(format_args!("A majority is current again."));
-        Ok(self.load.shared.clock.now())
+        Ok(clock.now())
     }
 }

@@ -57,6 +57,17 @@ fn a_run_is_verified_through_each_fault() {
 }
 
 #[test]
+fn a_run_with_impatient_callers_is_verified_through_two_kills() {
+    let small = "--local 3 --rate 200 --clients 8 --partitions 8 --preload 0 --log-size 64MiB";
+    let storm = "--impatient 20ms --fault kill-two-hot-leaders --fault-after 1s";
+    let (code, stdout) =
+        kore(&format!("bench orders --json --warm-up 0s --duration 10s {small} {storm}"));
+    let report: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
+    assert!(report["write_pause_ms"].is_number(), "{report}");
+}
+
+#[test]
 fn a_footprint_is_measured_and_survives_its_restarts() {
     let (code, stdout) = kore("bench footprint --json --keys 2000 --rewrites 1 --partitions 8");
     let costs: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
