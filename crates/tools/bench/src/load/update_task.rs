@@ -3,6 +3,8 @@
 //! The clock stops at the client library's answer. Whatever follows is verification, and extra
 //! load on the cluster.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -63,6 +65,16 @@ impl UpdateTask {
 
     /// Runs this update, and then each one that its gateway hands it.
     pub async fn run(mut self, order: Order, intended: Instant) {
+        // An update's state has left the cache by the time that its answer comes.
+        let mut updates = pin!(self.run_each(order, intended));
+        poll_fn(|context| {
+            kore_model::prefetch(std::slice::from_ref(&*updates));
+            updates.as_mut().poll(context)
+        })
+        .await;
+    }
+
+    async fn run_each(&mut self, order: Order, intended: Instant) {
         let mut next = Ok((order, intended));
         while let Ok((order, intended)) = next {
             self.update(order, intended).await;
