@@ -1,14 +1,16 @@
 //! A hint to the CPU, so that several cache misses overlap.
 
-/// Begins to load the items into the cache, and does not wait for them.
-#[inline]
+const LINE_BYTES: usize = 64;
+
+/// Begins to load the items into the cache, and does not wait for them. Any address will do.
+#[inline(always)]
 pub fn prefetch<T>(items: *const [T]) {
-    const LINE_BYTES: usize = 64;
-    let start = items.cast::<i8>();
-    let lead = start.addr() % LINE_BYTES;
-    for line in 0..(lead + items.len() * size_of::<T>()).div_ceil(LINE_BYTES) {
+    let len = items.len() * size_of::<T>();
+    let (start, last) = (items.cast::<i8>(), len.saturating_sub(1));
+    for line in 0..last / LINE_BYTES + 1 {
         prefetch_line(start.wrapping_add(line * LINE_BYTES));
     }
+    prefetch_line(start.wrapping_add(last));
 }
 
 #[cfg(target_arch = "x86_64")]

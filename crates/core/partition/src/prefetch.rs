@@ -17,7 +17,6 @@ use crate::{KeyRef, Partition, PartitionCommand};
 pub(crate) const PREFETCH_MAX: usize = 32;
 /// More rows or locks than this would push each other out of the nearest cache, so the rest are left out.
 const LOOKUPS_MAX: usize = 96;
-const LINE_BYTES: usize = 64;
 
 type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
 
@@ -106,21 +105,5 @@ pub(crate) fn prefetch_value<T>(value: &T) {
 /// The same for `len` bytes at any address.
 #[inline(always)]
 pub(crate) fn prefetch_bytes<T>(start: *const T, len: usize) {
-    let (start, last) = (start.cast::<i8>(), len.saturating_sub(1));
-    for line in 0..last / LINE_BYTES + 1 {
-        prefetch_line(start.wrapping_add(line * LINE_BYTES));
-    }
-    prefetch_line(start.wrapping_add(last));
+    kore_model::prefetch(std::ptr::slice_from_raw_parts(start.cast::<u8>(), len));
 }
-
-#[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code, reason = "the standard library has no stable safe form of this hint")]
-#[inline]
-fn prefetch_line(address: *const i8) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: every x86-64 processor has the instruction, and it cannot fault at any address.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line(_: *const i8) {}
