@@ -167,14 +167,19 @@ paths:
   /v1/tables/{table}/rows:
     get:
       operationId: scanTable
-      summary: Lists a page of rows. All of a scan's pages are of one instant, and keys are in order only within a partition.
+      summary: Lists a page of rows. All of a scan's pages are of one instant. Keys are in order if the table is ordered, or with a routing key, a bound or `reverse`.
       parameters:
         - { name: table, in: path, required: true, schema: { type: string } }
         - { name: prefix, in: query, description: Only the keys that begin with this., schema: { type: string } }
         - { name: prefix_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
+        - { name: from, in: query, description: Only the keys from this one on., schema: { type: string } }
+        - { name: from_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
+        - { name: to, in: query, description: Only the keys below this one., schema: { type: string } }
+        - { name: to_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
         - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
         - { name: cursor, in: query, description: "The previous page's `cursor`. It gets 410, with the reason `snapshot_expired`, once its snapshot is gone.", schema: { type: string } }
+        - { name: reverse, in: query, description: The highest key comes first., schema: { type: boolean, default: false } }
         - { name: lease, in: query, description: "How long the snapshot lasts while no page is read, from `10s` to `10m`.", schema: { type: string, default: 1m } }
         - $ref: "#/components/parameters/live"
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
@@ -210,6 +215,10 @@ paths:
         - { name: table, in: path, required: true, schema: { type: string } }
         - { name: prefix, in: query, description: Only the keys that begin with this., schema: { type: string } }
         - { name: prefix_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
+        - { name: from, in: query, description: Only the keys from this one on., schema: { type: string } }
+        - { name: from_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
+        - { name: to, in: query, description: Only the keys below this one., schema: { type: string } }
+        - { name: to_base64, in: query, description: "The same, for any bytes.", schema: { type: string } }
         - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/live"

@@ -33,6 +33,12 @@ func (c *Client) CreateTable(ctx context.Context, name string) error {
 	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateTable{CreateTable: name}})
 }
 
+// CreateOrderedTable creates a table that keeps its keys in order, so that a scan of any range is quick.
+func (c *Client) CreateOrderedTable(ctx context.Context, name string) error {
+	create := &korepb.AlterClusterRequest_CreateOrderedTable{Table: name}
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateOrderedTable_{CreateOrderedTable: create}})
+}
+
 // CreateTableWithChanges creates a table together with a stream that gets an event for each put, add,
 // delete and expiry, in the same commit. The stream spans all partitions. See [ParseChange].
 func (c *Client) CreateTableWithChanges(ctx context.Context, table, stream string, config StreamConfig) error {

@@ -15,6 +15,10 @@ type Scan struct {
 	Table string
 	// Prefix selects the keys whose Name begins with it.
 	Prefix string
+	// From and To, if set, select the keys from From on and below To, whichever way the scan goes.
+	From, To string
+	// Reverse begins with the highest key.
+	Reverse bool
 	// RoutingKey, if set, selects the keys that have it. They are on one partition, and so in order.
 	RoutingKey string
 	// KeysOnly leaves the values out.
@@ -41,25 +45,17 @@ type TableSize struct {
 }
 
 // Scan yields the selected rows, or an error last. They are all of one instant, unless the scan is
-// Live, and keys are in order only within a partition. If the snapshot is lost, the error's reason is
-// [SnapshotExpired].
+// Live. They are in key order if the table is ordered, or if the scan has a RoutingKey, From, To or
+// Reverse. If the snapshot is lost, the error's reason is [SnapshotExpired].
 func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
-	detail := korepb.Scan_DETAIL_ROWS
-	if scan.KeysOnly {
-		detail = korepb.Scan_DETAIL_KEYS
-	}
 	return func(yield func(Entry, error) bool) {
-		for page, err := range c.scanPages(ctx, scan, detail) {
+		for page, err := range c.scanPages(ctx, scan.message()) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
 			for _, it := range page.Rows {
-				entry := Entry{Key: Key{scan.Table, string(it.Key), string(it.RoutingKey)}, ValueBytes: int(it.ValueBytes)}
-				if row := rowFrom(it.Row); row != nil {
-					entry.Row = *row
-				}
-				if !yield(entry, nil) {
+				if !yield(scan.entry(it), nil) {
 					return
 				}
 			}
@@ -67,10 +63,36 @@ func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
 	}
 }
 
+// ScanPage returns up to limit of the selected rows in key order, and the cursor of the next page.
+// The cursor is empty at the start and after the last page. It is safe in a URL, and works in any
+// process, with the same scan.
+func (c *Client) ScanPage(ctx context.Context, scan Scan, limit int, cursor string) ([]Entry, string, error) {
+	if limit < 1 || limit > math.MaxInt32 {
+		return nil, "", invalid(Malformed, "a page's limit must be from 1 to 2147483647")
+	}
+	message := scan.message()
+	message.Span, message.Limit, message.Continuation = korepb.Scan_SPAN_TABLE, uint32(limit), cursor
+	var entries []Entry
+	for page, err := range c.scanPages(ctx, message) {
+		if err != nil {
+			return nil, "", err
+		}
+		for _, it := range page.Rows {
+			entries = append(entries, scan.entry(it))
+		}
+		if cursor, message.Limit = page.Continuation, uint32(limit-len(entries)); len(entries) >= limit {
+			break
+		}
+	}
+	return entries, cursor, nil
+}
+
 // Count counts the selected rows as of one instant, unless the scan is Live. For a whole table it reads none.
 func (c *Client) Count(ctx context.Context, scan Scan) (TableSize, error) {
 	var size TableSize
-	for page, err := range c.scanPages(ctx, scan, korepb.Scan_DETAIL_COUNT) {
+	message := scan.message()
+	message.Detail = korepb.Scan_DETAIL_COUNT
+	for page, err := range c.scanPages(ctx, message) {
 		if err != nil {
 			return TableSize{}, err
 		}
@@ -80,31 +102,56 @@ func (c *Client) Count(ctx context.Context, scan Scan) (TableSize, error) {
 	return size, nil
 }
 
-// scanPages walks the partitions one at a time. A page may be empty and not the last.
-func (c *Client) scanPages(ctx context.Context, scan Scan, detail korepb.Scan_Detail) iter.Seq2[*korepb.ScanPage, error] {
+func (s Scan) message() *korepb.Scan {
+	message := &korepb.Scan{
+		Table: s.Table, Prefix: []byte(s.Prefix), FromKey: []byte(s.From), Reverse: s.Reverse, Span: korepb.Scan_SPAN_AUTOMATIC,
+	}
+	if s.To != "" {
+		message.ToKey = []byte(s.To)
+	}
+	if s.RoutingKey != "" {
+		message.RoutingKey = []byte(s.RoutingKey)
+	}
+	if s.KeysOnly {
+		message.Detail = korepb.Scan_DETAIL_KEYS
+	}
+	if !s.Live {
+		message.View = &korepb.Scan_NewSnapshot{NewSnapshot: &korepb.Unit{}}
+		message.LeaseMs = uint32(min(max(s.Lease.Milliseconds(), 0), math.MaxUint32))
+	}
+	return message
+}
+
+func (s Scan) entry(scanned *korepb.ScannedRow) Entry {
+	entry := Entry{Key: Key{s.Table, string(scanned.Key), string(scanned.RoutingKey)}, ValueBytes: int(scanned.ValueBytes)}
+	if row := rowFrom(scanned.Row); row != nil {
+		entry.Row = *row
+	}
+	return entry
+}
+
+// scanPages walks the partitions one at a time, unless the node merges them. A page may be empty and
+// not the last.
+func (c *Client) scanPages(ctx context.Context, message *korepb.Scan) iter.Seq2[*korepb.ScanPage, error] {
 	return func(yield func(*korepb.ScanPage, error) bool) {
 		m := c.router.clusterMap.Load()
-		message, end := &korepb.Scan{Table: scan.Table, Prefix: []byte(scan.Prefix), Detail: detail}, m.partitions
-		if scan.RoutingKey != "" {
-			message.RoutingKey, message.Partition = []byte(scan.RoutingKey), uint32(m.groupOfName(scan.RoutingKey))
+		end := m.partitions
+		if message.RoutingKey != nil {
+			message.Partition = uint32(m.groupOfName(string(message.RoutingKey)))
 			end = message.Partition + 1
-		}
-		if !scan.Live {
-			message.View = &korepb.Scan_NewSnapshot{NewSnapshot: &korepb.Unit{}}
-			message.LeaseMs = uint32(min(max(scan.Lease.Milliseconds(), 0), math.MaxUint32))
 		}
 		route := func(*clusterMap) (group, *NotAttemptedError) { return group(message.Partition), nil }
 		for message.Partition < end {
 			r, err := c.ask(ctx, route, &korepb.Call{Request: &korepb.Call_Scan{Scan: message}})
 			page := r.response.GetScan()
-			// A node from before snapshots would answer with a live page.
-			isLast := page.GetDone() && message.Partition+1 == end
-			if err == nil && (page == nil || !scan.Live && page.Snapshot == nil && !isLast) {
+			isLast := page.GetDone() && (page.GetMerged() || message.Partition+1 == end)
+			if err == nil && (page == nil || message.View != nil && page.Snapshot == nil && !isLast) {
 				err = unexpectedResponse(RequestID{})
 			}
-			if !yield(page, err) || err != nil {
+			if !yield(page, err) || err != nil || isLast {
 				return
 			}
+			message.Continuation = ""
 			if page.Snapshot != nil {
 				message.View = &korepb.Scan_Snapshot{Snapshot: *page.Snapshot}
 			}

@@ -212,6 +212,7 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_ChooseVoters_
 	//	*AlterClusterRequest_Barrier
 	//	*AlterClusterRequest_CreateTableWithChanges_
+	//	*AlterClusterRequest_CreateOrderedTable_
 	//	*AlterClusterRequest_AlterStream_
 	//	*AlterClusterRequest_DropTopic_
 	//	*AlterClusterRequest_AlterUser
@@ -347,6 +348,15 @@ func (x *AlterClusterRequest) GetCreateTableWithChanges() *AlterClusterRequest_C
 	return nil
 }
 
+func (x *AlterClusterRequest) GetCreateOrderedTable() *AlterClusterRequest_CreateOrderedTable {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_CreateOrderedTable_); ok {
+			return x.CreateOrderedTable
+		}
+	}
+	return nil
+}
+
 func (x *AlterClusterRequest) GetAlterStream() *AlterClusterRequest_AlterStream {
 	if x != nil {
 		if x, ok := x.Change.(*AlterClusterRequest_AlterStream_); ok {
@@ -453,6 +463,10 @@ type AlterClusterRequest_CreateTableWithChanges_ struct {
 	CreateTableWithChanges *AlterClusterRequest_CreateTableWithChanges `protobuf:"bytes,11,opt,name=create_table_with_changes,json=createTableWithChanges,proto3,oneof"`
 }
 
+type AlterClusterRequest_CreateOrderedTable_ struct {
+	CreateOrderedTable *AlterClusterRequest_CreateOrderedTable `protobuf:"bytes,12,opt,name=create_ordered_table,json=createOrderedTable,proto3,oneof"`
+}
+
 type AlterClusterRequest_AlterStream_ struct {
 	AlterStream *AlterClusterRequest_AlterStream `protobuf:"bytes,15,opt,name=alter_stream,json=alterStream,proto3,oneof"`
 }
@@ -504,6 +518,8 @@ func (*AlterClusterRequest_ChooseVoters_) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_Barrier) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_CreateOrderedTable_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_AlterStream_) isAlterClusterRequest_Change() {}
 
@@ -1463,9 +1479,11 @@ func (x *Placement) GetMoves() uint32 {
 // A table. Its ID is never used again after a drop, though its name may be. If a stream has the
 // same ID, it is the table's change stream.
 type TableInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// It keeps its keys in order.
+	Ordered       bool `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1530,13 @@ func (x *TableInfo) GetId() uint32 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *TableInfo) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
 }
 
 // A table or a stream that is being dropped.
@@ -3039,6 +3064,68 @@ func (x *AlterClusterRequest_CreateTableWithChanges) GetRetention() *Retention {
 	return nil
 }
 
+// Creates a table that keeps its keys in order, so that a scan of any range is quick.
+type AlterClusterRequest_CreateOrderedTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// If set, the table gets this change stream, as in `CreateTableWithChanges`.
+	Stream        *string    `protobuf:"bytes,2,opt,name=stream,proto3,oneof" json:"stream,omitempty"`
+	Retention     *Retention `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_CreateOrderedTable) Reset() {
+	*x = AlterClusterRequest_CreateOrderedTable{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_CreateOrderedTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_CreateOrderedTable) ProtoMessage() {}
+
+func (x *AlterClusterRequest_CreateOrderedTable) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_CreateOrderedTable.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_CreateOrderedTable) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 7}
+}
+
+func (x *AlterClusterRequest_CreateOrderedTable) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_CreateOrderedTable) GetStream() string {
+	if x != nil && x.Stream != nil {
+		return *x.Stream
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_CreateOrderedTable) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 type TopicConfigs_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3049,7 +3136,7 @@ type TopicConfigs_Entry struct {
 
 func (x *TopicConfigs_Entry) Reset() {
 	*x = TopicConfigs_Entry{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[30]
+	mi := &file_kore_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3148,7 @@ func (x *TopicConfigs_Entry) String() string {
 func (*TopicConfigs_Entry) ProtoMessage() {}
 
 func (x *TopicConfigs_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[30]
+	mi := &file_kore_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3182,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\x8e\x0e\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xfa\x0f\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -3109,7 +3196,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rchoose_voters\x18\t \x01(\v2).kore.v1.AlterClusterRequest.ChooseVotersH\x00R\fchooseVoters\x12)\n" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x12p\n" +
-	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x12M\n" +
+	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x12c\n" +
+	"\x14create_ordered_table\x18\f \x01(\v2/.kore.v1.AlterClusterRequest.CreateOrderedTableH\x00R\x12createOrderedTable\x12M\n" +
 	"\falter_stream\x18\x0f \x01(\v2(.kore.v1.AlterClusterRequest.AlterStreamH\x00R\valterStream\x12G\n" +
 	"\n" +
 	"drop_topic\x18\x10 \x01(\v2&.kore.v1.AlterClusterRequest.DropTopicH\x00R\tdropTopic\x123\n" +
@@ -3152,7 +3240,12 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x16CreateTableWithChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x120\n" +
-	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\b\n" +
+	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretention\x1a\x84\x01\n" +
+	"\x12CreateOrderedTable\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1b\n" +
+	"\x06stream\x18\x02 \x01(\tH\x00R\x06stream\x88\x01\x01\x120\n" +
+	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\t\n" +
+	"\a_streamB\b\n" +
 	"\x06change\"|\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x19\n" +
@@ -3253,10 +3346,11 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\rR\rinitialVoters\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x12\x14\n" +
-	"\x05moves\x18\x04 \x01(\rR\x05moves\"/\n" +
+	"\x05moves\x18\x04 \x01(\rR\x05moves\"I\n" +
 	"\tTableInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\rR\x02id\"Y\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
+	"\aordered\x18\x03 \x01(\bR\aordered\"Y\n" +
 	"\vPendingDrop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\rH\x00R\x05table\x12\x18\n" +
@@ -3408,7 +3502,7 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
@@ -3443,62 +3537,65 @@ var file_kore_v1_cluster_proto_goTypes = []any{
 	(*AlterClusterRequest_AlterStream)(nil),            // 30: kore.v1.AlterClusterRequest.AlterStream
 	(*AlterClusterRequest_DropTopic)(nil),              // 31: kore.v1.AlterClusterRequest.DropTopic
 	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 32: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*TopicConfigs_Entry)(nil),                         // 33: kore.v1.TopicConfigs.Entry
-	(*CallOptions)(nil),                                // 34: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 35: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 36: kore.v1.AlterUser
-	(*RecoveryStatus)(nil),                             // 37: kore.v1.RecoveryStatus
+	(*AlterClusterRequest_CreateOrderedTable)(nil),     // 33: kore.v1.AlterClusterRequest.CreateOrderedTable
+	(*TopicConfigs_Entry)(nil),                         // 34: kore.v1.TopicConfigs.Entry
+	(*CallOptions)(nil),                                // 35: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 36: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 37: kore.v1.AlterUser
+	(*RecoveryStatus)(nil),                             // 38: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	34, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	35, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
 	29, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
 	26, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
 	27, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	35, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	36, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
 	32, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
-	30, // 6: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
-	31, // 7: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
-	36, // 8: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	28, // 9: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	35, // 10: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
-	5,  // 11: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
-	33, // 12: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
-	11, // 13: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	10, // 14: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	10, // 15: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	12, // 16: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	13, // 17: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	14, // 18: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	14, // 19: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	15, // 20: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	17, // 21: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	16, // 22: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 23: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 24: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	6,  // 25: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
-	25, // 26: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	24, // 27: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	24, // 28: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	22, // 29: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	23, // 30: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	21, // 31: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
-	20, // 32: kore.v1.NodeStatus.largest:type_name -> kore.v1.CollectionSize
-	20, // 33: kore.v1.NodeSizes.held:type_name -> kore.v1.CollectionSize
-	20, // 34: kore.v1.NodeSizes.led:type_name -> kore.v1.CollectionSize
-	1,  // 35: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 36: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	37, // 37: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 38: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 39: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	6,  // 40: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 41: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
-	6,  // 42: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 43: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	33, // 6: kore.v1.AlterClusterRequest.create_ordered_table:type_name -> kore.v1.AlterClusterRequest.CreateOrderedTable
+	30, // 7: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
+	31, // 8: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
+	37, // 9: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	28, // 10: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	36, // 11: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
+	5,  // 12: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
+	34, // 13: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	11, // 14: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	10, // 15: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	10, // 16: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	12, // 17: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	13, // 18: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	14, // 19: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	14, // 20: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	15, // 21: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	17, // 22: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	16, // 23: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 24: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	4,  // 25: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	6,  // 26: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
+	25, // 27: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	24, // 28: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	24, // 29: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	22, // 30: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	23, // 31: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	21, // 32: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
+	20, // 33: kore.v1.NodeStatus.largest:type_name -> kore.v1.CollectionSize
+	20, // 34: kore.v1.NodeSizes.held:type_name -> kore.v1.CollectionSize
+	20, // 35: kore.v1.NodeSizes.led:type_name -> kore.v1.CollectionSize
+	1,  // 36: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 37: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	38, // 38: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 39: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 40: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 41: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 42: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 43: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 44: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	4,  // 45: kore.v1.AlterClusterRequest.CreateOrderedTable.retention:type_name -> kore.v1.Retention
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -3519,6 +3616,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_ChooseVoters_)(nil),
 		(*AlterClusterRequest_Barrier)(nil),
 		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
+		(*AlterClusterRequest_CreateOrderedTable_)(nil),
 		(*AlterClusterRequest_AlterStream_)(nil),
 		(*AlterClusterRequest_DropTopic_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
@@ -3541,13 +3639,14 @@ func file_kore_v1_cluster_proto_init() {
 	file_kore_v1_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[27].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

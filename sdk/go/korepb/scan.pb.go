@@ -3,7 +3,8 @@
 // To scan a whole table, scan each partition from 0 to `ClusterSettings.partitions - 1`. For each,
 // start with an empty cursor, and send each page's cursor back until a page is `done`. A page may be
 // empty and not done. Set `new_snapshot` in the very first request, and in all later ones set
-// `snapshot` to what the first page gave.
+// `snapshot` to what the first page gave. Set `SPAN_AUTOMATIC`, and end the whole scan at a page that
+// is `merged` and `done`.
 //
 // The pages together are then the table as of one instant, after the first request was sent. So they
 // have every batch that was acknowledged before that, and all of any other batch or none of it.
@@ -83,7 +84,63 @@ func (Scan_Detail) EnumDescriptor() ([]byte, []int) {
 	return file_kore_v1_scan_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// Asks for one page of a table's rows on one partition, in order of key and then of routing key.
+// The partitions whose rows a page has, in one order. With a routing key it is always one.
+type Scan_Span int32
+
+const (
+	Scan_SPAN_PARTITION Scan_Span = 0
+	// The table if it is ordered, or if the scan has a bound or is reversed. Otherwise the partition.
+	Scan_SPAN_AUTOMATIC Scan_Span = 1
+	// All partitions, unless the scan only counts. `partition` must be 0.
+	Scan_SPAN_TABLE Scan_Span = 2
+	// The partitions that share a Raft group with `partition`.
+	Scan_SPAN_RAFT_GROUP Scan_Span = 3
+)
+
+// Enum value maps for Scan_Span.
+var (
+	Scan_Span_name = map[int32]string{
+		0: "SPAN_PARTITION",
+		1: "SPAN_AUTOMATIC",
+		2: "SPAN_TABLE",
+		3: "SPAN_RAFT_GROUP",
+	}
+	Scan_Span_value = map[string]int32{
+		"SPAN_PARTITION":  0,
+		"SPAN_AUTOMATIC":  1,
+		"SPAN_TABLE":      2,
+		"SPAN_RAFT_GROUP": 3,
+	}
+)
+
+func (x Scan_Span) Enum() *Scan_Span {
+	p := new(Scan_Span)
+	*p = x
+	return p
+}
+
+func (x Scan_Span) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Scan_Span) Descriptor() protoreflect.EnumDescriptor {
+	return file_kore_v1_scan_proto_enumTypes[1].Descriptor()
+}
+
+func (Scan_Span) Type() protoreflect.EnumType {
+	return &file_kore_v1_scan_proto_enumTypes[1]
+}
+
+func (x Scan_Span) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Scan_Span.Descriptor instead.
+func (Scan_Span) EnumDescriptor() ([]byte, []int) {
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{0, 1}
+}
+
+// Asks for one page of a table's rows, in order of key and then of routing key.
 type Scan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -112,7 +169,17 @@ type Scan struct {
 	View isScan_View `protobuf_oneof:"view"`
 	// How long a new snapshot lasts while none of its pages is read, from 10 s to 10 minutes. 0 means
 	// a minute, or 10 s for a count.
-	LeaseMs       uint32 `protobuf:"varint,11,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LeaseMs uint32 `protobuf:"varint,11,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// Only the keys from this one on, whichever way the scan goes.
+	FromKey []byte `protobuf:"bytes,12,opt,name=from_key,json=fromKey,proto3" json:"from_key,omitempty"`
+	// Only the keys below this one.
+	ToKey []byte `protobuf:"bytes,13,opt,name=to_key,json=toKey,proto3,oneof" json:"to_key,omitempty"`
+	// The highest key comes first.
+	Reverse bool      `protobuf:"varint,14,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Span    Scan_Span `protobuf:"varint,15,opt,name=span,proto3,enum=kore.v1.Scan_Span" json:"span,omitempty"`
+	// The previous page's `continuation`. It takes the place of `cursor` and `snapshot`, so the rest of
+	// the request can stay as it first was.
+	Continuation  string `protobuf:"bytes,16,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +304,41 @@ func (x *Scan) GetLeaseMs() uint32 {
 	return 0
 }
 
+func (x *Scan) GetFromKey() []byte {
+	if x != nil {
+		return x.FromKey
+	}
+	return nil
+}
+
+func (x *Scan) GetToKey() []byte {
+	if x != nil {
+		return x.ToKey
+	}
+	return nil
+}
+
+func (x *Scan) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *Scan) GetSpan() Scan_Span {
+	if x != nil {
+		return x.Span
+	}
+	return Scan_SPAN_PARTITION
+}
+
+func (x *Scan) GetContinuation() string {
+	if x != nil {
+		return x.Continuation
+	}
+	return ""
+}
+
 type isScan_View interface {
 	isScan_View()
 }
@@ -282,7 +384,12 @@ type ScanPage struct {
 	ExpiriesInDoubt bool `protobuf:"varint,6,opt,name=expiries_in_doubt,json=expiriesInDoubt,proto3" json:"expiries_in_doubt,omitempty"`
 	// The snapshot that the later pages must name. It is unset if the scan is live, and may be if this
 	// page is all of it.
-	Snapshot      *uint64 `protobuf:"fixed64,7,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
+	Snapshot *uint64 `protobuf:"fixed64,7,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
+	// It has the rows of all partitions. So `cursor` and `done` are those of the whole scan, and
+	// `stored_bytes` is 0.
+	Merged bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
+	// `cursor` and `snapshot` as text that is safe in a URL. It is empty if the page is `done`.
+	Continuation  string `protobuf:"bytes,9,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +473,20 @@ func (x *ScanPage) GetSnapshot() uint64 {
 	return 0
 }
 
+func (x *ScanPage) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
+}
+
+func (x *ScanPage) GetContinuation() string {
+	if x != nil {
+		return x.Continuation
+	}
+	return ""
+}
+
 // A row with its key.
 type ScannedRow struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -440,7 +561,7 @@ var File_kore_v1_scan_proto protoreflect.FileDescriptor
 
 const file_kore_v1_scan_proto_rawDesc = "" +
 	"\n" +
-	"\x12kore/v1/scan.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/outcome.proto\"\xde\x03\n" +
+	"\x12kore/v1/scan.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/outcome.proto\"\xdb\x05\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
@@ -454,13 +575,25 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\x16new_partition_snapshot\x18\t \x01(\v2\r.kore.v1.UnitH\x00R\x14newPartitionSnapshot\x12\x1c\n" +
 	"\bsnapshot\x18\n" +
 	" \x01(\x06H\x00R\bsnapshot\x12\x19\n" +
-	"\blease_ms\x18\v \x01(\rR\aleaseMs\"<\n" +
+	"\blease_ms\x18\v \x01(\rR\aleaseMs\x12\x19\n" +
+	"\bfrom_key\x18\f \x01(\fR\afromKey\x12\x1a\n" +
+	"\x06to_key\x18\r \x01(\fH\x02R\x05toKey\x88\x01\x01\x12\x18\n" +
+	"\areverse\x18\x0e \x01(\bR\areverse\x12&\n" +
+	"\x04span\x18\x0f \x01(\x0e2\x12.kore.v1.Scan.SpanR\x04span\x12\"\n" +
+	"\fcontinuation\x18\x10 \x01(\tR\fcontinuation\"<\n" +
 	"\x06Detail\x12\x0f\n" +
 	"\vDETAIL_ROWS\x10\x00\x12\x0f\n" +
 	"\vDETAIL_KEYS\x10\x01\x12\x10\n" +
-	"\fDETAIL_COUNT\x10\x02B\x06\n" +
+	"\fDETAIL_COUNT\x10\x02\"S\n" +
+	"\x04Span\x12\x12\n" +
+	"\x0eSPAN_PARTITION\x10\x00\x12\x12\n" +
+	"\x0eSPAN_AUTOMATIC\x10\x01\x12\x0e\n" +
+	"\n" +
+	"SPAN_TABLE\x10\x02\x12\x13\n" +
+	"\x0fSPAN_RAFT_GROUP\x10\x03B\x06\n" +
 	"\x04viewB\x0e\n" +
-	"\f_routing_key\"\xf2\x01\n" +
+	"\f_routing_keyB\t\n" +
+	"\a_to_key\"\xae\x02\n" +
 	"\bScanPage\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.kore.v1.ScannedRowR\x04rows\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
@@ -468,7 +601,9 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12*\n" +
 	"\x11expiries_in_doubt\x18\x06 \x01(\bR\x0fexpiriesInDoubt\x12\x1f\n" +
-	"\bsnapshot\x18\a \x01(\x06H\x00R\bsnapshot\x88\x01\x01B\v\n" +
+	"\bsnapshot\x18\a \x01(\x06H\x00R\bsnapshot\x88\x01\x01\x12\x16\n" +
+	"\x06merged\x18\b \x01(\bR\x06merged\x12\"\n" +
+	"\fcontinuation\x18\t \x01(\tR\fcontinuationB\v\n" +
 	"\t_snapshot\"\x95\x01\n" +
 	"\n" +
 	"ScannedRow\x12\x10\n" +
@@ -493,27 +628,29 @@ func file_kore_v1_scan_proto_rawDescGZIP() []byte {
 	return file_kore_v1_scan_proto_rawDescData
 }
 
-var file_kore_v1_scan_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_kore_v1_scan_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_kore_v1_scan_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_kore_v1_scan_proto_goTypes = []any{
 	(Scan_Detail)(0),   // 0: kore.v1.Scan.Detail
-	(*Scan)(nil),       // 1: kore.v1.Scan
-	(*ScanPage)(nil),   // 2: kore.v1.ScanPage
-	(*ScannedRow)(nil), // 3: kore.v1.ScannedRow
-	(*Unit)(nil),       // 4: kore.v1.Unit
-	(*Row)(nil),        // 5: kore.v1.Row
+	(Scan_Span)(0),     // 1: kore.v1.Scan.Span
+	(*Scan)(nil),       // 2: kore.v1.Scan
+	(*ScanPage)(nil),   // 3: kore.v1.ScanPage
+	(*ScannedRow)(nil), // 4: kore.v1.ScannedRow
+	(*Unit)(nil),       // 5: kore.v1.Unit
+	(*Row)(nil),        // 6: kore.v1.Row
 }
 var file_kore_v1_scan_proto_depIdxs = []int32{
 	0, // 0: kore.v1.Scan.detail:type_name -> kore.v1.Scan.Detail
-	4, // 1: kore.v1.Scan.new_snapshot:type_name -> kore.v1.Unit
-	4, // 2: kore.v1.Scan.new_partition_snapshot:type_name -> kore.v1.Unit
-	3, // 3: kore.v1.ScanPage.rows:type_name -> kore.v1.ScannedRow
-	5, // 4: kore.v1.ScannedRow.row:type_name -> kore.v1.Row
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: kore.v1.Scan.new_snapshot:type_name -> kore.v1.Unit
+	5, // 2: kore.v1.Scan.new_partition_snapshot:type_name -> kore.v1.Unit
+	1, // 3: kore.v1.Scan.span:type_name -> kore.v1.Scan.Span
+	4, // 4: kore.v1.ScanPage.rows:type_name -> kore.v1.ScannedRow
+	6, // 5: kore.v1.ScannedRow.row:type_name -> kore.v1.Row
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_scan_proto_init() }
@@ -535,7 +672,7 @@ func file_kore_v1_scan_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_scan_proto_rawDesc), len(file_kore_v1_scan_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -82,6 +82,15 @@ class Driver:
             case "scan":
                 entries = await result(client.scan(it["table"], it["prefix"]))
                 return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}
+            case "create_ordered_table":
+                await result(client.create_table(it["table"], ordered=True))
+            case "page_back":
+                bounds = {"from_key": it["from"], "to_key": it["to"]}
+                page = await result(
+                    client.scan_page(it["table"], limit=it["limit"], cursor=it["cursor"], reverse=True, **bounds)
+                )
+                listed = [{"key": text(key.name), "value": text(row.value)} for key, row, _ in page.entries]
+                return {"rows": listed, "cursor": page.cursor or ""}
             case "orders":
                 return await Job(self.mode, client, it).run()
             case op:

@@ -64,6 +64,15 @@ async function handle(client: Client, it: Json): Promise<Json> {
         rows.push({ key: key.name.toString(), value: row.value.toString() });
       return { rows };
     }
+    case "create_ordered_table":
+      await client.createTable(it.table, { ordered: true });
+      return {};
+    case "page_back": {
+      const { from, to, limit, cursor } = it;
+      const page = await client.scanPage(it.table, { from, to, limit, cursor, reverse: true });
+      const rows = page.entries.map(({ key, row }) => ({ key: key.name.toString(), value: row.value.toString() }));
+      return { rows, cursor: page.cursor ?? "" };
+    }
     case "orders":
       return new Job(client, it).run();
     default:

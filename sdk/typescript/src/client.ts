@@ -1,6 +1,13 @@
 import { type AppendOptions, Batch, keyMessage } from "./batch.js";
 import { rowOf } from "./codec.js";
-import { type Config, type GroupConfig, policyWithDefaults, type RetryPolicy, withDefaults } from "./config.js";
+import {
+  type Config,
+  checkRange,
+  type GroupConfig,
+  policyWithDefaults,
+  type RetryPolicy,
+  withDefaults,
+} from "./config.js";
 import { Consumer } from "./consumer.js";
 import { AbortedError, expected, hasReason, NotAttemptedError, UnknownOutcomeError, unavailable } from "./errors.js";
 import * as pb from "./messages.js";
@@ -8,7 +15,7 @@ import { Monitor } from "./monitor.js";
 import { type Handler, Processor } from "./processor.js";
 import { type CommitOptions, Requests } from "./requests.js";
 import { Router } from "./router.js";
-import { type ScanOptions, scanPages } from "./scan.js";
+import { entriesOf, type Page, type RowOptions, type ScanOptions, scanMessage, scanPages } from "./scan.js";
 import { describeAny } from "./seeds.js";
 import { resolveEnds, Tail } from "./tail.js";
 import {
@@ -18,7 +25,7 @@ import {
   type GeneratedId,
   type Integer,
   ifGiven,
-  Key,
+  type Key,
   type Receipt,
   type RequestId,
   type Row,
@@ -159,20 +166,35 @@ export class Client {
     return this.#requests.endOffset(stream, partition);
   }
 
-  /** Yields the rows as of one instant. Keys are in order only within a partition. */
-  async *scan(table: string, options: ScanOptions & { keysOnly?: boolean } = {}): AsyncGenerator<Entry, void> {
-    const detail = options.keysOnly ? pb.Scan_Detail.DETAIL_KEYS : pb.Scan_Detail.DETAIL_ROWS;
-    for await (const page of scanPages(this.#requests, table, detail, options)) {
-      for (const { key, routingKey, row, valueBytes } of page.rows) {
-        yield { key: new Key(table, key, routingKey), row: rowOf(expected(row)), valueBytes };
-      }
+  /**
+   * Yields the rows as of one instant. They are in key order if the table is ordered, or with `routingKey`, `from`,
+   * `to` or `reverse`.
+   */
+  async *scan(table: string, options: RowOptions = {}): AsyncGenerator<Entry, void> {
+    for await (const page of scanPages(this.#requests, scanMessage(table, options))) yield* entriesOf(table, page);
+  }
+
+  /** Returns up to `limit` rows in key order. To go on, in any process, pass the same options and the page's cursor. */
+  async scanPage(table: string, options: RowOptions & { limit: number; cursor?: string | undefined }): Promise<Page> {
+    const limit = Math.floor(options.limit);
+    checkRange(1, { limit });
+    const continuation = options.cursor ?? "";
+    const scan = { ...scanMessage(table, options), span: pb.Scan_Span.SPAN_TABLE, limit, continuation };
+    const result: Page = { entries: [], cursor: undefined };
+    for await (const page of scanPages(this.#requests, scan)) {
+      result.entries.push(...entriesOf(table, page));
+      result.cursor = page.continuation || undefined;
+      scan.limit = limit - result.entries.length;
+      if (scan.limit <= 0) break;
     }
+    return result;
   }
 
   /** Counts the rows that `scan` would yield, and what they take on one replica. */
   async count(table: string, options: ScanOptions = {}): Promise<TableSize> {
     const size = { rows: 0, storedBytes: 0 };
-    for await (const page of scanPages(this.#requests, table, pb.Scan_Detail.DETAIL_COUNT, options)) {
+    const scan = { ...scanMessage(table, options), detail: pb.Scan_Detail.DETAIL_COUNT };
+    for await (const page of scanPages(this.#requests, scan)) {
       size.rows += Number(page.count);
       size.storedBytes += Number(page.storedBytes);
     }
@@ -232,8 +254,9 @@ export class Client {
     return this.#requests.committedOffsets(group, stream);
   }
 
-  createTable(name: string, { ifAbsent }: { ifAbsent?: boolean } = {}): Promise<void> {
-    return this.#alter({ createTable: name }, ifAbsent);
+  /** An `ordered` table keeps its keys in order, so that a scan of any range is quick. */
+  createTable(name: string, { ifAbsent, ordered }: { ifAbsent?: boolean; ordered?: boolean } = {}): Promise<void> {
+    return this.#alter(ordered ? { createOrderedTable: { table: name } } : { createTable: name }, ifAbsent);
   }
 
   /** Also creates a stream that gets an event for each write and expiry. See `parseChange`. */

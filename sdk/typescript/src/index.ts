@@ -16,7 +16,7 @@ export {
 } from "./errors.js";
 export { DeadLetter, type Handler, TemporaryFailure } from "./processor.js";
 export type { CommitOptions } from "./requests.js";
-export type { ScanOptions } from "./scan.js";
+export type { Page, RowOptions, ScanOptions } from "./scan.js";
 export type { PollOptions, Tail } from "./tail.js";
 export {
   type Change,

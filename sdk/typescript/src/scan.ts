@@ -1,13 +1,20 @@
-/** Reads a table, one partition and one page at a time. */
+/** Reads a table, one page at a time. */
 
+import { rowOf } from "./codec.js";
 import { checkRange } from "./config.js";
 import { expected } from "./errors.js";
 import * as pb from "./messages.js";
 import type { Requests } from "./requests.js";
-import { copyBytes, copyOptionalBytes, type Data } from "./values.js";
+import { copyBytes, copyOptionalBytes, type Data, type Entry, Key } from "./values.js";
 
 export interface ScanOptions {
   prefix?: Data;
+  /** Only the keys from this one on, whichever way the scan goes. */
+  from?: Data;
+  /** Only the keys below this one. */
+  to?: Data;
+  /** Begins with the highest key. */
+  reverse?: boolean;
   /** Only the keys with this routing key, which are all on one partition. */
   routingKey?: Data;
   /** Reads each row as it then is. It may show one write of a batch and not another, but it never expires. */
@@ -19,28 +26,48 @@ export interface ScanOptions {
   leaseMs?: number;
 }
 
-export async function* scanPages(
-  requests: Requests,
-  table: string,
-  detail: pb.Scan_Detail,
-  options: ScanOptions,
-): AsyncGenerator<pb.ScanPage> {
-  const { prefix = "", live, leaseMs = 0 } = options;
+export interface RowOptions extends ScanOptions {
+  keysOnly?: boolean;
+}
+
+/** Some rows, in key order. */
+export interface Page {
+  entries: Entry[];
+  /** Where the next page begins, or `undefined` after the last. It is safe in a URL. */
+  cursor: string | undefined;
+}
+
+export function scanMessage(table: string, options: RowOptions): pb.Scan {
+  const { prefix = "", from = "", reverse = false, live, leaseMs = 0 } = options;
   checkRange(0, { leaseMs });
-  const [routingKey, { map }] = [copyOptionalBytes(options.routingKey), requests.router];
-  const scan = pb.Scan.create({
+  return pb.Scan.create({
     table,
-    detail,
+    detail: options.keysOnly ? pb.Scan_Detail.DETAIL_KEYS : pb.Scan_Detail.DETAIL_ROWS,
+    span: pb.Scan_Span.SPAN_AUTOMATIC,
     prefix: copyBytes(prefix),
-    routingKey,
+    fromKey: copyBytes(from),
+    toKey: copyOptionalBytes(options.to),
+    reverse,
+    routingKey: copyOptionalBytes(options.routingKey),
     ...(!live && { newSnapshot: {}, leaseMs: Math.ceil(leaseMs) }),
   });
+}
+
+export function entriesOf(table: string, page: pb.ScanPage): Entry[] {
+  return page.rows.map(({ key, routingKey, row, valueBytes }) => {
+    return { key: new Key(table, key, routingKey), row: rowOf(expected(row)), valueBytes };
+  });
+}
+
+export async function* scanPages(requests: Requests, scan: pb.Scan): AsyncGenerator<pb.ScanPage> {
+  const [{ routingKey }, { map }] = [scan, requests.router];
   scan.partition = routingKey ? map.groupOfName(routingKey) : 0;
   const last = routingKey ? scan.partition : map.partitions - 1;
   while (scan.partition <= last) {
     const page = expected((await requests.call({ scan }, () => scan.partition)).scan);
     scan.cursor = page.done ? Buffer.alloc(0) : page.cursor;
-    if (page.done) scan.partition++;
+    scan.continuation = "";
+    if (page.done) scan.partition = (page.merged ? last : scan.partition) + 1;
     if (scan.newSnapshot && scan.partition <= last)
       [scan.newSnapshot, scan.snapshot] = [undefined, expected(page.snapshot)];
     yield page;

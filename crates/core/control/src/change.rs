@@ -159,6 +159,11 @@ pub enum MetadataChange {
     ClearTears,
     /// Sets [`ClusterMap::tier`], unless it is set. A node that has `--tier` proposes it.
     EnableTier(crate::TierId),
+    /// Creates a table that keeps its keys in order, and its change stream if one is named.
+    CreateOrderedTable {
+        table: Name,
+        changes: Option<(Name, Retention)>,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -234,16 +239,23 @@ impl ClusterMap {
             MetadataChange::EnableTier(id) => self.tier = self.tier.or(Some(id)),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
             MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
-            MetadataChange::CreateTable { name } => {
-                let id = self.allocate_name_id(&name, self.catalog.tables.contains_key(&name))?;
-                self.catalog.tables.insert(name, TableId(id));
-            }
+            MetadataChange::CreateTable { name } => self.create_table(name)?,
             MetadataChange::CreateTableWithChanges { table, stream, retention } => {
                 self.create_table_with_changes(table, stream, retention)?;
+            }
+            MetadataChange::CreateOrderedTable { table, changes } => {
+                match changes {
+                    None => self.create_table(table.clone())?,
+                    Some((stream, retention)) => {
+                        self.create_table_with_changes(table.clone(), stream, retention)?
+                    }
+                }
+                self.catalog.ordered_tables.insert(self.catalog.tables[&table]);
             }
             MetadataChange::DropTable { name } => {
                 let id = self.catalog.tables.remove(&name);
                 let id = id.ok_or_else(|| Invalid::UnknownTable(name.clone()))?;
+                self.catalog.ordered_tables.remove(&id);
                 self.dropping.insert(Collection::Table(id), name);
             }
             MetadataChange::CreateStream { name, partitions, retention } => {
@@ -325,6 +337,12 @@ impl ClusterMap {
             KeyPlacement::Open.store_in(self.catalog.topic_configs.entry(stream.id).or_default());
         }
         Ok(stream.id)
+    }
+
+    fn create_table(&mut self, name: Name) -> Result<(), NotAttempted> {
+        let id = self.allocate_name_id(&name, self.catalog.tables.contains_key(&name))?;
+        self.catalog.tables.insert(name, TableId(id));
+        Ok(())
     }
 
     /// The stream spans all partitions from the first, so that a row and its events share one.

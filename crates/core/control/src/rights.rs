@@ -164,9 +164,8 @@ impl<'a> Permission<'a> {
             MetadataChange::CreateTable { name } | MetadataChange::DropTable { name } => {
                 Self::table(Right::Admin, name)
             }
-            MetadataChange::CreateTableWithChanges { table, .. } => {
-                Self::table(Right::Admin, table)
-            }
+            MetadataChange::CreateTableWithChanges { table, .. }
+            | MetadataChange::CreateOrderedTable { table, .. } => Self::table(Right::Admin, table),
             MetadataChange::CreateStream { name, .. }
             | MetadataChange::CreateTopic { name, .. }
             | MetadataChange::AlterStream { name, .. }

@@ -1,6 +1,6 @@
 //! The catalog, which maps the names of tables and streams to their IDs. See `journal/names.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub struct Catalog {
     /// How many Raft groups hold the partitions. A cluster from before they could share one has `None`.
     #[serde(default)]
     pub raft_groups: Option<u32>,
+    /// The tables whose replicas keep their keys in order.
+    #[serde(default)]
+    pub ordered_tables: BTreeSet<TableId>,
 }
 
 /// The settings that Kafka's clients have given a stream, as they wrote them. They are kept so that
@@ -105,8 +108,8 @@ impl Catalog {
     pub const WAS_COMPACTED: &str = "kore.was.compacted";
 
     pub fn new(partitions: u32) -> Self {
-        let (tables, streams, topic_configs) = Default::default();
-        Self { partitions, tables, streams, topic_configs, raft_groups: None }
+        let (tables, streams, topic_configs, ordered_tables) = Default::default();
+        Self { partitions, tables, streams, topic_configs, raft_groups: None, ordered_tables }
     }
 
     pub fn layout(&self) -> Layout {
@@ -123,6 +126,10 @@ impl Catalog {
         };
         let found = self.tables.get(name).copied().or_else(built_in);
         found.ok_or_else(|| Invalid::UnknownTable(name.clone()))
+    }
+
+    pub fn is_ordered(&self, table: &Name) -> bool {
+        self.tables.get(table).is_some_and(|id| self.ordered_tables.contains(id))
     }
 
     pub fn stream(&self, name: &Name) -> Result<&StreamInfo, Invalid> {

@@ -152,6 +152,13 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
     check_name_size(&scan.table)?;
     let size = scan.prefix.len() + check_routing_key(scan.routing_key.as_deref())?;
     at_most("a scan's prefix and routing key in bytes", size, KEY_BYTES)?;
+    let to = scan.to.as_ref().unwrap_or(&scan.from);
+    at_most("a scan's bound in bytes", scan.from.len().max(to.len()), KEY_BYTES)?;
+    if scan.from > to {
+        return malformed(
+            "a scan's `from` is above its `to`; it is the lower key, even in reverse",
+        );
+    }
     let lease_ms = |lease: Duration| usize::try_from(lease.as_millis()).unwrap_or(usize::MAX);
     at_most("a snapshot's lease in ms", lease_ms(scan.lease), lease_ms(SNAPSHOT_LEASE_MAX))?;
     let is_new = matches!(scan.view, ScanView::NewSnapshot | ScanView::NewPartitionSnapshot);

@@ -1,19 +1,26 @@
-//! One page of a scan of a table, on one partition. See `docs/tables.md`.
+//! One page of a scan of a table. See `docs/tables.md`.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, PartitionId, Row, SnapshotId, limits};
+use crate::{Catalog, Name, PartitionId, Row, SnapshotId, limits, unqualify};
 
-/// Asks for a table's rows on one partition, in order of key and then of routing key.
+/// Asks for a table's rows, in order of key and then of routing key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     pub table: Name,
     pub partition: PartitionId,
     /// Only the keys whose [`crate::Key::bytes`] begin with this.
     pub prefix: Bytes,
+    /// Only the keys from this one on, whichever way the scan goes.
+    pub from: Bytes,
+    /// Only the keys below this one.
+    pub to: Option<Bytes>,
+    /// Whether the highest key comes first.
+    pub is_reversed: bool,
+    pub span: ScanSpan,
     /// If set, only the keys with this routing key. Otherwise all keys, with one or without.
     pub routing_key: Option<Bytes>,
     /// Empty for the first page, and then the previous page's [`ScanPage::cursor`].
@@ -25,6 +32,22 @@ pub struct Scan {
     /// How long a new snapshot lasts while none of its pages is read, up to
     /// [`limits::SNAPSHOT_LEASE_MAX`]. Zero stands for the default.
     pub lease: Duration,
+}
+
+/// A key's bytes and its routing key, by which a scan is ordered.
+pub type ScanPosition<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// The partitions whose rows a page has, in one order. With a routing key it is always one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanSpan {
+    /// The table if it is ordered, or if the scan has a bound or is reversed. Otherwise the partition.
+    #[default]
+    Automatic,
+    Partition,
+    /// The partitions that share a Raft group with the scan's.
+    RaftGroup,
+    /// All partitions, unless it only counts. The scan must name partition 0.
+    Table,
 }
 
 /// The instant whose rows a page shows.
@@ -67,6 +90,9 @@ pub struct ScanPage {
     pub cursor: Bytes,
     /// Whether the partition has no more rows that match.
     pub is_done: bool,
+    /// Whether it is of [`ScanSpan::Table`]. Its cursor and its end are then those of the whole scan,
+    /// and `stored_bytes` is 0.
+    pub is_merged: bool,
     /// Whether the times at which these rows expire may be far from the true ones, because a stop is
     /// in doubt or cluster time is not following the wall clocks. A copy by those times could end early.
     pub are_expiries_in_doubt: bool,
@@ -87,6 +113,17 @@ pub struct ScannedRow {
     pub value_bytes: u32,
 }
 
+impl ScannedRow {
+    pub fn position(&self) -> ScanPosition<'_> {
+        (&self.key, self.routing_key.as_deref())
+    }
+
+    /// The [`Scan::cursor`] that goes on after this row.
+    pub fn cursor(&self) -> Bytes {
+        crate::routing::qualify(self.routing_key.as_deref(), &self.key).unwrap_or(self.key.clone())
+    }
+}
+
 impl Scan {
     /// A scan of every row of the table on partition 0.
     pub fn new(table: impl Into<Name>) -> Self {
@@ -95,6 +132,24 @@ impl Scan {
 
     pub fn with_prefix(self, prefix: impl Into<Bytes>) -> Self {
         Self { prefix: prefix.into(), ..self }
+    }
+
+    /// Sets [`Self::from`](#structfield.from).
+    pub fn from_key(self, key: impl Into<Bytes>) -> Self {
+        Self { from: key.into(), ..self }
+    }
+
+    /// Sets [`Self::to`].
+    pub fn below_key(self, key: impl Into<Bytes>) -> Self {
+        Self { to: Some(key.into()), ..self }
+    }
+
+    pub fn reversed(self) -> Self {
+        Self { is_reversed: true, ..self }
+    }
+
+    pub fn with_limit(self, limit: u32) -> Self {
+        Self { limit, ..self }
     }
 
     pub fn routed_by(self, routing_key: impl Into<Bytes>) -> Self {
@@ -141,13 +196,42 @@ impl Scan {
     pub fn counts_whole_table(&self) -> bool {
         self.detail == ScanDetail::Count
             && self.prefix.is_empty()
+            && !self.is_bounded()
+            && self.span != ScanSpan::RaftGroup
             && self.routing_key.is_none()
             && self.cursor.is_empty()
+    }
+
+    /// Whether its pages are [merged](crate::PageMerge) from all Raft groups.
+    pub fn is_merged(&self, catalog: &Catalog) -> bool {
+        let wants_order = match self.span {
+            ScanSpan::Automatic => {
+                self.is_bounded() || self.is_reversed || catalog.is_ordered(&self.table)
+            }
+            span => span == ScanSpan::Table,
+        };
+        wants_order && self.routing_key.is_none() && self.detail != ScanDetail::Count
+    }
+
+    /// Which of two keys the scan returns first.
+    pub fn compare(&self, a: ScanPosition, b: ScanPosition) -> std::cmp::Ordering {
+        if self.is_reversed { b.cmp(&a) } else { a.cmp(&b) }
+    }
+
+    /// Whether the cursor has yet to reach this key.
+    pub fn is_ahead(&self, key: ScanPosition) -> bool {
+        self.cursor.is_empty() || self.compare(key, unqualify(&self.cursor)).is_gt()
+    }
+
+    fn is_bounded(&self) -> bool {
+        !self.from.is_empty() || self.to.is_some()
     }
 
     /// Whether the scan asks for this key, wherever its cursor is.
     pub fn matches(&self, key: &[u8], routing_key: Option<&[u8]>) -> bool {
         key.starts_with(&self.prefix)
+            && key >= &self.from[..]
+            && self.to.as_deref().is_none_or(|to| key < to)
             && self.routing_key.as_deref().is_none_or(|wanted| routing_key == Some(wanted))
     }
 }

@@ -97,7 +97,10 @@ impl JobBody {
                 Self::Read(ReadQuery::Row(key)) | Self::UnconfirmedRead(ReadQuery::Row(key)) => {
                     key.bytes.len()
                 }
-                Self::Read(ReadQuery::Scan(_, scan)) => scan.prefix.len() + scan.cursor.len(),
+                Self::Read(ReadQuery::Scan(_, scan)) => {
+                    let keys = [&scan.prefix, &scan.cursor, &scan.from].into_iter().chain(&scan.to);
+                    keys.map(|it| it.len()).sum()
+                }
                 Self::Snapshot(job) => job.bytes(),
                 Self::Read(_)
                 | Self::UnconfirmedRead(_)

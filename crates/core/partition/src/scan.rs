@@ -12,12 +12,12 @@
 //! The index is no part of the replicated state. See `journal/scans.md`.
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use kore_model::{Layout, Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId};
-use kore_model::{limits, unqualify};
+use kore_model::{PartitionId, ScanSpan, limits, unqualify};
 
 use crate::snapshots::{Snapshot, writes_to};
-use crate::table::{KeyRange, OrderedKey, RowRef, Table};
+use crate::table::{KeyRange, OrderedKey, RowRef, Sorting, Table};
 use crate::{ApplyPosition, Collection, Partition, ReadTime, SubBatch};
 
 /// The result of trying to read a page from the applied state.
@@ -63,7 +63,7 @@ impl Partition {
         };
         let steps = match scan.counts_whole_table() {
             true => 0,
-            false => table.build_order(&scan.prefix, Self::SCAN_STEPS_MAX),
+            false => table.build_order(Sorting::of(scan), &scan.prefix, Self::SCAN_STEPS_MAX),
         };
         let table = &self.tables[&id];
         match scan.view {
@@ -72,6 +72,16 @@ impl Partition {
             }
             _ => read_page(table, None, scan, steps, is_overdue),
         }
+    }
+
+    /// Builds part of the indexes that an ordered table keeps, and returns the steps that it took.
+    pub fn keep_order(&mut self, table: TableId) -> usize {
+        let Some(table) = self.tables.get_mut(&table) else { return 0 };
+        // Both begin together, so that one pass over the rows fills both.
+        let mut build = |sorting, steps_max| table.build_order(sorting, &[], steps_max);
+        build(Sorting::ByRoutingKey, 0);
+        let steps = build(Sorting::ByPartition, Self::SCAN_STEPS_MAX);
+        steps + build(Sorting::ByRoutingKey, Self::SCAN_STEPS_MAX.saturating_sub(steps))
     }
 
     /// Frees part of the table's ordered index, and returns whether all of it is gone.
@@ -120,8 +130,42 @@ impl SubBatch {
 fn is_wanted(scan: &Scan, stored: &[u8], layout: Layout) -> bool {
     let key @ (bytes, routing_key) = unqualify(stored);
     scan.matches(bytes, routing_key)
-        && key > unqualify(&scan.cursor)
-        && layout.rank_of_stored_key(stored) == layout.rank(scan.partition)
+        && scan.is_ahead(key)
+        && (scan.span == ScanSpan::RaftGroup
+            || layout.rank_of_stored_key(stored) == layout.rank(scan.partition))
+}
+
+/// The partitions of this group on which the scan can match a row.
+fn partitions_of(scan: &Scan, layout: Layout) -> impl Iterator<Item = PartitionId> {
+    let routed = scan.routing_key.as_ref().map(|key| layout.partition_of_key(key));
+    layout.partitions_of(layout.group_of(scan.partition)).filter(move |&it| {
+        (scan.span == ScanSpan::RaftGroup || it == scan.partition) && routed.unwrap_or(it) == it
+    })
+}
+
+/// The keys to examine, in the scan's order, or `None` if the index is incomplete.
+///
+/// A snapshot may have any key that has changed since, even if the table lacks it. A late write has
+/// saved an old row too, so those include its key.
+fn candidates<'a>(
+    table: &'a Table,
+    has_snapshot: bool,
+    scan: &'a Scan,
+) -> Option<impl Iterator<Item = &'a OrderedKey>> {
+    let mut runs = Vec::new();
+    for partition in partitions_of(scan, table.layout()) {
+        let range = KeyRange::new(scan, partition, table.layout());
+        runs.push(Either::Left(table.keys_in(&range)?));
+        let changed = table.old_rows().filter(|_| has_snapshot);
+        runs.extend(changed.map(|it| Either::Right(it.keys_in(&range))));
+    }
+    let runs = runs.into_iter().map(|mut run| {
+        std::iter::from_fn(move || if scan.is_reversed { run.next_back() } else { run.next() })
+    });
+    let precedes = |a: &&OrderedKey, b: &&OrderedKey| {
+        scan.compare(unqualify(a.stored()), unqualify(b.stored())).is_lt()
+    };
+    Some(runs.kmerge_by(precedes).dedup().filter(|key| scan.is_ahead(unqualify(key.stored()))))
 }
 
 /// Reads the snapshot's rows, or else the table's present ones. `steps` have been taken already.
@@ -138,12 +182,12 @@ fn read_page(
         (page.count, page.stored_bytes, page.is_done) = (rows as u64, bytes as u64, true);
         return PageRead::Found(page, steps);
     }
-    let range = KeyRange::new(scan, table.layout());
-    let Some(present) = table.keys_in(&range) else { return PageRead::Found(page, steps) };
-    let changed = snapshot.into_iter().flat_map(|_| Snapshot::changed_keys(table, &range));
+    let Some(keys) = candidates(table, snapshot.is_some(), scan) else {
+        return PageRead::Found(page, steps);
+    };
     let (mut last, mut page_bytes) = (None::<&OrderedKey>, 0);
     page.is_done = true;
-    for key in present.merge(changed).dedup().take_while(|key| !range.is_past(key)) {
+    for key in keys {
         let is_full = page.rows.len() == scan.rows_max() || page_bytes >= limits::SCAN_BYTES;
         if is_full || steps >= Partition::SCAN_STEPS_MAX {
             page.is_done = false;
@@ -154,8 +198,9 @@ fn read_page(
         if !scan.matches(bytes, routing_key) {
             continue;
         }
-        let found = match snapshot {
-            Some(snapshot) => snapshot.row(key, table),
+        let saved = snapshot.map(|it| (it, key.by_partition(table.layout())));
+        let found = match &saved {
+            Some((snapshot, key)) => snapshot.row(key, table),
             None => Some(table.get_with_size(key.stored()).expect("an indexed key has a row")),
         };
         match found {

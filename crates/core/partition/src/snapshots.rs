@@ -17,9 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::intent::IntentState;
 use crate::sub_batch::SubBatchRef;
-use crate::table::{
-    KeyRange, Mark, OrderedKey, PartitionSizes, RowRef, SavedRow, Table, saved_bytes,
-};
+use crate::table::{Mark, OrderedKey, PartitionSizes, RowRef, SavedRow, Table, saved_bytes};
 use crate::{ApplyPosition, BatchPart, ChangeRef, Collection, Decision, Partition, SubBatch, Vote};
 
 /// A log entry's order to every replica about its snapshots. It has an entry to itself.
@@ -103,15 +101,6 @@ impl Snapshot {
             Some(saved) => saved.map(|row| row.with_key(key.stored())),
             None => table.get_with_size(key.stored()),
         }
-    }
-
-    /// The keys in the range that it may have and the table may lack, in order. A late write has
-    /// saved an old row too, so these include its key.
-    pub fn changed_keys<'a>(
-        table: &'a Table,
-        range: &KeyRange,
-    ) -> impl Iterator<Item = &'a OrderedKey> {
-        table.old_rows().into_iter().flat_map(|old| old.keys_in(range))
     }
 
     fn include(&mut self, position: ApplyPosition, write: LateWrite, table: &Table) {

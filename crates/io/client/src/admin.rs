@@ -83,6 +83,15 @@ impl Client {
         self.change(MetadataChange::CreateTableWithChanges { table, stream, retention }).await
     }
 
+    /// Creates a table that keeps its keys in order, and its change stream if one is named.
+    pub async fn create_ordered_table(
+        &self,
+        table: impl Into<Name>,
+        changes: Option<(Name, Retention)>,
+    ) -> Result<(), Error> {
+        self.change(MetadataChange::CreateOrderedTable { table: table.into(), changes }).await
+    }
+
     pub async fn drop_table(&self, name: impl Into<Name>) -> Result<(), Error> {
         self.change(MetadataChange::DropTable { name: name.into() }).await
     }

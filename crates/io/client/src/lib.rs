@@ -64,8 +64,8 @@ pub use kore_model::{
     AbortReason, Add, Append, Batch, Condition, Event, EventOffset, Expect, FinalOutcome,
     FoundState, GeneratedId, Generation, Header, Invalid, Key, Mutation, Name, NodeId,
     NotAttempted, Offset, OffsetCommit, Outcome, PartitionCommit, PartitionId, Receipt, RequestId,
-    Resource, Retention, Row, ScanDetail, ScannedRow, StreamInfo, StreamPartition, Timestamp,
-    UnknownOutcome, Version, Write, WriteResult, limits,
+    Resource, Retention, Row, Scan, ScanDetail, ScanSpan, ScanView, ScannedRow, StreamInfo,
+    StreamPartition, Timestamp, UnknownOutcome, Version, Write, WriteResult, limits,
 };
 pub use kore_model::{Collection, StreamQuota};
 pub use kore_records::{Record, RecordRef};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kore_model::{
-    Invalid, Key, NotAttempted, PartitionId, Request, Response, Scan, ScanDetail, ScanPage,
+    Invalid, NotAttempted, PartitionId, Request, Response, Scan, ScanDetail, ScanPage, ScanSpan,
     ScanView, ScannedRow, SnapshotId, limits,
 };
 use tokio::time::Instant;
@@ -51,7 +51,7 @@ pub struct TableSize {
 
 impl Client {
     /// Reads every row that the scan matches, on all partitions, as of one instant unless the scan is
-    /// [live](Scan::live). Keys are in order only within a partition.
+    /// [live](Scan::live). Keys are in order within each [span](ScanSpan).
     /// To copy rows with their TTLs, use [`Self::scan_page`], which says if those times are in doubt.
     pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<ScannedRow, Error>> + use<> {
         let client = self.clone();
@@ -92,7 +92,7 @@ impl Client {
             width = WIDTH_MAX.min(2 * width);
             for page in try_join_all(pages).await? {
                 are_expiries_in_doubt |= page.are_expiries_in_doubt;
-                let is_long = !page.is_done && !page.rows.is_empty();
+                let is_long = page.is_merged || (!page.is_done && !page.rows.is_empty());
                 let is_finished = at.advance(page, scan, &mut rows, &mut bytes);
                 width = if is_long { 1 } else { width };
                 if !is_finished || rows.len() == scan.rows_max() || bytes >= limits::SCAN_BYTES {
@@ -142,7 +142,7 @@ impl Client {
         if scan.view == ScanView::NewSnapshot {
             scan.view = ScanView::NewPartitionSnapshot;
         }
-        self.read_page(scan).await
+        self.read_page(Scan { span: ScanSpan::Partition, ..scan }).await
     }
 
     async fn read_page(&self, scan: Scan) -> Result<ScanPage, Error> {
@@ -209,9 +209,7 @@ impl ScanCursor {
         let room = scan.rows_max() - rows.len();
         if page.rows.len() > room {
             page.rows.truncate(room);
-            let ScannedRow { key, routing_key, .. } = page.rows[room - 1].clone();
-            let last = Key { routing_key, ..Key::new("", key) };
-            (page.cursor, page.is_done) = (last.qualified().unwrap_or(last.bytes), false);
+            (page.cursor, page.is_done) = (page.rows[room - 1].cursor(), false);
         }
         *bytes += page.rows.iter().map(|it| it.key.len() + it.row.value.len()).sum::<usize>();
         rows.append(&mut page.rows);
@@ -222,6 +220,7 @@ impl ScanCursor {
     fn pass(&mut self, page: &ScanPage) -> bool {
         self.snapshot = page.snapshot;
         match page.is_done {
+            true if page.is_merged => *self = self.start_of(u32::MAX),
             true => *self = self.start_of(self.partition.0 + 1),
             false => self.after = page.cursor.clone(),
         }

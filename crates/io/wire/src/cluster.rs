@@ -216,6 +216,15 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
                     retention: Some(retention.into()),
                 })
             }
+            MetadataChange::CreateOrderedTable { table, changes } => {
+                let (stream, retention) = changes.map(|it| (it.0.into(), it.1.into())).unzip();
+                let table = table.into();
+                Kind::CreateOrderedTable(alter_cluster_request::CreateOrderedTable {
+                    table,
+                    stream,
+                    retention,
+                })
+            }
             MetadataChange::DropTable { name } => Kind::DropTable(name.into()),
             MetadataChange::CreateStream { name, partitions, retention } => {
                 let retention = Some(retention.into());
@@ -306,6 +315,11 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
                 stream: create.stream.into(),
                 retention: create.retention.map(Into::into).unwrap_or_default(),
             },
+            Kind::CreateOrderedTable(create) => {
+                let retention = create.retention.map(Into::into).unwrap_or_default();
+                let changes = create.stream.map(|stream| (stream.into(), retention));
+                MetadataChange::CreateOrderedTable { table: create.table.into(), changes }
+            }
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
             Kind::CreateStream(CreateStream { name, partitions, retention, configs }) => {
                 let (name, retention) =

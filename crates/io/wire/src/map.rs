@@ -47,7 +47,11 @@ impl From<&ClusterMap> for pb::ClusterMap {
             control: Some((&map.control).into()),
             partitions: map.partitions().map(|(_, placement)| placement.into()).collect(),
             tables: tables
-                .map(|(name, id)| pb::TableInfo { name: name.to_string(), id: id.0 })
+                .map(|(name, id)| pb::TableInfo {
+                    name: name.to_string(),
+                    id: id.0,
+                    ordered: map.catalog.is_ordered(name),
+                })
                 .collect(),
             streams: streams.collect(),
             dropping: map.dropping.iter().map(Into::into).collect(),
@@ -112,6 +116,7 @@ fn catalog(
     streams: Vec<pb::StreamInfo>,
 ) -> Result<Catalog, Invalid> {
     let mut catalog = Catalog { raft_groups, ..Catalog::new(all) };
+    catalog.ordered_tables.extend(tables.iter().filter(|it| it.ordered).map(|it| TableId(it.id)));
     catalog.tables.extend(tables.into_iter().map(|table| (table.name.into(), TableId(table.id))));
     for pb::StreamInfo { name, id, first, partitions, retention, revision, configs } in streams {
         if first >= all || !(1..=all).contains(&partitions) {

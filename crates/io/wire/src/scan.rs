@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use kore_model::{
-    Invalid, PartitionId, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, SnapshotId,
+    Invalid, PartitionId, Scan, ScanDetail, ScanPage, ScanSpan, ScanView, ScannedRow, SnapshotId,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::field::{each, required, try_each};
-use crate::pb::scan::{Detail, View};
+use crate::pb::scan::{Detail, Span, View};
 use crate::pb::{self, Unit};
 
 /// Only nodes exchange a snapshot's steps and their answers, so these have the nodes' own encoding.
@@ -24,60 +25,109 @@ pub(crate) fn decode_step<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Invali
 
 impl From<Scan> for pb::Scan {
     fn from(scan: Scan) -> Self {
-        let Scan { table, partition, prefix, routing_key, cursor, limit, detail, view, lease } =
-            scan;
-        let detail = match detail {
+        let detail = match scan.detail {
             ScanDetail::Rows => Detail::Rows,
             ScanDetail::Keys => Detail::Keys,
             ScanDetail::Count => Detail::Count,
         };
-        let view = match view {
+        let view = match scan.view {
             ScanView::NewSnapshot => Some(View::NewSnapshot(Unit {})),
             ScanView::NewPartitionSnapshot => Some(View::NewPartitionSnapshot(Unit {})),
             ScanView::Snapshot(id) => Some(View::Snapshot(id.0)),
             ScanView::Live => None,
         };
-        let (table, partition, detail) = (table.into(), partition.0, detail.into());
-        let lease_ms = lease.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
-        Self { table, partition, prefix, routing_key, cursor, limit, detail, view, lease_ms }
+        let span = match scan.span {
+            ScanSpan::Automatic => Span::Automatic,
+            ScanSpan::Partition => Span::Partition,
+            ScanSpan::RaftGroup => Span::RaftGroup,
+            ScanSpan::Table => Span::Table,
+        };
+        Self {
+            table: scan.table.into(),
+            partition: scan.partition.0,
+            prefix: scan.prefix,
+            from_key: scan.from,
+            to_key: scan.to,
+            reverse: scan.is_reversed,
+            span: span.into(),
+            routing_key: scan.routing_key,
+            cursor: scan.cursor,
+            continuation: String::new(),
+            limit: scan.limit,
+            detail: detail.into(),
+            view,
+            lease_ms: scan.lease.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX),
+        }
     }
 }
 
 impl TryFrom<pb::Scan> for Scan {
     type Error = Invalid;
 
-    fn try_from(scan: pb::Scan) -> Result<Self, Invalid> {
-        let pb::Scan {
-            table,
-            partition,
-            prefix,
-            routing_key,
-            cursor,
-            limit,
-            detail,
-            view,
-            lease_ms,
-        } = scan;
-        let detail = match required(Detail::try_from(detail).ok(), "a scan's detail")? {
+    fn try_from(mut scan: pb::Scan) -> Result<Self, Invalid> {
+        if !scan.continuation.is_empty() {
+            let snapshot;
+            (scan.cursor, snapshot) = parse_continuation(&scan.continuation)
+                .ok_or_else(|| Invalid::Malformed("that is not a scan's cursor".into()))?;
+            if snapshot.is_some() != scan.view.is_some() {
+                let why = "a scan must be live if and only if the one that gave its cursor was";
+                return Err(Invalid::Malformed(why.into()));
+            }
+            scan.view = snapshot.map(|id| View::Snapshot(id.0));
+        }
+        let detail = match required(Detail::try_from(scan.detail).ok(), "a scan's detail")? {
             Detail::Rows => ScanDetail::Rows,
             Detail::Keys => ScanDetail::Keys,
             Detail::Count => ScanDetail::Count,
         };
-        let view = match view {
+        let view = match scan.view {
             Some(View::NewSnapshot(_)) => ScanView::NewSnapshot,
             Some(View::NewPartitionSnapshot(_)) => ScanView::NewPartitionSnapshot,
             Some(View::Snapshot(id)) => ScanView::Snapshot(SnapshotId(id)),
             None => ScanView::Live,
         };
-        let (table, partition) = (table.into(), PartitionId(partition));
-        let lease = Duration::from_millis(lease_ms.into());
-        Ok(Self { table, partition, prefix, routing_key, cursor, limit, detail, view, lease })
+        let span = match required(Span::try_from(scan.span).ok(), "a scan's span")? {
+            Span::Automatic => ScanSpan::Automatic,
+            Span::Partition => ScanSpan::Partition,
+            Span::RaftGroup => ScanSpan::RaftGroup,
+            Span::Table => ScanSpan::Table,
+        };
+        Ok(Self {
+            table: scan.table.into(),
+            partition: PartitionId(scan.partition),
+            prefix: scan.prefix,
+            from: scan.from_key,
+            to: scan.to_key,
+            is_reversed: scan.reverse,
+            span,
+            routing_key: scan.routing_key,
+            cursor: scan.cursor,
+            limit: scan.limit,
+            detail,
+            view,
+            lease: Duration::from_millis(scan.lease_ms.into()),
+        })
     }
+}
+
+/// Without its checksum, a garbled position would skip rows unnoticed.
+fn continuation(cursor: &Bytes, snapshot: Option<SnapshotId>) -> String {
+    let fields = encode_step(&(cursor, snapshot));
+    BASE64_URL_SAFE_NO_PAD
+        .encode([&fields[..], &murmur2::murmur2(&fields, 0).to_be_bytes()].concat())
+}
+
+fn parse_continuation(text: &str) -> Option<(Bytes, Option<SnapshotId>)> {
+    let (cursor, snapshot) = decode_step(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()?;
+    (continuation(&cursor, snapshot) == text).then_some((cursor, snapshot))
 }
 
 impl From<ScanPage> for pb::ScanPage {
     fn from(page: ScanPage) -> Self {
+        let next = (!page.is_done).then(|| continuation(&page.cursor, page.snapshot));
         Self {
+            continuation: next.unwrap_or_default(),
+            merged: page.is_merged,
             rows: each(page.rows),
             count: page.count,
             stored_bytes: page.stored_bytes,
@@ -93,14 +143,23 @@ impl TryFrom<pb::ScanPage> for ScanPage {
     type Error = Invalid;
 
     fn try_from(page: pb::ScanPage) -> Result<Self, Invalid> {
-        let pb::ScanPage { rows, count, stored_bytes, cursor, done, expiries_in_doubt, snapshot } =
-            page;
+        let pb::ScanPage {
+            rows,
+            count,
+            stored_bytes,
+            cursor,
+            done,
+            expiries_in_doubt,
+            snapshot,
+            ..
+        } = page;
         Ok(Self {
             rows: try_each(rows)?,
             count,
             stored_bytes,
             cursor,
             is_done: done,
+            is_merged: page.merged,
             are_expiries_in_doubt: expiries_in_doubt,
             snapshot: snapshot.map(SnapshotId),
             is_renewal_due: false,

@@ -165,6 +165,7 @@ fn responses() -> Vec<CallResponse> {
         stored_bytes: 9,
         cursor: "k".into(),
         is_done: true,
+        is_merged: true,
         are_expiries_in_doubt: true,
         snapshot: Some(SnapshotId(0)),
         is_renewal_due: false,

@@ -47,6 +47,14 @@ struct Transfer {
     acknowledged: Option<Duration>,
 }
 
+/// Requires that the rows of a scan that has one order are in it.
+pub fn check_order(scan: &Scan, rows: &[ScannedRow]) -> Result<(), String> {
+    match rows.is_sorted_by(|a, b| (a.key < b.key) != scan.is_reversed) {
+        true => Ok(()),
+        false => Err(format!("the rows of {scan:?} are out of order")),
+    }
+}
+
 impl Bank {
     /// One bank whose rows are spread over all partitions, and one whose rows share a routing key.
     pub fn pair(table: &Name, stream: &Name, partitions: u32) -> [Self; 2] {
@@ -65,6 +73,12 @@ impl Bank {
     pub fn scan(&self) -> Scan {
         let scan = Scan::new(self.table.clone()).with_prefix(self.prefix);
         Scan { routing_key: self.routing_key.clone(), ..scan }
+    }
+
+    /// Selects the same rows by their bounds, so that they come in key order.
+    pub fn range(&self, is_reversed: bool) -> Scan {
+        let scan = self.scan().with_prefix("").from_key(self.prefix);
+        Scan { is_reversed, ..scan.below_key(format!("{}~", self.prefix)) }
     }
 
     /// Makes a transfer, which must be sent no earlier than `now`, and applied at most once.

@@ -117,15 +117,21 @@ impl Names {
         [&self.payments, &self.notices, &self.ledger]
     }
 
+    pub fn ordered_bank(&self) -> Name {
+        format!("{}.ordered", self.bank).into()
+    }
+
     /// Another recorder may get there first.
     async fn create(&self, client: &Client) -> Result<Arc<ClusterMap>, Error> {
         let unless_taken = |result| match result {
             Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
             other => other,
         };
-        for table in self.tables.iter().chain([&self.bank]) {
+        for table in &self.tables {
             unless_taken(client.create_table(table.clone()).await)?;
         }
+        unless_taken(client.create_table(self.bank.clone()).await)?;
+        unless_taken(client.create_ordered_table(self.ordered_bank(), None).await)?;
         let (table, stream) = (self.timers.clone(), self.timer_changes.clone());
         unless_taken(client.create_table_with_changes(table, stream, Retention::default()).await)?;
         unless_taken(

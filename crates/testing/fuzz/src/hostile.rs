@@ -14,7 +14,7 @@ use kore_model::transaction::{
 use kore_model::{
     Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, LogEnd,
     LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId,
-    RaftGroupId, Request, RequestId, Retention, Scan, ScanDetail, ScanView, SnapshotId,
+    RaftGroupId, Request, RequestId, Retention, Scan, ScanDetail, ScanSpan, ScanView, SnapshotId,
     SnapshotRequest, SnapshotStep, StreamId, StreamPartition, Term, Timestamp, Version, Write,
     limits,
 };
@@ -99,6 +99,15 @@ impl Hostile<'_> {
             table: self.name(TABLE)?,
             partition: PartitionId(self.partition()?),
             prefix: self.maybe(Self::anything)?.unwrap_or_default(),
+            from: self.maybe(Self::anything)?.unwrap_or_default(),
+            to: self.maybe(Self::anything)?,
+            is_reversed: self.0.arbitrary()?,
+            span: *self.0.choose(&[
+                ScanSpan::Automatic,
+                ScanSpan::Partition,
+                ScanSpan::RaftGroup,
+                ScanSpan::Table,
+            ])?,
             routing_key: self.maybe(Self::anything)?,
             cursor: self.maybe(Self::anything)?.unwrap_or_default(),
             limit: self.number()? as u32,

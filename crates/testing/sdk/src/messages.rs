@@ -67,6 +67,23 @@ pub enum Op {
         table: String,
         prefix: String,
     },
+    CreateOrderedTable {
+        table: String,
+    },
+    PageBack {
+        table: String,
+        from: String,
+        to: String,
+        limit: u32,
+        cursor: String,
+    },
+}
+
+/// The answer to [`Op::PageBack`]. Its cursor is empty after the last page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Paged {
+    pub rows: Vec<ScannedRow>,
+    pub cursor: String,
 }
 
 /// One line of a driver's output. It has either `ok` or `error`.

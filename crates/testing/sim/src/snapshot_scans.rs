@@ -10,8 +10,8 @@ use std::time::Duration;
 use kore_bank::{Bank, TransferId};
 use kore_control::MetadataChange;
 use kore_model::{
-    Invalid, Name, PartitionId, Request, RequestId, Response, Retention, Scan, ScanDetail,
-    ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, limits,
+    Invalid, Name, PageMerge, PartitionId, Request, RequestId, Response, Retention, Scan,
+    ScanDetail, ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, limits,
 };
 use kore_node::{Caller, CutProgress, SnapshotCut};
 
@@ -67,6 +67,8 @@ enum Stage {
     Resting,
     Cutting(SnapshotCut),
     Reading(Scan),
+    /// It reads one bank in key order, and has this much of the scan's next page.
+    Merging(Scan, Box<PageMerge>),
     /// The two banks' rows together must be as many as the snapshot's count says.
     Counting(SnapshotId),
 }
@@ -76,7 +78,11 @@ impl SnapshotScans {
         let partitions = world.cluster.map().settings.partitions;
         let (name, retention) = (STREAM, Retention::default());
         let stream = MetadataChange::CreateStream { name, partitions: None, retention };
-        for create in [MetadataChange::CreateTable { name: TABLE }, stream] {
+        let table = match seed % 2 {
+            0 => MetadataChange::CreateTable { name: TABLE },
+            _ => MetadataChange::CreateOrderedTable { table: TABLE, changes: None },
+        };
+        for create in [table, stream] {
             let response = world.alter_cluster(create, CALL_TIMEOUT)?;
             require!(matches!(response, Response::Changed { .. }), "no bank: {response:?}");
         }
@@ -140,7 +146,7 @@ impl SnapshotScans {
             Stage::Cutting(_) => true,
             Stage::Reading(scan) => scan.view == ScanView::NewSnapshot,
             Stage::Resting => reader.deadline < world.now() + Duration::from_millis(60),
-            Stage::Counting(_) => false,
+            Stage::Merging(..) | Stage::Counting(_) => false,
         };
         let is_dense = self.readers.iter().any(is_taking);
         let bank = self.rng.within(0..self.banks.len());
@@ -176,7 +182,13 @@ impl SnapshotScans {
         let catalog = &world.cluster.map().catalog;
         let mut answers = std::mem::take(&mut reader.answers);
         let limit = self.rng.pick(&[20, 200, 0]);
-        let first_page = Scan { limit, lease: limits::SNAPSHOT_LEASE_MIN, ..bank.scan() };
+        let selection = match reader.began.as_millis() % 4 {
+            turn @ (0 | 1) => bank.range(turn == 0),
+            _ => bank.scan(),
+        };
+        let first_page = Scan { limit, lease: limits::SNAPSHOT_LEASE_MIN, ..selection };
+        let merging =
+            |it: Scan| Stage::Merging(it.clone(), PageMerge::new(it, catalog.layout()).into());
         let is_expired =
             answers.contains(&Some(Response::NotAttempted(Invalid::SnapshotExpired.into())));
         reader.stage = match std::mem::take(&mut reader.stage) {
@@ -199,6 +211,9 @@ impl SnapshotScans {
             Stage::Cutting(cut) => {
                 match cut.advance(&Vec::from_iter(answers.into_iter().map(step_answer))) {
                     CutProgress::Next(cut) => Stage::Cutting(cut),
+                    CutProgress::Ended { snapshot: Some(id), .. } if first_page.to.is_some() => {
+                        merging(Scan { view: ScanView::Snapshot(id), ..first_page })
+                    }
                     // The other bank's rows are read too, for the count.
                     CutProgress::Ended { snapshot: Some(id), .. } => Stage::Reading(Scan {
                         view: ScanView::Snapshot(id),
@@ -216,10 +231,8 @@ impl SnapshotScans {
                     match (page.is_done, view) {
                         (false, _) => Stage::Reading(Scan { view, cursor: page.cursor, ..scan }),
                         _ if scan.routing_key.is_some() => {
-                            bank.check(reader.began, &reader.rows).map_err(Violation)?;
-                            (reader.completed, self.completed) =
-                                (reader.completed + 1, self.completed + 1);
-                            Stage::Resting
+                            self.completed += 1;
+                            reader.finish(bank, &scan)?
                         }
                         (true, ScanView::Snapshot(id)) if next.0 == catalog.partitions => {
                             Stage::Counting(id)
@@ -231,6 +244,24 @@ impl SnapshotScans {
                 }
                 None => Stage::Reading(scan),
             },
+            Stage::Merging(scan, mut merge) => {
+                let asked: Vec<_> = merge.requests().map(|it| it.partition).collect();
+                for (partition, answer) in asked.into_iter().zip(answers) {
+                    page(answer).into_iter().for_each(|it| merge.add(partition, it));
+                }
+                // A node ends a page early if its caller's time runs short.
+                if merge.requests().next().is_some() && self.rng.percent(75) {
+                    Stage::Merging(scan, merge)
+                } else {
+                    let page = merge.finish();
+                    reader.rows.extend(page.rows);
+                    self.completed += u64::from(page.is_done);
+                    match page.is_done {
+                        true => reader.finish(bank, &scan)?,
+                        false => merging(Scan { cursor: page.cursor, ..scan }),
+                    }
+                }
+            }
             Stage::Counting(id) => {
                 match answers.into_iter().map(page).collect::<Option<Vec<_>>>() {
                     Some(pages) => {
@@ -269,6 +300,9 @@ impl SnapshotScans {
                 (steps.collect(), cut.timeout().min(TIMEOUT))
             }
             Stage::Reading(scan) => (vec![Request::Scan(scan.clone().into())], TIMEOUT),
+            Stage::Merging(_, merge) => {
+                (merge.requests().map(|it| Request::Scan(it.clone().into())).collect(), TIMEOUT)
+            }
             &Stage::Counting(id) => {
                 let count = Scan {
                     view: ScanView::Snapshot(id),
@@ -294,6 +328,16 @@ impl SnapshotScans {
         self.requests += 1;
         self.unsent.insert((due, self.requests), (request, purpose));
         world.set_timer(due);
+    }
+}
+
+impl Reader {
+    /// Checks a scan of one bank in one order.
+    fn finish(&mut self, bank: &Bank, scan: &Scan) -> Judgement<Stage> {
+        kore_bank::check_order(scan, &self.rows).map_err(Violation)?;
+        bank.check(self.began, &self.rows).map_err(Violation)?;
+        self.completed += 1;
+        Ok(Stage::Resting)
     }
 }
 

@@ -24,9 +24,13 @@ pub enum Verb {
     #[command(after_help = "\
 Examples:
   kore table create orders
+  kore table create orders-by-time --ordered
   kore table create holds --changes hold-changes --retention 30d")]
     Create {
         table: Name,
+        /// Keep the keys in order, so that a scan of any range is quick. That takes more memory
+        #[arg(long)]
+        ordered: bool,
         /// Also create this stream, which gets an event for every write and expiry in the table
         #[arg(long, value_name = "STREAM")]
         changes: Option<Name>,
@@ -129,13 +133,18 @@ struct Condition {
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
-            Self::Create { table: name, changes, retention } => {
+            Self::Create { table: name, ordered, changes, retention } => {
                 let client = connection.open().await?;
                 let age = retention.unwrap_or(Retention::default().age);
+                let retention = Retention { age, ..Retention::default() };
                 let result = match changes {
+                    _ if ordered => {
+                        client
+                            .create_ordered_table(name.clone(), changes.zip(Some(retention)))
+                            .await
+                    }
                     None => client.create_table(name.clone()).await,
                     Some(stream) => {
-                        let retention = Retention { age, ..Retention::default() };
                         client.create_table_with_changes(name.clone(), stream, retention).await
                     }
                 };

@@ -22,6 +22,8 @@ type request struct {
 	ID               *contract.RequestID
 	FirstSentMs      *int64 `json:"first_sent_ms"`
 	Prefix           string
+	From, To, Cursor string
+	Limit            int
 	Batch            contract.Batch
 	Reader           string
 	Table            string
@@ -122,6 +124,15 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 			rows = append(rows, object{"key": entry.Key.Name, "value": string(entry.Value)})
 		}
 		return object{"rows": rows}, nil
+	case "create_ordered_table":
+		return object{}, d.client.CreateOrderedTable(ctx, r.Table)
+	case "page_back":
+		scan, rows := kore.Scan{Table: r.Table, From: r.From, To: r.To, Reverse: true}, []object{}
+		entries, cursor, err := d.client.ScanPage(ctx, scan, r.Limit, r.Cursor)
+		for _, entry := range entries {
+			rows = append(rows, object{"key": entry.Key.Name, "value": string(entry.Value)})
+		}
+		return object{"rows": rows, "cursor": cursor}, err
 	case "tail":
 		tail, err := d.client.Tail(ctx, r.Stream, kore.Oldest())
 		d.readers.Store(r.Reader, tail)

@@ -27,6 +27,7 @@ from ._values import (
     EventOffset,
     GeneratedId,
     Key,
+    Page,
     Receipt,
     Record,
     RequestId,
@@ -119,11 +120,15 @@ class Client:
         prefix: Data = b"",
         *,
         routing_key: Data | None = None,
+        from_key: Data = b"",
+        to_key: Data | None = None,
+        reverse: bool = False,
         keys_only: bool = False,
         live: bool = False,
         lease: Duration | None = None,
     ) -> Iterator[Entry]:
-        pages = self._client._scan_entries(scan_message(table, prefix, routing_key, live, lease), keys_only)
+        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
+        pages = self._client._scan_entries(scan, keys_only)
 
         async def next_page() -> list[Entry] | None:
             return await anext(pages, None)
@@ -131,10 +136,37 @@ class Client:
         while (entries := self._loop.run(next_page())) is not None:
             yield from entries
 
+    def scan_page(
+        self,
+        table: str,
+        prefix: Data = b"",
+        *,
+        limit: int,
+        cursor: str | None = None,
+        routing_key: Data | None = None,
+        from_key: Data = b"",
+        to_key: Data | None = None,
+        reverse: bool = False,
+        keys_only: bool = False,
+        live: bool = False,
+        lease: Duration | None = None,
+    ) -> Page:
+        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
+        return self._loop.run(self._client._scan_page(scan, keys_only, limit, cursor))
+
     def count(
-        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, live: bool = False
+        self,
+        table: str,
+        prefix: Data = b"",
+        *,
+        routing_key: Data | None = None,
+        from_key: Data = b"",
+        to_key: Data | None = None,
+        live: bool = False,
     ) -> TableSize:
-        return self._loop.run(self._client.count(table, prefix, routing_key=routing_key, live=live))
+        return self._loop.run(
+            self._client.count(table, prefix, routing_key=routing_key, from_key=from_key, to_key=to_key, live=live)
+        )
 
     def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> Tail:
         return Tail(self._loop, self._loop.run(self._client.tail(stream, start)))
@@ -188,8 +220,8 @@ class Client:
     def committed_offsets(self, group: str, stream: str) -> dict[int, int]:
         return self._loop.run(self._client.committed_offsets(group, stream))
 
-    def create_table(self, name: str, *, exist_ok: bool = False) -> None:
-        self._loop.run(self._client.create_table(name, exist_ok=exist_ok))
+    def create_table(self, name: str, *, exist_ok: bool = False, ordered: bool = False) -> None:
+        self._loop.run(self._client.create_table(name, exist_ok=exist_ok, ordered=ordered))
 
     def create_table_with_changes(self, name: str, stream: str, *, retention: Duration = DEFAULT_RETENTION) -> None:
         self._loop.run(self._client.create_table_with_changes(name, stream, retention=retention))

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import aclosing, suppress
 from datetime import datetime
 from time import monotonic
 from typing import NoReturn, Self
@@ -27,6 +27,7 @@ from ._values import (
     EventOffset,
     GeneratedId,
     Key,
+    Page,
     Receipt,
     RequestId,
     Row,
@@ -154,26 +155,60 @@ class AsyncClient:
         prefix: Data = b"",
         *,
         routing_key: Data | None = None,
+        from_key: Data = b"",
+        to_key: Data | None = None,
+        reverse: bool = False,
         keys_only: bool = False,
         live: bool = False,
         lease: Duration | None = None,
     ) -> AsyncIterator[Entry]:
-        """Yields the rows whose keys have the prefix, as of one instant. Keys are in order only within a partition.
+        """Yields the rows whose keys have the prefix, as of one instant.
+
+        `from_key` is the lowest key, and `to_key` is above the highest, even with `reverse`. The rows are in key order
+        with any of those three or a routing key, or if the table is ordered.
 
         The snapshot lasts for `lease` while no page of up to 1,000 rows is read: from 10 seconds to 10 minutes, and
         by default one minute. If it is lost, the scan fails with `Reason.SNAPSHOT_EXPIRED`. A `live` scan reads each
         row as it then is. It may show one write of a batch and not another, but it never expires.
         """
-        async for entries in self._scan_entries(scan_message(table, prefix, routing_key, live, lease), keys_only):
+        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
+        async for entries in self._scan_entries(scan, keys_only):
             for entry in entries:
                 yield entry
 
+    async def scan_page(
+        self,
+        table: str,
+        prefix: Data = b"",
+        *,
+        limit: int,
+        cursor: str | None = None,
+        routing_key: Data | None = None,
+        from_key: Data = b"",
+        to_key: Data | None = None,
+        reverse: bool = False,
+        keys_only: bool = False,
+        live: bool = False,
+        lease: Duration | None = None,
+    ) -> Page:
+        """Returns up to `limit` rows in key order. To go on, pass the same arguments and the page's cursor."""
+        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
+        return await self._scan_page(scan, keys_only, limit, cursor)
+
     async def count(
-        self, table: str, prefix: Data = b"", *, routing_key: Data | None = None, live: bool = False
+        self,
+        table: str,
+        prefix: Data = b"",
+        *,
+        routing_key: Data | None = None,
+        from_key: Data = b"",
+        to_key: Data | None = None,
+        live: bool = False,
     ) -> TableSize:
         """Counts the rows that `scan` would yield, and what they take on one replica."""
         rows = stored_bytes = 0
-        async for page in self._scan_pages(scan_message(table, prefix, routing_key, live, None), Scan.DETAIL_COUNT):
+        scan = scan_message(table, prefix, routing_key, (from_key, to_key), False, live, None)
+        async for page in self._scan_pages(scan, Scan.DETAIL_COUNT):
             rows, stored_bytes = rows + page.count, stored_bytes + page.stored_bytes
         return TableSize(rows, stored_bytes)
 
@@ -220,8 +255,12 @@ class AsyncClient:
         """A group's committed offset in each partition of the stream that has one."""
         return await self._requests.committed_offsets(group, stream)
 
-    async def create_table(self, name: str, *, exist_ok: bool = False) -> None:
-        await self._alter(AlterClusterRequest(create_table=name), exist_ok)
+    async def create_table(self, name: str, *, exist_ok: bool = False, ordered: bool = False) -> None:
+        """An `ordered` table keeps its keys in order, so that a scan of any range is quick."""
+        request = AlterClusterRequest(create_table=name)
+        if ordered:
+            request.create_ordered_table.table = name
+        await self._alter(request, exist_ok)
 
     async def create_table_with_changes(
         self, name: str, stream: str, *, retention: Duration = DEFAULT_RETENTION
@@ -270,12 +309,23 @@ class AsyncClient:
 
     async def _scan_entries(self, scan: Scan, keys_only: bool) -> AsyncIterator[list[Entry]]:
         async for page in self._scan_pages(scan, Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS):
-            yield [
-                Entry(Key(scan.table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes)
-                for it in page.rows
-            ]
+            yield entries_of(scan.table, page)
 
-    async def _scan_pages(self, scan: Scan, detail: Scan.Detail) -> AsyncIterator[ScanPage]:
+    async def _scan_page(self, scan: Scan, keys_only: bool, limit: int, cursor: str | None) -> Page:
+        if limit < 1:
+            raise ValueError("a page's limit must be at least 1")
+        entries: list[Entry] = []
+        scan.span, scan.continuation = Scan.SPAN_TABLE, cursor or ""
+        while True:
+            scan.limit = limit - len(entries)
+            async with aclosing(self._scan_pages(scan, Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS)) as pages:
+                page = await anext(pages)
+            entries += entries_of(scan.table, page)
+            scan.continuation = page.continuation
+            if page.done or len(entries) >= limit:
+                return Page(entries, page.continuation or None)
+
+    async def _scan_pages(self, scan: Scan, detail: Scan.Detail) -> AsyncGenerator[ScanPage, None]:
         call, map = Call(scan=scan), self._router.map
         call.scan.detail = detail
         partitions = [map.group_of_name(scan.routing_key)] if scan.HasField("routing_key") else range(map.partitions)
@@ -289,13 +339,34 @@ class AsyncClient:
                 if response.scan.HasField("snapshot"):
                     call.scan.snapshot = response.scan.snapshot
                 elif call.scan.HasField("new_snapshot") and not (is_done and partition == partitions[-1]):
-                    # A node from before snapshots has answered with a live page.
                     raise unexpected_response()
                 yield response.scan
+            if response.scan.merged:
+                return
 
 
-def scan_message(table: str, prefix: Data, routing_key: Data | None, live: bool, lease: Duration | None) -> Scan:
-    scan = Scan(table=table, prefix=to_bytes(prefix), routing_key=to_optional_bytes(routing_key))
+def entries_of(table: str, page: ScanPage) -> list[Entry]:
+    return [Entry(Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes) for it in page.rows]
+
+
+def scan_message(
+    table: str,
+    prefix: Data,
+    routing_key: Data | None,
+    bounds: tuple[Data, Data | None],
+    reverse: bool,
+    live: bool,
+    lease: Duration | None,
+) -> Scan:
+    scan = Scan(
+        table=table,
+        prefix=to_bytes(prefix),
+        routing_key=to_optional_bytes(routing_key),
+        from_key=to_bytes(bounds[0]),
+        to_key=to_optional_bytes(bounds[1]),
+        reverse=reverse,
+        span=Scan.SPAN_AUTOMATIC,
+    )
     if not live:
         scan.new_snapshot.SetInParent()
         scan.lease_ms = 0 if lease is None else min(to_millis(lease), 2**31)

@@ -165,6 +165,13 @@ class Entry(NamedTuple):
     value_bytes: int
 
 
+class Page(NamedTuple):
+    """Some rows in key order. `cursor` is where the next page begins, or None after the last. It is safe in a URL."""
+
+    entries: list[Entry]
+    cursor: str | None
+
+
 class TableSize(NamedTuple):
     rows: int
     stored_bytes: int

@@ -1,4 +1,4 @@
-//! Serves confirmed scans without stalling the shard, and frees the indexes that they have built.
+//! Serves confirmed scans without stalling the shard, and builds and frees their indexes.
 //!
 //! A page of a scan costs as much as a thousand gets. So all of a shard's scans share a budget of
 //! steps, which is renewed every few milliseconds, and those that find it spent wait. See
@@ -208,10 +208,18 @@ impl Scanner {
         Response::Scanned(page.into())
     }
 
-    /// Frees part of each index and snapshot that is no longer in use.
+    /// Frees part of each index and snapshot that is no longer in use, and builds part of each
+    /// ordered table's. Followers do that too, so that a new leader has it.
     pub fn tick(&mut self, partition: &mut Partition, cx: &mut Context) {
         self.leases.tick(partition, cx);
         let now = cx.now.instant;
+        let ordered = &cx.state.map.catalog.ordered_tables;
+        for &table in ordered {
+            if cx.state.scan_budget.has_room(now) {
+                cx.state.scan_budget.spend(partition.keep_order(table));
+            }
+        }
+        self.last_scans.retain(|table, _| !ordered.contains(table));
         self.last_scans.retain(|&table, &mut last| {
             if now - last < INDEX_LIFETIME || !cx.state.scan_budget.has_room(now) {
                 return true;

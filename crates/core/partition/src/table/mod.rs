@@ -2,6 +2,7 @@
 //! checkpoints. See `journal/memory-layout.md`.
 
 mod expiries;
+mod key_range;
 mod old_rows;
 mod order;
 mod page;
@@ -19,10 +20,10 @@ use kore_time::DeletionDelays;
 
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
+pub(crate) use self::key_range::{KeyRange, OrderedKey, Sorting};
 use self::old_rows::OldRows;
 pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
 use self::order::KeyOrder;
-pub(crate) use self::order::{KeyRange, OrderedKey};
 use self::page::PageSlot;
 pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;
@@ -124,17 +125,17 @@ impl Table {
 
     /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
     /// and returns how many.
-    pub fn build_order(&mut self, prefix: &[u8], steps_max: usize) -> usize {
-        let order = self.order.get_or_insert_with(|| KeyOrder::new(prefix, self.layout).into());
-        order.build(prefix, &self.store, steps_max)
+    pub fn build_order(&mut self, sorting: Sorting, prefix: &[u8], steps_max: usize) -> usize {
+        let order = self.order.get_or_insert_with(|| KeyOrder::new(self.layout).into());
+        order.build(sorting, prefix, &self.store, steps_max)
     }
 
-    /// The keys from the range's start on, in order. Returns `None` until [`Self::build_order`] has
+    /// The range's keys in ascending order. Returns `None` until [`Self::build_order`] has
     /// finished.
     pub fn keys_in<'a>(
         &'a self,
         range: &KeyRange,
-    ) -> Option<impl Iterator<Item = &'a OrderedKey> + use<'a>> {
+    ) -> Option<impl DoubleEndedIterator<Item = &'a OrderedKey> + use<'a>> {
         self.order.as_ref()?.keys_in(range)
     }
 

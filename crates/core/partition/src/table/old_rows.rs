@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use itertools::Either;
 use kore_model::{Layout, Timestamp, Version};
 use smallvec::SmallVec;
 
-use super::order::{KeyRange, OrderedKey};
+use super::key_range::{KeyRange, OrderedKey, Sorting};
 use super::row::RowRef;
 
 /// About what the tree and the allocator add to a saved row's key and value.
@@ -37,6 +38,8 @@ type History = SmallVec<[(Mark, Option<SavedRow>); 1]>;
 pub(crate) struct OldRows {
     marks: BTreeSet<Mark>,
     keys: BTreeMap<OrderedKey, History>,
+    /// Those of them that have a routing key, sorted by that.
+    routed_keys: BTreeSet<OrderedKey>,
     bytes: usize,
     /// The highest [`super::Table::copy_bytes`] at any mark.
     pub copy_bytes: usize,
@@ -97,7 +100,10 @@ impl OldRows {
     /// Must be called before any change to the key, with its row and the row's size.
     pub fn save(&mut self, key: &[u8], layout: Layout, row: Option<(RowRef, usize)>) {
         let Some(&newest) = self.marks.last() else { return };
-        let history = self.keys.entry(OrderedKey::new(key, layout)).or_default();
+        let history = self.keys.entry(OrderedKey::new(key, layout)).or_insert_with_key(|key| {
+            self.routed_keys.extend(key.by_routing_key());
+            History::new()
+        });
         if history.last().is_none_or(|(mark, _)| *mark < newest) {
             let row = row.map(SavedRow::new);
             self.bytes += saved_bytes(key, row.as_ref());
@@ -112,8 +118,14 @@ impl OldRows {
         Some(row.as_ref())
     }
 
-    pub fn keys_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a OrderedKey> {
-        self.keys.range(range.bounds()).map(|(key, _)| key)
+    pub fn keys_in<'a>(
+        &'a self,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = &'a OrderedKey> + use<'a> {
+        match range.sorting() {
+            Sorting::ByPartition => Either::Left(self.keys.range(range.bounds()).map(|it| it.0)),
+            Sorting::ByRoutingKey => Either::Right(self.routed_keys.range(range.bounds())),
+        }
     }
 
     /// Visits up to `steps_max` keys, and frees the rows that no snapshot can read. To free millions
@@ -144,6 +156,7 @@ impl OldRows {
         }
         for key in &emptied {
             self.keys.remove(key);
+            key.by_routing_key().map(|it| self.routed_keys.remove(&it));
         }
         steps
     }

@@ -1,146 +1,123 @@
-//! An ordered index of a table's keys, which exists only while the table is being scanned.
+//! Ordered indexes of a table's keys. An ordered table keeps them, and any other has them only while
+//! it is being scanned.
 //!
-//! It covers the keys with one prefix, and is built a few pages of rows at a time while the table
-//! goes on changing. Two things stay true:
+//! An index covers the keys with one prefix, and is built a few pages of rows at a time while the
+//! table goes on changing. Two things stay true:
 //!
 //! - Every key in the index has a row.
-//! - Every row that the prefix covers, on a page before `next_page`, is in the index. So a row is
-//!   noted whenever it is written or moved, since it may land on such a page.
+//! - Every row that the index covers is in it, unless the row's page has yet to be visited. So a row
+//!   is noted whenever it is written or moved.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::sync::Arc;
 
-use kore_model::{Key, Layout, Scan, unqualify};
+use kore_model::{Layout, unqualify};
 
+use super::key_range::{KeyRange, OrderedKey, Sorting};
 use super::store::RowStore;
-
-/// A stored key. It sorts by its partition, then by the key's own bytes, and then by its routing key.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct OrderedKey {
-    rank: usize,
-    stored: Box<[u8]>,
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct KeyOrder {
     layout: Layout,
+    /// At most one of each sorting.
+    indexes: Vec<Index>,
+}
+
+#[derive(Clone, Debug)]
+struct Index {
+    sorting: Sorting,
     prefix: Vec<u8>,
     keys: BTreeSet<OrderedKey>,
-    /// The first page of rows that has yet to be indexed, or `None` once the index is complete.
-    next_page: Option<usize>,
-}
-
-/// One partition's keys with a prefix that come after a cursor.
-pub(crate) struct KeyRange<'a> {
-    rank: usize,
-    prefix: &'a [u8],
-    start: Bound<OrderedKey>,
-}
-
-impl<'a> KeyRange<'a> {
-    pub fn new(scan: &'a Scan, layout: Layout) -> Self {
-        let (rank, prefix) = (layout.rank(scan.partition), &*scan.prefix);
-        let key = |stored: &[u8]| OrderedKey { rank, stored: stored.into() };
-        let first = Key::new("", prefix.to_vec()).qualified();
-        let (first, cursor) = (key(first.as_deref().unwrap_or(prefix)), key(&scan.cursor));
-        Self {
-            rank,
-            prefix,
-            start: if cursor < first { Included(first) } else { Excluded(cursor) },
-        }
-    }
-
-    /// Bounds that start where the range does. They go on [past its end](Self::is_past).
-    pub fn bounds(&self) -> (Bound<OrderedKey>, Bound<OrderedKey>) {
-        (self.start.clone(), Unbounded)
-    }
-
-    /// Whether a key within [`Self::bounds`] comes after the range.
-    pub fn is_past(&self, key: &OrderedKey) -> bool {
-        key.rank != self.rank || !unqualify(&key.stored).0.starts_with(self.prefix)
-    }
-}
-
-impl OrderedKey {
-    pub fn new(stored: &[u8], layout: Layout) -> Self {
-        Self { rank: layout.rank_of_stored_key(stored), stored: stored.into() }
-    }
-    pub fn stored(&self) -> &[u8] {
-        &self.stored
-    }
-}
-
-impl Ord for OrderedKey {
-    fn cmp(&self, other: &Self) -> Ordering {
-        (self.rank, unqualify(&self.stored)).cmp(&(other.rank, unqualify(&other.stored)))
-    }
-}
-
-impl PartialOrd for OrderedKey {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
+    /// The pages below this number have yet to be visited.
+    pages_left: usize,
 }
 
 impl KeyOrder {
-    pub fn new(prefix: &[u8], layout: Layout) -> Self {
-        Self { layout, prefix: prefix.into(), keys: BTreeSet::new(), next_page: Some(0) }
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, indexes: Vec::new() }
     }
 
-    /// Notes a row that has been written or moved.
+    /// Notes a row that has been written or moved. The indexes share one copy of its key.
     pub fn insert(&mut self, stored: &[u8]) {
-        if self.covers(stored) {
-            self.keys.insert(OrderedKey::new(stored, self.layout));
-        }
+        self.for_each_index(stored, |keys, key| _ = keys.replace(key));
     }
 
     pub fn remove(&mut self, stored: &[u8]) {
-        if self.covers(stored) {
-            self.keys.remove(&OrderedKey::new(stored, self.layout));
-        }
+        self.for_each_index(stored, |keys, key| _ = keys.remove(&key));
     }
 
-    /// Widens the index to cover `prefix`, and indexes about `steps_max` more rows if any are left.
+    /// Widens an index to cover `prefix`, and visits about `steps_max` more rows if any are left.
     /// Returns how many.
     ///
     /// The prefix only ever gets shorter, so concurrent scans cannot undo each other's progress.
-    pub fn build(&mut self, prefix: &[u8], store: &RowStore, steps_max: usize) -> usize {
-        if !prefix.starts_with(&self.prefix) {
-            let common = prefix.iter().zip(&self.prefix).take_while(|(a, b)| a == b).count();
-            self.prefix.truncate(common);
-            self.next_page = Some(0);
+    pub fn build(
+        &mut self,
+        sorting: Sorting,
+        prefix: &[u8],
+        store: &RowStore,
+        steps_max: usize,
+    ) -> usize {
+        let at = self.indexes.iter().position(|it| it.sorting == sorting).unwrap_or_else(|| {
+            let (prefix, keys) = (prefix.into(), BTreeSet::new());
+            self.indexes.push(Index { sorting, prefix, keys, pages_left: usize::MAX });
+            self.indexes.len() - 1
+        });
+        let index = &mut self.indexes[at];
+        if !prefix.starts_with(&index.prefix) {
+            let common = prefix.iter().zip(&index.prefix).take_while(|(a, b)| a == b).count();
+            index.prefix.truncate(common);
+            index.pages_left = usize::MAX;
         }
-        let mut steps = 0;
-        while let Some(page) = self.next_page.filter(|_| steps < steps_max) {
+        let end = index.pages_left.min(store.page_bound());
+        let (mut page, mut steps) = (end, 0);
+        while page > 0 && steps < steps_max {
+            (page, steps) = (page - 1, steps + 1);
             for key in store.keys_on(page) {
                 self.insert(key);
                 // Comparing and copying a long key costs as much as several short ones.
                 steps += 1 + key.len() / 256;
             }
-            steps += 1;
-            self.next_page = Some(page + 1).filter(|&next| store.has_pages_from(next));
+        }
+        // Every index has seen those pages.
+        for index in
+            self.indexes.iter_mut().filter(|it| it.pages_left.min(store.page_bound()) <= end)
+        {
+            index.pages_left = index.pages_left.min(page);
         }
         steps
     }
 
-    /// The keys from the range's start on, or `None` if the index is incomplete.
+    /// The range's keys in ascending order, or `None` if their index is incomplete.
     pub fn keys_in<'a>(
         &'a self,
         range: &KeyRange,
-    ) -> Option<impl Iterator<Item = &'a OrderedKey> + use<'a>> {
-        assert!(range.prefix.starts_with(&self.prefix), "the index was built for this prefix");
-        self.next_page.is_none().then(|| self.keys.range(range.bounds()))
+    ) -> Option<impl DoubleEndedIterator<Item = &'a OrderedKey> + use<'a>> {
+        let index = self.indexes.iter().find(|it| it.sorting == range.sorting())?;
+        (index.pages_left == 0).then(|| index.keys.range(range.bounds()))
     }
 
     /// Frees up to `steps_max` keys, and returns whether none is left. To free millions at once
     /// would stall the shard.
     pub fn release(&mut self, steps_max: usize) -> bool {
-        self.next_page = Some(0);
-        (0..steps_max).any(|_| self.keys.pop_last().is_none())
+        self.indexes.pop_if(|index| {
+            index.pages_left = usize::MAX;
+            (0..steps_max).any(|_| index.keys.pop_last().is_none())
+        });
+        self.indexes.is_empty()
     }
 
-    fn covers(&self, stored: &[u8]) -> bool {
-        unqualify(stored).0.starts_with(&self.prefix)
+    /// Passes the key to each index that covers it.
+    fn for_each_index(
+        &mut self,
+        stored: &[u8],
+        act: impl Fn(&mut BTreeSet<OrderedKey>, OrderedKey),
+    ) {
+        let ((bytes, routing_key), mut copy) = (unqualify(stored), None::<Arc<[u8]>>);
+        for Index { sorting, prefix, keys, .. } in &mut self.indexes {
+            if bytes.starts_with(prefix) && sorting.covers(routing_key) {
+                let stored = copy.get_or_insert_with(|| stored.into()).clone();
+                act(keys, OrderedKey::sorted(stored, *sorting, self.layout));
+            }
+        }
     }
 }

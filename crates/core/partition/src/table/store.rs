@@ -121,9 +121,9 @@ impl RowStore {
         page.flat_map(|page| set_bits(page.used).map(|slot| RowRef::unpack_key(page.slot(slot))))
     }
 
-    /// Whether there may be a page with this number or a higher one.
-    pub fn has_pages_from(&self, page: usize) -> bool {
-        page < self.pages.capacity()
+    /// A number above that of every page.
+    pub fn page_bound(&self) -> usize {
+        self.pages.capacity()
     }
 
     pub fn insert(&mut self, row: RowRef) -> SlotId {

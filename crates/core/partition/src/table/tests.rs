@@ -137,14 +137,14 @@ proptest! {
                 },
                 Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
                 Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_| true, |_| {}),
-                Step::Save { limit } => _ = table.build_order(prefix, limit / 4),
+                Step::Save { limit } => _ = table.build_order(Sorting::ByPartition, prefix, limit / 4),
                 Step::MarkAllDirty => _ = table.release_order(count.into()),
             }
             let mut finished = table.clone();
-            finished.build_order(prefix, usize::MAX);
+            finished.build_order(Sorting::ByPartition, prefix, usize::MAX);
             let scan = kore_model::Scan::new("").with_prefix(prefix.to_vec());
-let range = KeyRange::new(&scan, table.layout());
-            let indexed = finished.keys_in(&range).unwrap().take_while(|key| !range.is_past(key));
+            let range = KeyRange::new(&scan, scan.partition, table.layout());
+            let indexed = finished.keys_in(&range).unwrap();
             let indexed = indexed.map(|key| key.stored().to_vec());
             let wanted = rows(&table).into_keys().filter(|key| key.starts_with(prefix));
             prop_assert!(indexed.eq(wanted));

@@ -346,7 +346,9 @@ impl Api {
         let response = async {
             self.node.auth.check_token(principal)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
-            if let MetadataChange::CreateTableWithChanges { stream, .. } = &change {
+            if let MetadataChange::CreateTableWithChanges { stream, .. }
+            | MetadataChange::CreateOrderedTable { changes: Some((stream, _)), .. } = &change
+            {
                 self.node.auth.authorize(principal, Permission::stream(Right::Admin, stream))?;
             }
             let proposal = self.propose(request, cost);

@@ -29,6 +29,7 @@ mod http;
 mod kafka;
 mod key_claims;
 mod lag;
+mod merged_scans;
 mod offset_allowance;
 mod offset_fetches;
 mod pipeline;

@@ -182,6 +182,8 @@ impl Api {
             match Job::dated(&map, &call.request, call.options.date) {
                 // The task waits for a claim, or refuses the batch.
                 Ok(_) if self.key_claims.admit(&map, &call.request) != Ok(true) => {}
+                Ok(_) if matches!(&call.request, Request::Scan(it) if it.is_merged(&map.catalog)) =>
+                    {}
                 Ok(job) => {
                     hot_keys::observe(&call.request);
                     let job = job

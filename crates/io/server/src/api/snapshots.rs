@@ -87,6 +87,15 @@ impl Api {
             // The leader may have changed since, and a redirected caller would take another cut.
             (options.timeout, options.direct) = (deadline - Instant::now(), false);
         }
+        // A node that has yet to hear of the table would not know that it is ordered.
+        let find = |map: &Arc<kore_control::ClusterMap>| {
+            map.catalog.table(&table).map(|_| scan.is_merged(&map.catalog).then(|| map.layout()))
+        };
+        if let Some(layout) =
+            self.forwarder.look_up(options.timeout / 2, options.direct, find).await?
+        {
+            return self.merged_page(scan, layout, deadline).await;
+        }
         let mut request = Request::Scan(scan.into());
         let response = self.respond(principal, &mut request, options, &mut None, cost).await?;
         if let Response::Scanned(page) = &response

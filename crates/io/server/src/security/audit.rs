@@ -168,8 +168,12 @@ pub fn describe_change(change: &MetadataChange) -> String {
         grants.into_iter().map(Grant::to_string).collect::<Vec<_>>().join(" ")
     }
     match change {
-        MetadataChange::CreateTable { name } => format!("create table {name}"),
-        MetadataChange::CreateTableWithChanges { table, stream, .. } => {
+        MetadataChange::CreateTable { name }
+        | MetadataChange::CreateOrderedTable { table: name, changes: None } => {
+            format!("create table {name}")
+        }
+        MetadataChange::CreateTableWithChanges { table, stream, .. }
+        | MetadataChange::CreateOrderedTable { table, changes: Some((stream, _)) } => {
             format!("create table {table} with change stream {stream}")
         }
         MetadataChange::DropTable { name } => format!("drop table {name}"),

@@ -40,17 +40,19 @@ pub struct ScanTally {
 struct Shared {
     client: Client,
     began: Instant,
-    banks: [Mutex<Bank>; 2],
+    banks: Vec<Mutex<Bank>>,
     tally: Mutex<ScanTally>,
 }
 
 impl SnapshotScans {
     pub fn start(clients: &Clients, seed: u64) -> Self {
         let (names, partitions) = (&clients.names, clients.map.settings.partitions);
+        let tables = [names.bank.clone(), names.ordered_bank()];
+        let banks = tables.iter().flat_map(|it| Bank::pair(it, &names.bank_events, partitions));
         let shared = Arc::new(Shared {
             client: clients.libraries[0].with_timeout(TIMEOUT),
             began: Instant::now(),
-            banks: Bank::pair(&names.bank, &names.bank_events, partitions).map(Mutex::new),
+            banks: banks.map(Mutex::new).collect(),
             tally: Mutex::default(),
         });
         let (mut writers, mut readers) = (JoinSet::new(), JoinSet::new());
@@ -111,6 +113,9 @@ impl Shared {
     /// The outer error is the scan's own, and the inner one says what is wrong with its rows.
     async fn scan(&self, bank: usize) -> Result<Result<()>, Error> {
         let (began, mut scan) = (self.began.elapsed(), self.banks[bank].lock().scan());
+        if rand::random_ratio(1, 3) {
+            scan = self.banks[bank].lock().range(rand::random());
+        }
         let mut count = None;
         // Half of the scans of all partitions are bound to a snapshot, and counted too.
         if scan.routing_key.is_none() && rand::random() {
@@ -118,7 +123,12 @@ impl Shared {
             count = Some(self.client.count(&scan).await?.rows as usize);
         }
         let scan = Scan { limit: 300, ..scan };
-        let rows: Vec<ScannedRow> = self.client.scan(scan).try_collect().await?;
+        let rows: Vec<ScannedRow> = self.client.scan(scan.clone()).try_collect().await?;
+        if (scan.routing_key.is_some() || scan.is_merged(&self.client.map().catalog))
+            && let Err(why) = kore_bank::check_order(&scan, &rows)
+        {
+            return Ok(Err(anyhow!(why)));
+        }
         Ok(self.check(bank, began, &rows, count))
     }
 

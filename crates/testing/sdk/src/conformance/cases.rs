@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use kore_client::{Client, Fetch, Start, StreamChange, Token};
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{Batch, Compaction, Event, Key, Retention, StreamPartition, limits};
-use kore_sdk_tests::messages::{Done, Found, Op, Polled, Receipt, Record, Scanned, ScannedRow};
+use kore_sdk_tests::messages::{
+    Done, Found, Op, Paged, Polled, Receipt, Record, Scanned, ScannedRow,
+};
 use serde_json::{Value, json};
 
 use super::processors::{Processors, counter};
@@ -53,6 +55,7 @@ pub async fn run(
     report("a wrong token is refused", wrong_token(library, access).await)?;
     report("an outcome can be looked up, and made final", cases.outcomes().await)?;
     report("a scan gives each row once", cases.scans().await)?;
+    report("an ordered table is listed in order", cases.ordered_scans().await)?;
     report("a scan shows all of a batch or none", cases.scans_beside_writes().await)?;
     let processors = Processors { library, access, admin };
     report(
@@ -447,6 +450,29 @@ impl Cases<'_> {
             found.len(),
             rows.len()
         );
+        Ok(())
+    }
+
+    async fn ordered_scans(&self) -> Result<()> {
+        let table = format!("ordered.{}", self.name);
+        let Done {} = self.driver.ok(Op::CreateOrderedTable { table: table.clone() }).await?;
+        let rows =
+            Vec::from_iter((10..99).map(|n| ScannedRow { key: n.to_string(), value: "v".into() }));
+        let put = |it: Batch, row: &ScannedRow| it.put(Key::new(&*table, row.key.clone()), "v");
+        self.admin.commit(rows.iter().fold(Batch::new(), put)).await?;
+        let all: Scanned =
+            self.driver.ok(Op::Scan { table: table.clone(), prefix: "".into() }).await?;
+        ensure!(all.rows == rows, "it gave {:?}", all.rows);
+
+        let mut cursor = String::new();
+        for expected in rows[10..35].rchunks(10) {
+            let (table, from, to) = (table.clone(), "20".into(), "45".into());
+            let page: Paged =
+                self.driver.ok(Op::PageBack { table, from, to, limit: 10, cursor }).await?;
+            ensure!(page.rows.iter().eq(expected.iter().rev()), "it gave {:?}", page.rows);
+            cursor = page.cursor;
+        }
+        ensure!(cursor.is_empty(), "the last page has a cursor");
         Ok(())
     }
 

@@ -34,8 +34,12 @@ const PAYMENTS: &str = "app.payments";
 /// Group members publish here. It has fewer partitions than the cluster, so it is routed otherwise.
 const POSTINGS: &str = "app.postings";
 const POSTINGS_PARTITIONS: u32 = 5;
-const GRANTS: [&str; 3] =
-    ["read,write:table:app.*", "read,write:stream:app.*", "read,write:group:app.*"];
+const GRANTS: [&str; 4] = [
+    "read,write:table:app.*",
+    "read,write:stream:app.*",
+    "read,write:group:app.*",
+    "admin,read:table:ordered.*",
+];
 const WRITERS_PER_LIBRARY: usize = 6;
 const PAUSE_LIMIT: Duration = Duration::from_secs(1);
 /// No machine is busy enough to excuse this. It is less than a fault lasts, so a library that waits

@@ -15,8 +15,8 @@ use kore_client::{
 };
 use kore_model::{Batch, Scan, StreamPartition, UnknownOutcome};
 use kore_sdk_tests::messages::{
-    Done, End, Failure, FailureKind, Found, Generated, Op, Polled, Receipt, Request, Response,
-    Scanned,
+    Done, End, Failure, FailureKind, Found, Generated, Op, Paged, Polled, Receipt, Request,
+    Response, Scanned,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -151,6 +151,17 @@ impl RustDriver {
                     Some(time) => client.cancel_since(id.try_into()?, UNIX_EPOCH + time).await?,
                 };
                 json!(Receipt::from(outcome.map_err(Error::from)?))
+            }
+            Op::CreateOrderedTable { table } => {
+                client.create_ordered_table(table, None).await?;
+                json!(Done {})
+            }
+            Op::PageBack { table, from, to, limit, cursor } => {
+                let scan = Scan::new(table).from_key(from).below_key(to).reversed();
+                let cursor = if cursor.is_empty() { Default::default() } else { cursor.parse()? };
+                let page = client.scan_page(&scan.with_limit(limit), cursor).await?;
+                let cursor = page.next.map(|it| it.to_string()).unwrap_or_default();
+                json!(Paged { rows: page.rows.into_iter().map(Into::into).collect(), cursor })
             }
             Op::Scan { table, prefix } => {
                 let rows = client.scan(Scan::new(table).with_prefix(prefix)).map_ok(Into::into);

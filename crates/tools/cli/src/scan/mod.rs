@@ -19,10 +19,11 @@ const BROWSING_LEASE: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// List a page of rows. All pages are of one instant, and are in key order only within each partition
+    /// List a page of rows. All pages are of one instant, and in key order if the table is ordered
     #[command(after_help = "\
 Examples:
   kore table scan orders --prefix order/ --limit 20
+  kore table scan orders --from order/2 --to order/9 --reverse
   kore table scan accounts --routing-key merchant/3 --keys-only")]
     Scan {
         #[command(flatten)]
@@ -58,6 +59,15 @@ pub struct Selection {
     /// Only the keys that begin with this
     #[arg(long)]
     prefix: Option<JsonBytes>,
+    /// Only the keys from this one on, even with --reverse
+    #[arg(long, value_name = "KEY")]
+    from: Option<JsonBytes>,
+    /// Only the keys below this one
+    #[arg(long, value_name = "KEY")]
+    to: Option<JsonBytes>,
+    /// Begin with the highest key
+    #[arg(long)]
+    reverse: bool,
     /// Only the keys with this routing key, which are all on one partition
     #[arg(long, value_name = "KEY")]
     routing_key: Option<JsonBytes>,
@@ -155,6 +165,8 @@ impl Selection {
     fn into_scan(self) -> Scan {
         let scan = Scan::new(self.table).with_prefix(self.prefix.unwrap_or_default());
         let scan = scan.with_lease(self.lease.unwrap_or_default());
+        let scan = scan.from_key(self.from.unwrap_or_default());
+        let scan = Scan { to: self.to.map(Into::into), is_reversed: self.reverse, ..scan };
         let scan = Scan { routing_key: self.routing_key.map(Into::into), ..scan };
         if self.live { scan.live() } else { scan }
     }

@@ -223,3 +223,50 @@ async fn the_command_and_http_page_through_a_table() {
     assert_eq!(http.get("/v1/tables/orders/rows?cursor=junk").await.status, 400);
     assert_eq!(http.get("/v1/tables/missing/rows").await.json(404)["reason"], "unknown_table");
 }
+
+#[tokio::test]
+async fn every_range_comes_in_order_both_ways_from_any_table() {
+    let kore = Kore::start(1).await;
+    kore.client.create_ordered_table("ordered", None).await.unwrap();
+    for table in [TABLE, "ordered"] {
+        let names = (0..150).map(|n| Bytes::from(format!("a/{n}")));
+        let names = names.chain([&b"a"[..], b"a/\xff", b"b", b"\xff\xff"].map(Bytes::from));
+        let routes = [None, Some(Bytes::from("m")), Some("m1".into())];
+        let keys: BTreeSet<_> =
+            names.flat_map(|it| routes.clone().map(|r| (it.clone(), r))).collect();
+        let key = |(name, routing_key)| Key { routing_key, ..Key::new(table, name) };
+        put_all(&kore, keys.iter().cloned().map(key), &[0; 2000]).await;
+        for (prefix, from, to, route) in [
+            ("", "a", None, None),
+            ("a/", "a", Some("b"), None),
+            ("", "a/10", Some("a/2"), None),
+            ("a/1", "a/12", None, Some("m")),
+            ("", "", None, Some("m")),
+            ("", "a/7", Some("a/7"), None),
+            ("b", "", Some("a/5"), Some("m1")),
+        ] {
+            let is_wanted = |(name, routing_key): &&(Bytes, Option<Bytes>)| {
+                name.starts_with(prefix.as_bytes())
+                    && name >= from
+                    && to.is_none_or(|to| name < to)
+                    && route.is_none_or(|it| *routing_key == Some(it.into()))
+            };
+            for (limit, is_reversed) in [(7, false), (7, true), (1000, false), (1000, true)] {
+                let scan = Scan::new(table).with_prefix(prefix).from_key(from).with_limit(limit);
+                let (to, routing_key) = (to.map(Bytes::from), route.map(Bytes::from));
+                let scan = Scan { to, routing_key, is_reversed, ..scan };
+                let mut found = all(&kore, scan.clone()).await;
+                if is_reversed {
+                    found.reverse();
+                }
+                assert_eq!(kore.client.count(&scan).await.unwrap().rows, found.len() as u64);
+                let found = found.into_iter().map(|it| (it.key, it.routing_key));
+                assert!(found.eq(keys.iter().filter(is_wanted).cloned()), "{scan:?}");
+            }
+        }
+    }
+    assert!(all(&kore, Scan::new("ordered").live()).await.iter().is_sorted_by_key(|it| &it.key));
+    let swapped = Scan::new(TABLE).from_key("b").below_key("a").reversed();
+    let refusal = kore.client.scan_page(&swapped, ScanCursor::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("even in reverse"), "{refusal}");
+}

@@ -22,7 +22,7 @@ NODE_STATE_REMOVING: NodeState
 NODE_STATE_RETIRED: NodeState
 
 class AlterClusterRequest(_message.Message):
-    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "alter_stream", "drop_topic", "alter_user", "trust_disks", "declare_lost", "clear_torn_batches", "raise_cluster_version")
+    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "create_ordered_table", "alter_stream", "drop_topic", "alter_user", "trust_disks", "declare_lost", "clear_torn_batches", "raise_cluster_version")
     class SetNodeState(_message.Message):
         __slots__ = ("node", "state")
         NODE_FIELD_NUMBER: _ClassVar[int]
@@ -80,6 +80,15 @@ class AlterClusterRequest(_message.Message):
         stream: str
         retention: Retention
         def __init__(self, table: _Optional[str] = ..., stream: _Optional[str] = ..., retention: _Optional[_Union[Retention, _Mapping]] = ...) -> None: ...
+    class CreateOrderedTable(_message.Message):
+        __slots__ = ("table", "stream", "retention")
+        TABLE_FIELD_NUMBER: _ClassVar[int]
+        STREAM_FIELD_NUMBER: _ClassVar[int]
+        RETENTION_FIELD_NUMBER: _ClassVar[int]
+        table: str
+        stream: str
+        retention: Retention
+        def __init__(self, table: _Optional[str] = ..., stream: _Optional[str] = ..., retention: _Optional[_Union[Retention, _Mapping]] = ...) -> None: ...
     CHANGE_ID_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     CREATE_TABLE_FIELD_NUMBER: _ClassVar[int]
@@ -90,6 +99,7 @@ class AlterClusterRequest(_message.Message):
     CHOOSE_VOTERS_FIELD_NUMBER: _ClassVar[int]
     BARRIER_FIELD_NUMBER: _ClassVar[int]
     CREATE_TABLE_WITH_CHANGES_FIELD_NUMBER: _ClassVar[int]
+    CREATE_ORDERED_TABLE_FIELD_NUMBER: _ClassVar[int]
     ALTER_STREAM_FIELD_NUMBER: _ClassVar[int]
     DROP_TOPIC_FIELD_NUMBER: _ClassVar[int]
     ALTER_USER_FIELD_NUMBER: _ClassVar[int]
@@ -107,6 +117,7 @@ class AlterClusterRequest(_message.Message):
     choose_voters: AlterClusterRequest.ChooseVoters
     barrier: _batch_pb2.Unit
     create_table_with_changes: AlterClusterRequest.CreateTableWithChanges
+    create_ordered_table: AlterClusterRequest.CreateOrderedTable
     alter_stream: AlterClusterRequest.AlterStream
     drop_topic: AlterClusterRequest.DropTopic
     alter_user: _user_pb2.AlterUser
@@ -114,7 +125,7 @@ class AlterClusterRequest(_message.Message):
     declare_lost: AlterClusterRequest.DeclareLost
     clear_torn_batches: _batch_pb2.Unit
     raise_cluster_version: int
-    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., drop_topic: _Optional[_Union[AlterClusterRequest.DropTopic, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., clear_torn_batches: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., create_ordered_table: _Optional[_Union[AlterClusterRequest.CreateOrderedTable, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., drop_topic: _Optional[_Union[AlterClusterRequest.DropTopic, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., clear_torn_batches: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
 
 class Retention(_message.Message):
     __slots__ = ("age_ms", "bytes", "compaction")
@@ -286,12 +297,14 @@ class Placement(_message.Message):
     def __init__(self, replicas: _Optional[_Iterable[int]] = ..., initial_voters: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moves: _Optional[int] = ...) -> None: ...
 
 class TableInfo(_message.Message):
-    __slots__ = ("name", "id")
+    __slots__ = ("name", "id", "ordered")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    ORDERED_FIELD_NUMBER: _ClassVar[int]
     name: str
     id: int
-    def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ...) -> None: ...
+    ordered: bool
+    def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ..., ordered: bool = ...) -> None: ...
 
 class PendingDrop(_message.Message):
     __slots__ = ("name", "table", "stream")

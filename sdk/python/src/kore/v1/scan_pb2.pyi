@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Scan(_message.Message):
-    __slots__ = ("table", "partition", "prefix", "routing_key", "cursor", "limit", "detail", "new_snapshot", "new_partition_snapshot", "snapshot", "lease_ms")
+    __slots__ = ("table", "partition", "prefix", "routing_key", "cursor", "limit", "detail", "new_snapshot", "new_partition_snapshot", "snapshot", "lease_ms", "from_key", "to_key", "reverse", "span", "continuation")
     class Detail(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DETAIL_ROWS: _ClassVar[Scan.Detail]
@@ -18,6 +18,16 @@ class Scan(_message.Message):
     DETAIL_ROWS: Scan.Detail
     DETAIL_KEYS: Scan.Detail
     DETAIL_COUNT: Scan.Detail
+    class Span(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        SPAN_PARTITION: _ClassVar[Scan.Span]
+        SPAN_AUTOMATIC: _ClassVar[Scan.Span]
+        SPAN_TABLE: _ClassVar[Scan.Span]
+        SPAN_RAFT_GROUP: _ClassVar[Scan.Span]
+    SPAN_PARTITION: Scan.Span
+    SPAN_AUTOMATIC: Scan.Span
+    SPAN_TABLE: Scan.Span
+    SPAN_RAFT_GROUP: Scan.Span
     TABLE_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +39,11 @@ class Scan(_message.Message):
     NEW_PARTITION_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    FROM_KEY_FIELD_NUMBER: _ClassVar[int]
+    TO_KEY_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    CONTINUATION_FIELD_NUMBER: _ClassVar[int]
     table: str
     partition: int
     prefix: bytes
@@ -40,10 +55,15 @@ class Scan(_message.Message):
     new_partition_snapshot: _batch_pb2.Unit
     snapshot: int
     lease_ms: int
-    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ..., new_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., new_partition_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., snapshot: _Optional[int] = ..., lease_ms: _Optional[int] = ...) -> None: ...
+    from_key: bytes
+    to_key: bytes
+    reverse: bool
+    span: Scan.Span
+    continuation: str
+    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ..., new_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., new_partition_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., snapshot: _Optional[int] = ..., lease_ms: _Optional[int] = ..., from_key: _Optional[bytes] = ..., to_key: _Optional[bytes] = ..., reverse: bool = ..., span: _Optional[_Union[Scan.Span, str]] = ..., continuation: _Optional[str] = ...) -> None: ...
 
 class ScanPage(_message.Message):
-    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot")
+    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot", "merged", "continuation")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -51,6 +71,8 @@ class ScanPage(_message.Message):
     DONE_FIELD_NUMBER: _ClassVar[int]
     EXPIRIES_IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    MERGED_FIELD_NUMBER: _ClassVar[int]
+    CONTINUATION_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[ScannedRow]
     count: int
     stored_bytes: int
@@ -58,7 +80,9 @@ class ScanPage(_message.Message):
     done: bool
     expiries_in_doubt: bool
     snapshot: int
-    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ...) -> None: ...
+    merged: bool
+    continuation: str
+    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ..., merged: bool = ..., continuation: _Optional[str] = ...) -> None: ...
 
 class ScannedRow(_message.Message):
     __slots__ = ("key", "routing_key", "row", "value_bytes")

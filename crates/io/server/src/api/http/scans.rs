@@ -35,6 +35,12 @@ pub struct ScanParameters {
     timeout: Option<Duration>,
     prefix: Option<String>,
     prefix_base64: Option<String>,
+    from: Option<String>,
+    from_base64: Option<String>,
+    to: Option<String>,
+    to_base64: Option<String>,
+    #[serde(default)]
+    reverse: bool,
     routing_key: Option<String>,
     cursor: Option<String>,
     limit: Option<u32>,
@@ -84,11 +90,7 @@ pub async fn count(
 
 impl ScanParameters {
     pub fn prefix(&self) -> Result<Bytes, HttpError> {
-        match (&self.prefix, &self.prefix_base64) {
-            (Some(_), Some(_)) => Err(malformed("send prefix or prefix_base64, not both")),
-            (None, Some(encoded)) => Ok(BASE64_STANDARD.decode(encoded).map_err(malformed)?.into()),
-            (text, None) => Ok(text.clone().unwrap_or_default().into()),
-        }
+        Ok(bytes("prefix", &self.prefix, &self.prefix_base64)?.unwrap_or_default())
     }
 
     pub fn cursor(&self) -> Result<ScanCursor, HttpError> {
@@ -97,6 +99,21 @@ impl ScanParameters {
 
     fn timeout(&self) -> Duration {
         self.timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT)
+    }
+}
+
+/// A parameter that is given as text or in base64.
+fn bytes(
+    name: &str,
+    text: &Option<String>,
+    base64: &Option<String>,
+) -> Result<Option<Bytes>, HttpError> {
+    match (text, base64) {
+        (Some(_), Some(_)) => Err(malformed(format!("send {name} or {name}_base64, not both"))),
+        (None, Some(encoded)) => {
+            Ok(Some(BASE64_STANDARD.decode(encoded).map_err(malformed)?.into()))
+        }
+        (text, None) => Ok(text.clone().map(Bytes::from)),
     }
 }
 
@@ -111,6 +128,9 @@ fn admit(
     api.node.auth.charge(principal, 0)?;
     let scan = Scan {
         prefix: parameters.prefix()?,
+        from: bytes("from", &parameters.from, &parameters.from_base64)?.unwrap_or_default(),
+        to: bytes("to", &parameters.to, &parameters.to_base64)?,
+        is_reversed: parameters.reverse,
         routing_key: parameters.routing_key.clone().map(Bytes::from),
         limit: parameters.limit.unwrap_or(LIMIT_DEFAULT),
         detail: if parameters.keys_only { ScanDetail::Keys } else { ScanDetail::Rows },

@@ -236,11 +236,21 @@ public final class KoreClient implements AutoCloseable {
 
   /**
    * Returns the selected rows, and fetches their pages as the stream is consumed. They are all of
-   * one instant, unless the scan is {@link Scan#live}, and keys are in order only within a
-   * partition. If the snapshot is lost, the stream fails with {@link Reason#SNAPSHOT_EXPIRED}.
+   * one instant, unless the scan is {@link Scan#live}. They are in key order if the table is
+   * ordered, or if the scan has a routing key or a bound, or is reversed. If the snapshot is lost,
+   * the stream fails with {@link Reason#SNAPSHOT_EXPIRED}.
    */
   public Stream<Scan.Entry> scan(Scan scan) {
     return scan.entries(router, timeout);
+  }
+
+  /**
+   * Returns up to {@code limit} of the selected rows, in key order.
+   *
+   * @param cursor empty for the first page, and then that of the same scan's last page
+   */
+  public Scan.Page scanPage(Scan scan, int limit, String cursor) {
+    return scan.page(router, limit, cursor, timeout);
   }
 
   /** Counts the selected rows as of one instant, unless the scan is live. */
@@ -333,6 +343,12 @@ public final class KoreClient implements AutoCloseable {
   /** Returns false, and changes nothing, if there is a table of that name already. */
   public boolean createTable(String name) {
     return create(AlterClusterRequest.newBuilder().setCreateTable(name));
+  }
+
+  /** Like {@link #createTable}, for a table that keeps its keys in order. */
+  public boolean createOrderedTable(String name) {
+    var create = AlterClusterRequest.CreateOrderedTable.newBuilder().setTable(name);
+    return create(AlterClusterRequest.newBuilder().setCreateOrderedTable(create));
   }
 
   /**

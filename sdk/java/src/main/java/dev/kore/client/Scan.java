@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.kore.proto.v1.ScanPage;
+import dev.kore.proto.v1.ScannedRow;
 import dev.kore.proto.v1.Unit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.stream.Stream;
@@ -20,6 +23,13 @@ public final class Scan {
    * @param valueBytes the size of the value, even if that is left out
    */
   public record Entry(Key key, Row row, int valueBytes) {}
+
+  /**
+   * Some rows, in key order.
+   *
+   * @param cursor where the next page begins, or empty after the last. It is safe in a URL.
+   */
+  public record Page(List<Entry> entries, String cursor) {}
 
   /** How many rows a scan selects, and what they take on one replica. */
   public record Size(long rows, long storedBytes) {}
@@ -35,6 +45,7 @@ public final class Scan {
     return new Scan(
         dev.kore.proto.v1.Scan.newBuilder()
             .setTable(table)
+            .setSpan(dev.kore.proto.v1.Scan.Span.SPAN_AUTOMATIC)
             .setNewSnapshot(Unit.getDefaultInstance()));
   }
 
@@ -45,6 +56,29 @@ public final class Scan {
 
   public Scan withPrefix(String prefix) {
     return withPrefix(prefix.getBytes(UTF_8));
+  }
+
+  /** Selects the keys from this one on, whichever way the scan goes. */
+  public Scan from(byte[] key) {
+    return new Scan(message.toBuilder().setFromKey(ByteString.copyFrom(key)));
+  }
+
+  public Scan from(String key) {
+    return from(key.getBytes(UTF_8));
+  }
+
+  /** Selects the keys below this one. */
+  public Scan to(byte[] key) {
+    return new Scan(message.toBuilder().setToKey(ByteString.copyFrom(key)));
+  }
+
+  public Scan to(String key) {
+    return to(key.getBytes(UTF_8));
+  }
+
+  /** Begins with the highest key. */
+  public Scan reversed() {
+    return new Scan(message.toBuilder().setReverse(true));
   }
 
   /** Selects the keys that have this routing key. They are on one partition, and so in order. */
@@ -81,17 +115,30 @@ public final class Scan {
   Stream<Entry> entries(Router router, long timeout) {
     return pages(router, message.toBuilder(), timeout)
         .flatMap(page -> page.getRowsList().stream())
-        .map(
-            it -> {
-              var key =
-                  dev.kore.proto.v1.Key.newBuilder()
-                      .setTable(message.getTable())
-                      .setBytes(it.getKey());
-              if (it.hasRoutingKey()) {
-                key.setRoutingKey(it.getRoutingKey());
-              }
-              return new Entry(new Key(key.build()), new Row(it.getRow()), it.getValueBytes());
-            });
+        .map(this::entry);
+  }
+
+  Page page(Router router, int limit, String cursor, long timeout) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("a page's limit must be at least 1");
+    }
+    var next = message.toBuilder().setSpan(dev.kore.proto.v1.Scan.Span.SPAN_TABLE);
+    var entries = new ArrayList<Entry>();
+    do {
+      next.setLimit(limit - entries.size()).setContinuation(cursor);
+      ScanPage page = pages(router, next, timeout).findFirst().orElseThrow();
+      page.getRowsList().forEach(it -> entries.add(entry(it)));
+      cursor = page.getContinuation();
+    } while (entries.size() < limit && !cursor.isEmpty());
+    return new Page(List.copyOf(entries), cursor);
+  }
+
+  private Entry entry(ScannedRow it) {
+    var key = dev.kore.proto.v1.Key.newBuilder().setTable(message.getTable()).setBytes(it.getKey());
+    if (it.hasRoutingKey()) {
+      key.setRoutingKey(it.getRoutingKey());
+    }
+    return new Entry(new Key(key.build()), new Row(it.getRow()), it.getValueBytes());
   }
 
   Size size(Router router, long timeout) {
@@ -120,7 +167,8 @@ public final class Scan {
           @Override
           public ScanPage next() {
             ScanPage page = Query.scan(router, next.build()).await(timeout);
-            boolean isLast = page.getDone() && next.getPartition() + 1 == end;
+            boolean isLast = page.getDone() && (page.getMerged() || next.getPartition() + 1 == end);
+            next.clearContinuation();
             if (page.hasSnapshot()) {
               next.setSnapshot(page.getSnapshot());
             } else if (next.hasNewSnapshot() && !isLast) {
@@ -128,7 +176,7 @@ public final class Scan {
                   Reason.MALFORMED, "this cluster's release takes no snapshots");
             }
             if (page.getDone()) {
-              next.setPartition(next.getPartition() + 1).clearCursor();
+              next.setPartition(isLast ? end : next.getPartition() + 1).clearCursor();
             } else {
               next.setCursor(page.getCursor());
             }

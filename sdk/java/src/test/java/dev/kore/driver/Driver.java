@@ -114,6 +114,20 @@ public final class Driver {
                 .map(it -> Values.object("key", it.key().name(), "value", it.row().text()))
                 .toList());
       }
+      case "create_ordered_table" -> {
+        client.createOrderedTable(Values.text(request, "table"));
+        yield Values.object();
+      }
+      case "page_back" -> {
+        var scan = Scan.of(Values.text(request, "table")).reversed();
+        scan = scan.from(Values.text(request, "from")).to(Values.text(request, "to"));
+        int limit = request.get("limit").getAsInt();
+        var page = client.scanPage(scan, limit, Values.text(request, "cursor"));
+        var rows =
+            page.entries().stream()
+                .map(it -> Values.object("key", it.key().name(), "value", it.row().text()));
+        yield Values.object("rows", rows.toList(), "cursor", page.cursor());
+      }
       case "tail" -> open(name, client.tail(stream, Start.OLDEST));
       case "join" ->
           open(

@@ -1,0 +1,50 @@
+//! Reads a page in the order of a whole table, by asking every Raft group.
+
+use futures::{StreamExt, stream};
+use kore_model::{
+    Invalid, Layout, NotAttempted, PageMerge, PartitionId, Request, Response, Scan, limits,
+};
+use tokio::time::Instant;
+
+use super::Api;
+use crate::shared::inbox::RequestCost;
+
+/// The most groups that are asked at once.
+const WIDTH: usize = 48;
+/// The memory that a merge reserves. Each group is first asked for only its share of a page.
+const MERGE_BYTES: usize = 8 * limits::SCAN_BYTES;
+
+impl Api {
+    /// The caller's right has been checked. The groups are asked with the node's own.
+    pub(super) async fn merged_page(
+        &self,
+        scan: Scan,
+        layout: Layout,
+        deadline: Instant,
+    ) -> Result<Response, NotAttempted> {
+        limits::check_scan(&scan)?;
+        if scan.partition != PartitionId(0) {
+            let why = "a scan in the order of the whole table must name partition 0";
+            return Err(Invalid::Malformed(why.into()).into());
+        }
+        let _permit = self.reserve_task(RequestCost::of(MERGE_BYTES))?;
+        // An index may take longer to build than the caller waits, so the page may end early.
+        let last_round = deadline - (deadline - Instant::now()) / 2;
+        let mut merge = PageMerge::new(scan, layout);
+        loop {
+            let requests: Vec<_> = merge.requests().cloned().collect();
+            let ask = |scan: Scan| async move {
+                let (partition, request) = (scan.partition, Request::Scan(scan.into()));
+                (partition, self.forwarder.forward(request, deadline - Instant::now()).await)
+            };
+            let mut answers = stream::iter(requests).map(ask).buffer_unordered(WIDTH);
+            while let Some((partition, answer)) = answers.next().await {
+                let Response::Scanned(page) = answer else { return Ok(answer) };
+                merge.add(partition, *page);
+            }
+            if merge.requests().next().is_none() || Instant::now() >= last_round {
+                return Ok(Response::Scanned(merge.finish().into()));
+            }
+        }
+    }
+}

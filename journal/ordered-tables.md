@@ -1,0 +1,25 @@
+# Ordered tables
+
+**An ordered table keeps, on every replica, the indexes that a scan would otherwise build. A node merges the Raft groups' pages into one order, so no library has to.**
+
+## The problem
+
+A merchant's last 50 orders took 1.8 s after ten idle seconds, because the leader had freed [its index](scans.md). Scans had no bounds and no reverse, so users inverted the times in their keys.
+
+## The options
+
+These were argued, and only the chosen ones were built.
+
+| question | chosen | rejected |
+|---|---|---|
+| Where is the order kept? | In the index that scans already had. It is no part of the replicated state, so no format changes, and each replica rebuilds it in steps after a restart. | Partitions by key range. They would need splits and moves, and keys that begin with a time would all go to one. |
+| What does it sort by? | There are two indexes: by partition and key, and by routing key and key. They share the key's bytes. | The first alone. A small merchant's scan would pass over all the rows of a large one on its partition. |
+| What does `--reverse --limit 50` give with no routing key? | The table's last 50. | The last 50 of partition 0, which looks right and is wrong. |
+| Who merges? | The node, from one page for each Raft group. | Each of five libraries, from one page for each of 512 partitions. |
+| Who makes a cursor's text? | The node, for the libraries other than Rust's. | Four more encoders with checksums. |
+
+A merge first asks each group for twice its share of the page, and asks again only where a group's last key is not yet past the page's end. If the caller's time runs short, as it can while
+an index is built, the page ends at the last key that every group has reached. The simulator ends pages so at random.
+
+## Figures
+
