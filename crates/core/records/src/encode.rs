@@ -90,8 +90,17 @@ fn put_batch<'a>(
     }
     let whole = &mut out[start..];
     let (first, span) = (offsets.start, (offsets.end.0 - offsets.start.0) as u32);
-    RecordBatch { first, span, count, time, max_timestamp, len: whole.len(), compacted }
-        .write_header(whole);
+    RecordBatch {
+        first,
+        span,
+        count,
+        time,
+        max_timestamp,
+        len: whole.len(),
+        compacted,
+        is_packed: false,
+    }
+    .write_header(whole);
 }
 
 /// Returns how many bytes [`encode`] would append.

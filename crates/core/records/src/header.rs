@@ -28,6 +28,8 @@ const LENGTH_ENDS: usize = 12;
 const FORMAT_AT: usize = 16;
 const CHECKSUM_STARTS: usize = 17;
 const CHECKSUM_ENDS: usize = 21;
+/// The attributes of a packed record batch. Kafka has no use for this bit.
+const PACKED: u16 = 1 << 14;
 
 /// The header of a record batch. All of its events committed at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +46,9 @@ pub struct RecordBatch {
     /// The record batch's size in bytes, including the header.
     pub len: usize,
     pub compacted: Option<Compacted>,
+    /// Whether it stands in a segment for a run of record batches, which are compressed inside it.
+    /// `time` is then that of the last. No reader is ever given such a one.
+    pub is_packed: bool,
 }
 
 /// What compaction has done to a record batch. It travels with the bytes, so a replica can tell
@@ -86,12 +91,13 @@ impl RecordBatch {
     /// Reads the header at the start of `bytes`, without verifying the checksum.
     pub fn peek(bytes: &[u8]) -> Result<Self, DecodeError> {
         match Self::peek_with_leader_epoch(bytes)? {
+            (header, _) if header.is_packed => Err(DecodeError::Unsupported),
             (header, Self::NO_LEADER_EPOCH) => Ok(header),
             _ => Err(DecodeError::Malformed("header")),
         }
     }
 
-    /// Like [`Self::peek`], but it accepts any leader epoch, and returns that too.
+    /// Like [`Self::peek`], but it accepts a packed record batch, and any leader epoch, which it returns.
     pub fn peek_with_leader_epoch(bytes: &[u8]) -> Result<(Self, i32), DecodeError> {
         let mut header = bytes.get(..Self::HEADER_BYTES).ok_or(DecodeError::Truncated)?;
         let (first, rest) = (header.get_i64(), header.get_i32());
@@ -105,7 +111,8 @@ impl RecordBatch {
         if format != FORMAT {
             return Err(DecodeError::Format(format));
         }
-        if attributes != 0 {
+        let is_packed = attributes == PACKED;
+        if attributes != 0 && !is_packed {
             return Err(DecodeError::Unsupported);
         }
         let len = usize::try_from(rest).unwrap_or(0) + LENGTH_ENDS;
@@ -122,7 +129,10 @@ impl RecordBatch {
             return Err(DecodeError::Malformed("header"));
         }
         let (first, span, count) = (Offset(first as u64), span as u32, count as u32);
-        Ok((Self { first, span, count, time, max_timestamp, len, compacted }, leader_epoch))
+        Ok((
+            Self { first, span, count, time, max_timestamp, len, compacted, is_packed },
+            leader_epoch,
+        ))
     }
 
     /// Overwrites the leader epoch of the header at the start of `bytes`. No checksum covers it.
@@ -161,7 +171,7 @@ impl RecordBatch {
     }
 
     /// Writes the header and the checksum into `whole`, which already holds the records.
-    pub(crate) fn write_header(&self, whole: &mut [u8]) {
+    pub fn write_header(&self, whole: &mut [u8]) {
         let rest = i32::try_from(self.len - LENGTH_ENDS).expect("a record batch is under 2 GiB");
         let mut header = &mut whole[..Self::HEADER_BYTES];
         header.put_u64(self.first.0);
@@ -169,7 +179,7 @@ impl RecordBatch {
         header.put_i32(Self::NO_LEADER_EPOCH);
         header.put_u8(FORMAT);
         header.put_u32(0);
-        header.put_u16(0);
+        header.put_u16(if self.is_packed { PACKED } else { 0 });
         header.put_u32(self.span - 1);
         header.put_u64(self.time.0);
         header.put_u64(self.max_timestamp.0);

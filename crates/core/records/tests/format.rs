@@ -141,6 +141,7 @@ fn a_header_tells_what_follows() {
     );
     let (time, max_timestamp) = (Timestamp(99), Timestamp(120));
     let expected = RecordBatch {
+        is_packed: false,
         first: Offset(10),
         span: 2,
         count: 2,

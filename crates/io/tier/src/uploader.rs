@@ -28,6 +28,8 @@ pub struct Uploader {
     noted: Instant,
     /// By how much the estimate of their bytes was last found to be too high.
     overestimate: u64,
+    /// The size of an event, as last read. Segments may be compressed, and objects are not.
+    event_bytes: u64,
 }
 
 impl Uploader {
@@ -43,24 +45,26 @@ impl Uploader {
             *self = Self { noted: cx.now, ..Self::default() };
             read_batches(cx, offsets.clone(), 1, |batch, _| {
                 self.first = Some((batch.first, batch.time));
+                self.event_bytes = batch.len as u64 / u64::from(batch.span);
                 false
             })?;
         }
         let Some((_, began)) = self.first.filter(|_| self.is_due(cx, &offsets)) else {
             return Ok(None);
         };
-        let estimate = cx.bytes_in(&offsets);
-        let expected = estimate.min(cx.settings.object_bytes(cx.retention));
+        let expected = self.estimate(cx, &offsets).min(cx.settings.object_bytes(cx.retention));
         let mut builder = ObjectBuilder::new(cx.settings.chunk_bytes, expected);
-        let mut is_full = false;
+        let (mut is_full, mut events) = (false, 0);
         read_batches(cx, offsets.clone(), cx.settings.chunk_bytes, |batch, bytes| {
             is_full = cx.settings.is_full(cx.retention, builder.bytes(), began..batch.time);
             if !is_full {
                 builder.push(batch, bytes);
+                events += u64::from(batch.span);
             }
             !is_full
         })?;
-        self.overestimate = estimate.saturating_sub(builder.bytes());
+        self.event_bytes = builder.bytes() / events.max(1);
+        self.overestimate = self.estimate(cx, &offsets).saturating_sub(builder.bytes());
         let is_due = is_full || self.is_complete(cx, &offsets) || builder.bytes() >= due_bytes(cx);
         if is_due {
             self.overestimate = 0;
@@ -68,12 +72,17 @@ impl Uploader {
         Ok(is_due.then(|| builder.finish(cx.events.first_term(cx.log.partition))).flatten())
     }
 
+    fn estimate(&self, cx: &LogContext, offsets: &Range<Offset>) -> u64 {
+        cx.bytes_in(offsets).max(self.event_bytes.saturating_mul(offsets.end.0 - offsets.start.0))
+    }
+
     fn knows(&self, offsets: &Range<Offset>) -> bool {
         self.first.is_some_and(|(offset, _)| offset == offsets.start)
     }
 
     fn is_due(&self, cx: &LogContext, offsets: &Range<Offset>) -> bool {
-        self.is_complete(cx, offsets) || cx.bytes_in(offsets) >= due_bytes(cx) + self.overestimate
+        self.is_complete(cx, offsets)
+            || self.estimate(cx, offsets) >= due_bytes(cx) + self.overestimate
     }
 
     /// Whether the object's span is over, or a listed object follows it.

@@ -15,8 +15,12 @@ use kore_storage::{
 };
 
 const WAL: WalConfig = WalConfig { segment_bytes: 4096 };
-const EVENTS: EventStoreConfig =
-    EventStoreConfig { memory_bytes: 2000, segment_bytes: 1000, extent_bytes: 300 };
+const EVENTS: EventStoreConfig = EventStoreConfig {
+    memory_bytes: 2000,
+    segment_bytes: 1000,
+    extent_bytes: 300,
+    compresses: true,
+};
 const STREAM: StreamId = StreamId(1);
 const PARTITION: PartitionId = PartitionId(0);
 const ROUNDS: u64 = 16;

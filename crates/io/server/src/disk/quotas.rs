@@ -1,6 +1,7 @@
 //! Compares the size of each stream with the node's share of its quota, and tells the system worker
 //! which streams are full. See `journal/stream-quotas.md`.
 
+use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use kore_control::QuotaShares;
 use kore_node::{Input, WorkerId};
 
 use super::gauges::ResourceGauges;
+use super::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 use crate::shared::pacing;
 
@@ -18,6 +20,7 @@ const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(200);
 /// Checks the quotas for ever.
 pub fn monitor(node: &Node, gauges: &ResourceGauges) {
     let (mut version, mut shares) = (None, QuotaShares::default());
+    let mut last_sizes = BTreeMap::new();
     loop {
         let (map, disk) = (node.view.map(), gauges.read().disk);
         if version.replace(map.version) != Some(map.version) {
@@ -26,13 +29,20 @@ pub fn monitor(node: &Node, gauges: &ResourceGauges) {
         // The disk has no limit until it has been measured.
         let limit = if disk.limit == 0 { u64::MAX } else { disk.limit };
         let used = disk.used + node.events.unwritten_bytes();
-        let full = match shares.can_any_be_full(used, limit) {
-            true => shares.full_streams(&node.events.stream_sizes(), used, limit),
-            false => Default::default(),
-        };
+        let sizes = shares.can_any_be_full(used, limit).then(|| node.events.stream_sizes());
+        let mut sizes = sizes.unwrap_or_default();
+        let full = shares.full_streams(&sizes, used, limit);
+        sizes.retain(|stream, _| full.contains(stream));
         if std::mem::replace(&mut *gauges.full_streams.lock(), full.clone()) != full {
             node.inbox(WorkerId::SYSTEM).post([Input::FullStreams(full)]);
         }
+        // Events in memory count uncompressed, and no new ones come to make a flush due.
+        for (&stream, _) in
+            sizes.iter().filter(|&(stream, size)| last_sizes.get(stream) != Some(size))
+        {
+            is_disk_full_or_halt(node.events.write_stream(stream));
+        }
+        last_sizes = sizes;
         sleep(if pacing::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE });
     }
 }

@@ -129,6 +129,9 @@ pub struct ServeArgs {
     /// The most that this node takes each second while it catches up [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     pub catch_up_rate: Option<ByteSize>,
+    /// Compress the events that this node stores, where that saves 30% or more [default: true]
+    #[arg(long, value_name = "BOOL")]
+    pub compress_events: Option<bool>,
     /// A partition that commits this many batches a second with keys on other partitions has other
     /// nodes coordinate them [default: 4000]
     #[arg(long, value_name = "N")]
@@ -252,6 +255,7 @@ pub struct ServerConfig {
     /// Whether `disk_limit` is just the size of the file system, and so rises if that is enlarged.
     pub disk_limit_grows: bool,
     pub catch_up_bytes_per_second: u64,
+    pub compresses_events: bool,
     pub hot_partition_rate: u32,
     pub clock_sync: SyncSource,
     pub fsync_delay: Duration,
@@ -320,6 +324,7 @@ impl ServeArgs {
         // With the log this small, checkpoints of all that it holds fit in the disk limit's
         // reserve.
         let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
+        let compresses_events = self.compress_events.or(file.compress_events).unwrap_or(true);
         let usual = BrokerConfig::default();
         let kafka = BrokerConfig {
             auto_create: self
@@ -368,6 +373,7 @@ impl ServeArgs {
             )?,
             disk_limit_grows: given_disk_limit.is_none(),
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
+            compresses_events,
             hot_partition_rate: self
                 .hot_partition_rate
                 .or(file.hot_partition_rate)

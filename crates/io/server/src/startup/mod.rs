@@ -216,7 +216,9 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         ..node_config(options, id, &fence, disk_state(&wal, is_new))
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
-    let events = EventStore::open(disk.clone(), EventStoreConfig::within(options.memory_limit))?;
+    let sizes = EventStoreConfig::within(options.memory_limit);
+    let sizes = EventStoreConfig { compresses: options.compresses_events, ..sizes };
+    let events = EventStore::open(disk.clone(), sizes)?;
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
     events.set_salt(Some(rand::random()));

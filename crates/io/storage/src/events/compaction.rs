@@ -199,7 +199,7 @@ impl CompactionPass {
                 if is_whole {
                     rewrite.cover_gap(self.clean_to, &mut rewritten);
                 }
-                rewrite.draft.append(rewritten)?;
+                rewrite.draft.append(&rewritten, &self.log.segment_limits(self.retention))?;
                 if is_whole {
                     return Ok(self.replace(rewrite)?.then_some(bytes));
                 }

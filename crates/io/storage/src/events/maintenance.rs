@@ -318,6 +318,7 @@ impl PartitionLog {
                 .min(retention.age)
                 .mul_f64(stagger),
             extent_bytes: config.extent_bytes,
+            compresses: config.compresses,
         }
     }
 }

@@ -24,6 +24,7 @@ mod logs;
 mod maintenance;
 mod object_list;
 mod oversized;
+mod packing;
 mod partition_log;
 mod purge;
 mod record_set;
@@ -69,12 +70,19 @@ pub struct EventStoreConfig {
     pub segment_bytes: u64,
     /// About how far apart the index's entries are, and so how much a read may have to skip.
     pub extent_bytes: usize,
+    /// Whether new segments are compressed, where that saves enough. Either kind can always be read.
+    pub compresses: bool,
 }
 
 impl Default for EventStoreConfig {
     fn default() -> Self {
         // This gives a flush every 32 MiB, which is a third of a second at 250,000 events a second.
-        Self { memory_bytes: 128 << 20, segment_bytes: 64 << 20, extent_bytes: 64 << 10 }
+        Self {
+            memory_bytes: 128 << 20,
+            segment_bytes: 64 << 20,
+            extent_bytes: 64 << 10,
+            compresses: true,
+        }
     }
 }
 
@@ -204,8 +212,10 @@ impl EventStore {
             // Evict first: it is better for consumers to read from disk than for the shard to wait
             // for a write.
             self.all_logs().iter().for_each(|log| log.evict());
-            if self.is_over_limit() {
-                self.flush_if_due()?;
+            if self.is_over_limit() && self.flush_lock.is_locked() {
+                drop(self.flush_lock.lock());
+            } else if self.is_over_limit() {
+                packing::without_packing(|| self.flush_if_due())?;
             }
         }
         Ok(())
@@ -460,11 +470,11 @@ impl EventStore {
             std::iter::from_fn(move || {
                 let log = self.find(stream, partition).filter(|_| from < end)?;
                 let start = std::mem::replace(&mut from, end);
-                let read = |it: &EventSegment| it.read(&*self.directory.disk, start, step_bytes);
+                let read = |it: &EventSegment| it.verify(&*self.directory.disk, start, step_bytes);
                 let step = log.read_segment(|it| it.at_or_after(start), read).transpose()?;
-                Some(step.map(|(pages, next)| {
+                Some(step.map(|(bytes, next)| {
                     from = next;
-                    pages.iter().map(Bytes::len).sum()
+                    bytes
                 }))
             })
         })

@@ -76,13 +76,13 @@ impl PartitionLog {
         }
         self.finish_last_segment(|last| last.file_id == segment.file_id)?;
         match holder().filter(|it| it.file_id == segment.file_id && it.is_closed()) {
-            Some(closed) => self.copy_from(&closed, first),
+            Some(closed) => self.copy_from(&closed, first, retention),
             None => Ok(()),
         }
     }
 
     /// It gives up if the segment is deleted, truncated, compacted or quarantined meanwhile.
-    fn copy_from(&self, segment: &EventSegment, first: Offset) -> Result<()> {
+    fn copy_from(&self, segment: &EventSegment, first: Offset, retention: Retention) -> Result<()> {
         let directory = &self.directory;
         let mut draft = DraftSegment::create(directory, directory.new_file_id(self.id, first))?;
         let mut next = first;
@@ -91,7 +91,7 @@ impl PartitionLog {
             let Some((pages, end)) = self.read_segment(|it| it.intact_as(segment), read)? else {
                 return Ok(());
             };
-            draft.append(pages.concat())?;
+            draft.append(&pages.concat(), &self.segment_limits(retention))?;
             next = end;
         }
         let is_intact = |list: &SegmentList| list.is_intact(segment);

@@ -54,13 +54,17 @@ pub struct RecordBatchRef<'a> {
     pub bytes: &'a [u8],
 }
 
+/// The whole record batches at the start of `bytes`.
+pub fn batches_in(mut bytes: &[u8]) -> impl Iterator<Item = RecordBatchRef<'_>> {
+    std::iter::from_fn(move || {
+        let batch = RecordBatch::peek(bytes).ok()?;
+        Some(RecordBatchRef { batch, bytes: bytes.split_off(..batch.len)? })
+    })
+}
+
 impl RecordSet {
     pub fn batches(&self) -> impl Iterator<Item = RecordBatchRef<'_>> {
-        let mut rest = &self.bytes[..];
-        std::iter::from_fn(move || {
-            let batch = RecordBatch::peek(rest).ok()?;
-            Some(RecordBatchRef { batch, bytes: rest.split_off(..batch.len)? })
-        })
+        batches_in(&self.bytes)
     }
 
     /// Returns the record batches from the one that holds `from`, as many as fit in `max_bytes`. If

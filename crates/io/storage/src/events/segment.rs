@@ -20,7 +20,8 @@ use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::record_set::RecordBatchRef;
+use super::packing::{Packer, unpack, unpacked_headers};
+use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
 use crate::checksummed;
@@ -53,6 +54,45 @@ struct OpenState {
     /// The commit time of its first event, or `None` if the segment was found at startup.
     first_commit_time: Option<Timestamp>,
     salt: Salt,
+    packer: Packer,
+}
+
+impl OpenState {
+    fn new(first_commit_time: Option<Timestamp>, salt: Salt) -> Self {
+        let (index, packer) = Default::default();
+        Self { index, synced: 0, first_commit_time, salt, packer }
+    }
+
+    /// Adds a run of record batches to the index and to `summary`, and its stored form to `out`, which
+    /// will be written at the position `start`.
+    fn add_run(
+        &mut self,
+        run: &[RecordBatchRef],
+        summary: &mut SegmentSummary,
+        (start, out): (usize, &mut Vec<u8>),
+        limits: &SegmentLimits,
+    ) {
+        let (mut at, bytes) = (out.len(), summary.bytes);
+        for RecordBatchRef { batch, bytes } in run {
+            assert_eq!(batch.first, summary.end, "record batches are consecutive");
+            *summary = summary.with(batch);
+            out.extend_from_slice(bytes);
+        }
+        let packed = limits.compresses.then(|| self.packer.pack(run, out, at)).flatten();
+        summary.bytes = bytes + (out.len() - at) as u64;
+        let plain = if packed.is_some() { &[] } else { run };
+        for batch in packed.iter().chain(plain.iter().map(|it| &it.batch)) {
+            self.index.push(start + at, batch, self.synced, limits.extent_bytes);
+            self.salt.add(&mut out[at..]);
+            at += batch.len;
+        }
+    }
+}
+
+/// How many of the first record batches make a run: as many as it takes to reach `bytes`.
+fn run_len(batches: &[RecordBatchRef], bytes: usize) -> usize {
+    let sizes = batches.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.batch.len)));
+    sizes.take_while(|&before| before < bytes).count()
 }
 
 /// The limits at which a new segment, or a new extent of the index, is started.
@@ -62,14 +102,14 @@ pub struct SegmentLimits {
     /// The longest time between a segment's first commit and its last.
     pub span: Duration,
     pub extent_bytes: usize,
+    pub compresses: bool,
 }
 
 /// Writing.
 impl EventSegment {
     /// An empty segment. The first [`Self::extend`] creates its file.
     pub fn new(file_id: FileId, time: Timestamp, salt: Salt) -> Self {
-        let index = SparseIndex::default();
-        let open = OpenState { index, synced: 0, first_commit_time: Some(time), salt };
+        let open = OpenState::new(Some(time), salt);
         let summary = SegmentSummary {
             end: file_id.first,
             last_commit_time: time,
@@ -114,17 +154,40 @@ impl EventSegment {
         Ok(Some(Self::opened(
             file_id,
             summary,
-            OpenState { index, synced, first_commit_time: None, salt },
+            OpenState { index, synced, ..OpenState::new(None, salt) },
         )))
     }
 
     /// Whether `batch` is next in offset order, and the segment is within its limits.
     pub fn accepts(&self, batch: &RecordBatch, limits: &SegmentLimits) -> bool {
+        self.accepts_after(&self.summary, batch, limits)
+    }
+
+    /// The first run of `batches`, as far as the segment accepts it.
+    fn accepted_run<'a>(
+        &self,
+        batches: &'a [RecordBatchRef<'a>],
+        limits: &SegmentLimits,
+    ) -> &'a [RecordBatchRef<'a>] {
+        let mut summary = self.summary;
+        let accepted = batches[..run_len(batches, limits.extent_bytes)].iter().take_while(|it| {
+            let is_accepted = self.accepts_after(&summary, &it.batch, limits);
+            summary = summary.with(&it.batch);
+            is_accepted
+        });
+        &batches[..accepted.count()]
+    }
+
+    fn accepts_after(
+        &self,
+        summary: &SegmentSummary,
+        batch: &RecordBatch,
+        limits: &SegmentLimits,
+    ) -> bool {
         self.open.as_ref().is_some_and(|open| {
-            batch.first == self.summary.end
-                && self.summary.bytes < limits.bytes
-                && (self.summary.bytes == 0
-                    || self.summary.compacted.is_some() == batch.compacted.is_some())
+            batch.first == summary.end
+                && summary.bytes < limits.bytes
+                && (summary.bytes == 0 || summary.compacted.is_some() == batch.compacted.is_some())
                 && open.index.0.len() < ENTRIES_MAX
                 && open
                     .first_commit_time
@@ -143,16 +206,10 @@ impl EventSegment {
         let mut bytes = Vec::with_capacity(batches.iter().map(|it| it.bytes.len()).sum());
         let (start, mut count) = (self.next_write_position(), 0);
         let salt = self.open.as_ref().expect("only an open segment is extended").salt;
-        while let Some(RecordBatchRef { batch, bytes: more }) = batches.get(count)
-            && self.accepts(batch, limits)
-        {
+        while let run @ [_, ..] = self.accepted_run(&batches[count..], limits) {
             let open = self.open.as_mut().expect("only an open segment takes any");
-            let at = bytes.len();
-            open.index.push(start + at, batch, open.synced, limits.extent_bytes);
-            self.summary = self.summary.with(batch);
-            bytes.extend_from_slice(more);
-            salt.add(&mut bytes[at..]);
-            count += 1;
+            open.add_run(run, &mut self.summary, (start, &mut bytes), limits);
+            count += run.len();
         }
         let path = self.name().path();
         if start == BATCHES_AT {
@@ -263,7 +320,21 @@ impl EventSegment {
         max_bytes: usize,
     ) -> Result<(Vec<Bytes>, Offset)> {
         let (bytes, batches) = self.load(disk, |index| index.covering(from, max_bytes))?;
-        Ok(self.select(&bytes, batches, from, max_bytes))
+        let found = self.select(bytes, batches, from, max_bytes);
+        if found.0.is_empty() { Err(self.damage(BATCHES_AT)) } else { Ok(found) }
+    }
+
+    /// Verifies about `max_bytes` from `from` on, and unpacks nothing. Returns how many bytes it read,
+    /// and the offset after them.
+    pub fn verify(
+        &self,
+        disk: &dyn Disk,
+        from: Offset,
+        max_bytes: usize,
+    ) -> Result<(usize, Offset)> {
+        let (bytes, batches) = self.load(disk, |index| index.covering(from, max_bytes))?;
+        let (_, last) = batches.last().ok_or_else(|| self.damage(INDEX_AT))?;
+        Ok((bytes.len(), last.end().min(self.summary.end)))
     }
 
     /// Like [`Self::read`], for a segment that is known to be damaged. It returns the valid record
@@ -285,7 +356,7 @@ impl EventSegment {
             batches.extend(valid.into_iter().map(|(at, batch)| (skip + at, batch)));
         }
         batches.iter().for_each(|&(at, _)| Salt::remove(&mut bytes[at..]));
-        Some(self.select(&bytes.into(), batches, from, max_bytes)).filter(|&(_, next)| next > from)
+        Some(self.select(bytes.into(), batches, from, max_bytes)).filter(|&(_, next)| next > from)
     }
 
     /// The offsets that [`Self::salvage`] can give, but for those that are stale by `purged_to`. It
@@ -302,7 +373,8 @@ impl EventSegment {
         };
         for extent in &index.0 {
             let bytes = file.salvage(extent.at as u64, extent.len).unwrap_or_default();
-            let valid = valid_batches(&bytes, extent, salt).into_iter().map(|(_, batch)| batch);
+            let valid = valid_batches(&bytes, extent, salt);
+            let valid = unpacked_headers(bytes, valid);
             for batch in valid.filter(|it| it.first <= last && !is_stale(it, purged_to)) {
                 let before = found.pop_if(|it| it.end == batch.first);
                 let start = before.map_or(batch.first, |it| it.start);
@@ -345,11 +417,12 @@ impl EventSegment {
     /// Slices out the record batches that a read returns, stopping at the first gap in offsets.
     fn select(
         &self,
-        bytes: &Bytes,
-        batches: impl IntoIterator<Item = LocatedBatch>,
+        bytes: Bytes,
+        batches: Vec<LocatedBatch>,
         from: Offset,
         max_bytes: usize,
     ) -> (Vec<Bytes>, Offset) {
+        let (bytes, batches) = unpack(bytes, batches, from, max_bytes);
         let (mut ranges, mut total, mut last) = (Vec::<Range<usize>>::new(), 0, None);
         // A scrub may ask from within the hole that comes before the segment.
         let mut next = from.max(self.file_id.first);
@@ -377,7 +450,10 @@ impl EventSegment {
     /// The first record batch that reaches past `from`, and has a commit time at or after `time`. Its
     /// last must be such a one.
     pub fn batch_at(&self, disk: &dyn Disk, time: Timestamp, from: Offset) -> Result<RecordBatch> {
-        let (_, batches) = self.load(disk, |index| index.first_at_time(time, from))?;
+        let (bytes, mut batches) = self.load(disk, |index| index.first_at_time(time, from))?;
+        batches.retain(|(_, batch)| time <= batch.time && from < batch.end());
+        batches.truncate(1);
+        let (_, batches) = unpack(bytes, batches, from, usize::MAX);
         let found = batches.iter().find(|(_, batch)| from < batch.end() && time <= batch.time);
         found.map(|&(_, batch)| batch).ok_or_else(|| self.damage(INDEX_AT))
     }
@@ -465,28 +541,26 @@ impl EventSegment {
 pub struct DraftSegment {
     directory: Arc<EventDirectory>,
     file_id: FileId,
-    salt: Salt,
     summary: SegmentSummary,
-    index: SparseIndex,
+    open: OpenState,
 }
 
 impl DraftSegment {
     pub fn create(directory: &Arc<EventDirectory>, file_id: FileId) -> Result<Self> {
-        let (salt, index) = (*directory.salt.lock(), SparseIndex::default());
+        let salt = *directory.salt.lock();
         let summary = EventSegment::new(file_id, Timestamp(0), salt).summary;
-        let draft = Self { directory: directory.clone(), file_id, salt, summary, index };
+        let open = OpenState::new(None, salt);
+        let draft = Self { directory: directory.clone(), file_id, summary, open };
         let file = directory.disk.create(&draft.path())?;
         file.write_at(0, &encode_header(file_id, salt)).map(|()| draft)
     }
 
     /// Appends whole record batches, which must follow those that it has.
-    pub fn append(&mut self, mut bytes: Vec<u8>) -> Result<()> {
-        let (start, mut at) = (BATCHES_AT + self.summary.bytes as usize, 0);
-        while let Ok(batch) = RecordBatch::peek(&bytes[at..]) {
-            assert_eq!(batch.first, self.summary.end, "record batches are consecutive");
-            self.salt.add(&mut bytes[at..]);
-            self.index.push(start + at, &batch, 0, self.directory.config.extent_bytes);
-            (self.summary, at) = (self.summary.with(&batch), at + batch.len);
+    pub fn append(&mut self, plain: &[u8], limits: &SegmentLimits) -> Result<()> {
+        let (start, mut bytes) = (BATCHES_AT + self.summary.bytes as usize, Vec::new());
+        let mut batches = &Vec::from_iter(batches_in(plain))[..];
+        while let Some(run @ [_, ..]) = batches.split_off(..run_len(batches, limits.extent_bytes)) {
+            self.open.add_run(run, &mut self.summary, (start, &mut bytes), limits);
         }
         self.directory.disk.open(&self.path())?.write_at(start as u64, &bytes)
     }
@@ -494,7 +568,7 @@ impl DraftSegment {
     /// Writes the index, and syncs the file.
     pub fn sync(&self) -> Result<()> {
         let file = self.directory.disk.open(&self.path())?;
-        file.write_at(INDEX_AT as u64, &self.index.encode(&encode_file_id(self.file_id)))?;
+        file.write_at(INDEX_AT as u64, &self.open.index.encode(&encode_file_id(self.file_id)))?;
         file.sync()
     }
 
@@ -539,7 +613,8 @@ fn recover_compacted(
     let mut compacted = None;
     for extent in &index.0 {
         let bytes = file.salvage(extent.at as u64, extent.len)?;
-        for (_, batch) in valid_batches(&bytes, extent, salt) {
+        let valid = valid_batches(&bytes, extent, salt);
+        for batch in unpacked_headers(bytes, valid) {
             compacted = CompactedSegment::with(compacted, &batch);
             if compacted.is_none() {
                 return Ok(None);

@@ -70,6 +70,11 @@ impl EventStore {
         sizes
     }
 
+    /// Writes the stream's events to its segments, where they may take less than in memory.
+    pub fn write_stream(&self, stream: StreamId) -> crate::Result<()> {
+        self.logs.of_streams(|it| it == stream).iter().try_for_each(|log| log.write_tail())
+    }
+
     /// The size of the events that have yet to be written.
     pub fn unwritten_bytes(&self) -> u64 {
         self.usage.unwritten.load(Relaxed) as u64

@@ -15,8 +15,12 @@ use proptest::prelude::*;
 
 use crate::log::noise;
 
-pub const TINY: EventStoreConfig =
-    EventStoreConfig { memory_bytes: 4000, segment_bytes: 2000, extent_bytes: 500 };
+pub const TINY: EventStoreConfig = EventStoreConfig {
+    memory_bytes: 4000,
+    segment_bytes: 2000,
+    extent_bytes: 500,
+    compresses: true,
+};
 pub const STREAM: StreamId = StreamId(1);
 pub const FIRST: PartitionId = PartitionId(0);
 

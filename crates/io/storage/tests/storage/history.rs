@@ -19,6 +19,11 @@ const BATCHES_AT: u64 = 44 << 10;
 const FOR_EVER: Retention =
     Retention { age: Duration::from_secs(1 << 30), bytes: None, compaction: None };
 
+/// For a test that puts bytes at exact positions in a segment.
+fn uncompressed() -> EventStoreConfig {
+    EventStoreConfig { compresses: false, ..EventStoreConfig::default() }
+}
+
 /// One replica of a log whose events come in pairs, each pair at the time of its first offset.
 struct Replica {
     disk: MemoryDisk,
@@ -402,7 +407,7 @@ fn values_at(store: &EventStore, offset: u64) -> Vec<Event> {
 fn a_bad_sector_makes_no_event_of_a_forged_record_batch() {
     let events = [Event::new("", "first"), with_forgery(1, 1000), Event::new("", "last")];
     for salt in [Some(7), None] {
-        let (disk, config) = (MemoryDisk::new(), EventStoreConfig::default());
+        let (disk, config) = (MemoryDisk::new(), uncompressed());
         let open = || EventStore::open(Arc::new(disk.clone()), config).unwrap();
         let store = open();
         store.set_salt(salt);
@@ -427,7 +432,7 @@ fn a_bad_sector_makes_no_event_of_a_forged_record_batch() {
 fn a_torn_write_makes_no_event_of_a_record_batch_that_is_forged_at_a_page_boundary() {
     let (mut was_aligned, first) = (false, [Event::new("", "first")]);
     for (padding, salt) in (3900..4000).flat_map(|it| [(it, Some(7)), (it, None)]) {
-        let (disk, config) = (MemoryDisk::new(), EventStoreConfig::default());
+        let (disk, config) = (MemoryDisk::new(), uncompressed());
         let open = |disk: &MemoryDisk| EventStore::open(Arc::new(disk.clone()), config).unwrap();
         let store = open(&disk);
         store.set_salt(salt);

@@ -3,6 +3,7 @@
 mod background_work;
 mod checkpoints;
 mod compaction;
+mod compression;
 mod events;
 mod failed_syncs;
 mod history;

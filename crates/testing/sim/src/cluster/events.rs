@@ -16,8 +16,12 @@ use super::{Cluster, HostId, Observation, Process};
 use crate::tiering::EXPIRING_STREAM;
 
 /// The sizes are small, so that a short run flushes events and closes segments.
-pub(super) const CONFIG: EventStoreConfig =
-    EventStoreConfig { memory_bytes: 16 << 10, segment_bytes: 4 << 10, extent_bytes: 512 };
+pub(super) const CONFIG: EventStoreConfig = EventStoreConfig {
+    memory_bytes: 16 << 10,
+    segment_bytes: 4 << 10,
+    extent_bytes: 512,
+    compresses: true,
+};
 pub(super) const SOUND: &str = "damage makes a hole, and the disk of events fails in no other way";
 
 pub(super) fn open(disk: &MemoryDisk) -> EventStore {

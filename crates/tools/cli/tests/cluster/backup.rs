@@ -199,7 +199,8 @@ async fn a_backup_needs_admin_and_keeps_the_users() {
 
 #[tokio::test]
 async fn a_restored_stream_starts_where_retention_left_it() {
-    let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let (kore, store) =
+        (Kore::start_uncompressed(Kore::options(1)).await, tempfile::tempdir().unwrap());
     let (location, first) = (store.path().display().to_string(), StreamPartition(0));
     let retention = Retention { bytes: Some(200_000), ..Retention::default() };
     kore.client.create_stream("short", Some(1), retention).await.unwrap();
@@ -273,7 +274,8 @@ async fn a_compacted_stream_is_restored_as_it_was_at_the_cut() {
 
 #[tokio::test]
 async fn a_backup_has_the_events_that_are_deleted_while_it_runs() {
-    let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let (kore, store) =
+        (Kore::start_uncompressed(Kore::options(1)).await, tempfile::tempdir().unwrap());
     let (location, first) = (store.path().display().to_string(), StreamPartition(0));
     // Segments are small, so that a deletion frees their files.
     let retention = Retention { bytes: Some(20 << 20), ..Retention::default() };

@@ -200,7 +200,8 @@ async fn start_with_a_slow_disk(delay: &Path) -> Kore {
     let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=4MiB".into()];
     let own_flags = vec![vec![], vec![], vec![format!("--fsync-delay-file={}", delay.display())]];
     let kore =
-        Kore::start_with(Nodes { flags, own_flags, partitions: 1, ..Kore::options(3) }).await;
+        Kore::start_uncompressed(Nodes { flags, own_flags, partitions: 1, ..Kore::options(3) })
+            .await;
     append_large(&kore).await;
     kore
 }

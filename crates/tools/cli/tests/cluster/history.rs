@@ -27,9 +27,13 @@ const EVENT_BYTES: u64 = 10_000;
 /// Several times what the log holds.
 const EVENTS: u64 = 600;
 
-async fn start(catch_up_rate: &str) -> Kore {
+fn options(catch_up_rate: &str) -> Options {
     let flags = vec!["--log-size=1MiB".into(), format!("--catch-up-rate={catch_up_rate}")];
-    Kore::start_with(Options { flags, ..Kore::options(3) }).await
+    Options { flags, ..Kore::options(3) }
+}
+
+async fn start(catch_up_rate: &str) -> Kore {
+    Kore::start_with(options(catch_up_rate)).await
 }
 
 fn event(kore: &Kore, offset: u64) -> Event {
@@ -163,7 +167,7 @@ async fn replicas_with_bad_sectors_in_nearby_events_serve_them_all_and_repair_ea
 async fn damage_every_replica(is_unreadable: bool) {
     let mut bad_sectors = BadSectors::new().unwrap();
     let (flags, env) = (vec!["--log-size=1MiB".into()], bad_sectors.env());
-    let mut kore = Kore::start_with(Options { flags, env, ..Kore::options(3) }).await;
+    let mut kore = Kore::start_uncompressed(Options { flags, env, ..Kore::options(3) }).await;
     write(&kore, STREAM, 0..EVENTS).await;
     let before = kore.replay(0).await;
     let find = |kore: &Kore, node: usize| {
@@ -197,7 +201,7 @@ async fn damage_every_replica(is_unreadable: bool) {
 
 #[tokio::test]
 async fn a_stream_kept_by_bytes_says_where_it_now_begins() {
-    let mut kore = start("256MiB").await;
+    let mut kore = Kore::start_uncompressed(options("256MiB")).await;
     let retention = Retention { bytes: Some(100 * EVENT_BYTES), ..Retention::default() };
     kore.client.create_stream("audit", None, retention).await.unwrap();
     let mut end = 0;
@@ -419,7 +423,7 @@ async fn events_that_no_replica_has_are_named_and_can_be_passed() {
 /// Steps 3 to 7 of the runbook for a majority that is gone.
 #[tokio::test]
 async fn a_gap_in_a_survivor_s_compacted_stream_is_in_the_status_and_can_be_passed() {
-    let mut kore = start("256MiB").await;
+    let mut kore = Kore::start_uncompressed(options("256MiB")).await;
     kore.run("stream create latest --partitions 1 --compact").text();
     let value = |offset: u64| format!("{offset:010}").repeat(1000);
     for offset in 0..300 {

@@ -272,7 +272,7 @@ async fn the_first_record_with_the_greatest_timestamp_is_found_among_those_that_
 #[tokio::test]
 async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_history() {
     let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=256KiB".into()];
-    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    let mut kore = Kore::start_uncompressed(Options { flags, ..Kore::options(3) }).await;
     // A node fills the holes of its oldest streams first, so this one keeps it busy.
     kore.client.drop_stream(STREAM).await.unwrap();
     kore.client.create_stream("archive", None, Retention::default()).await.unwrap();

@@ -46,6 +46,12 @@ impl Kore {
         Self::start_with(Self::options(nodes)).await
     }
 
+    /// For a test whose repetitive events must take their full size on disk, or be found there.
+    pub async fn start_uncompressed(mut options: Options) -> Self {
+        options.flags.push("--compress-events=false".into());
+        Self::start_with(options).await
+    }
+
     pub async fn start_with(options: Options) -> Self {
         let room = Self::room().await;
         let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));

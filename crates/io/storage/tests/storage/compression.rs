@@ -1,0 +1,152 @@
+//! Compressed segments take less disk, and no reader can tell them from plain ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_model::{Compaction, Event, Offset, Retention, Timestamp};
+use kore_storage::{Disk, EventStore, EventStoreConfig, MemoryDisk, StoreTime};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::events::{FIRST, STREAM};
+use crate::log::noise;
+
+struct Replica {
+    disk: MemoryDisk,
+    store: EventStore,
+}
+
+impl Replica {
+    fn new(compresses: bool) -> Self {
+        Self::on(MemoryDisk::new(), compresses)
+    }
+
+    fn on(disk: MemoryDisk, compresses: bool) -> Self {
+        let config = EventStoreConfig { extent_bytes: 8000, compresses, ..Default::default() };
+        Self { store: EventStore::open(Arc::new(disk.clone()), config).unwrap(), disk }
+    }
+
+    /// With one payment in each record batch, all on disk and none in memory.
+    fn with_payments(count: u64, compresses: bool) -> Self {
+        let replica = Self::new(compresses);
+        (0..count).for_each(|nth| replica.append(nth, &[payment(nth)]));
+        replica.restart(compresses)
+    }
+
+    fn append(&self, time: u64, events: &[Event]) {
+        let first = self.store.end(STREAM, FIRST);
+        self.store.append(STREAM, FIRST, first, Timestamp(time), events).unwrap();
+    }
+
+    fn restart(self, compresses: bool) -> Self {
+        self.store.sync(STREAM, FIRST).unwrap();
+        self.disk.crash(0);
+        Self::on(self.disk, compresses)
+    }
+
+    fn read(&self, from: u64, max_bytes: usize) -> Option<(Vec<u8>, Offset)> {
+        let found = self.store.read(STREAM, FIRST, Offset(from), max_bytes).unwrap().ok()?;
+        Some((found.record_batches.concat(), found.next))
+    }
+
+    fn replay(&self) -> Vec<u8> {
+        let (mut all, mut from) = (Vec::new(), Offset(0));
+        while from < self.store.end(STREAM, FIRST) {
+            let (page, next) = self.read(from.0, 20_000).unwrap();
+            (all, from) = ([all, page].concat(), next);
+        }
+        all
+    }
+
+    fn size(&self) -> u64 {
+        self.store.stream_sizes()[&STREAM]
+    }
+}
+
+fn payment(nth: u64) -> Event {
+    let (merchant, amount) = (nth * 7919 % 500, nth * 104_729 % 10_000);
+    let value = format!(
+        r#"{{"type":"payment.captured","schema":"payments/v3/event.json","order":"order-{nth}",
+        "amount":{{"value":{amount},"currency":"GBP","exponent":2}},"card":{{"scheme":"visa",
+        "funding":"debit"}},"risk":{{"decision":"approve","rules":["velocity","geo","device"]}}}}"#
+    );
+    Event::new(format!("merchant-{merchant}"), value)
+}
+
+proptest! {
+    #[test]
+    fn every_read_and_search_has_the_same_answer_as_without_compression(
+        appends in vec((1..9_u64, 0..3_u64, 0..40), 1..60),
+        max_bytes in prop_oneof![Just(0), 0..30_000_usize, Just(usize::MAX)],
+    ) {
+        let [plain, packed] = [false, true].map(|compresses| {
+            let (replica, mut now) = (Replica::new(compresses), 0);
+            for &(count, lapse, kind) in &appends {
+                now += lapse;
+                let event = |n| if kind == 0 { Event::new("", noise(n, 3000)) } else { payment(n) };
+                replica.append(now, &Vec::from_iter((now..now + count).map(event)));
+            }
+            replica.restart(!compresses)
+        });
+        for from in 0..plain.store.end(STREAM, FIRST).0 + 2 {
+            prop_assert_eq!(packed.read(from, max_bytes), plain.read(from, max_bytes));
+            let search = |it: &Replica| it.store.offset_at(STREAM, FIRST, Timestamp(from)).unwrap();
+            prop_assert_eq!(search(&packed), search(&plain));
+        }
+    }
+}
+
+#[test]
+fn json_shrinks_though_each_record_batch_has_one_event() {
+    let [plain, packed] = [false, true].map(|it| Replica::with_payments(5000, it));
+    let on_disk = packed.disk.files().iter().map(|(_, size)| size).sum::<u64>();
+    assert!(packed.size() < on_disk && on_disk < plain.size() / 7, "{on_disk} of {}", plain.size());
+}
+
+#[test]
+fn damage_costs_one_run_and_a_plain_replica_repairs_it() {
+    let [plain, packed] = [false, true].map(|it| Replica::with_payments(1000, it));
+    let (path, size) = packed.disk.files().into_iter().next().unwrap();
+    packed.disk.open(&path).unwrap().write_at(size - packed.size() / 2, b"x!").unwrap();
+    packed.store.scrub(10_000).for_each(|step| _ = step.unwrap());
+    let lost = (0..1000).filter(|&from| {
+        packed.read(from, 0).inspect(|it| assert_eq!(*it, plain.read(from, 0).unwrap())).is_none()
+    });
+    assert!((1..50).contains(&lost.count()));
+
+    while let Some(mut hole) = packed.store.holes().pop() {
+        let (page, _) = plain.read(hole.offsets.start.0, 50_000).unwrap();
+        packed.store.fill(&mut hole, page.into()).unwrap();
+    }
+    let packed = packed.restart(true);
+    assert!(packed.replay() == plain.replay());
+    assert!(packed.size() < plain.size() / 7, "{} of {}", packed.size(), plain.size());
+}
+
+#[test]
+fn compaction_leaves_the_same_events_and_keeps_them_compressed() {
+    let compaction = Compaction { max_lag: Duration::from_millis(1), ..Compaction::default() };
+    let retention = Retention { compaction: Some(compaction), ..Retention::FOR_EVER };
+    let now = StoreTime::steady(Timestamp(10_000));
+    let [plain, packed] = [false, true].map(|compresses| {
+        let replica = Replica::with_payments(2000, compresses);
+        replica.store.maintain().unwrap();
+        let mut pass =
+            replica.store.plan_compaction(now, |_| Some(retention)).next().unwrap().unwrap();
+        while pass.step(now.date).unwrap().is_some() {}
+        replica.restart(compresses)
+    });
+    assert_eq!(kore_records::decode(packed.replay().into()).count(), 500);
+    assert!(packed.replay() == plain.replay());
+    assert!(packed.size() < plain.size() / 7, "{} of {}", packed.size(), plain.size());
+}
+
+#[test]
+fn an_append_that_has_to_flush_does_not_compress() {
+    let config = EventStoreConfig { memory_bytes: 20_000, ..Default::default() };
+    let disk = MemoryDisk::new();
+    let replica =
+        Replica { store: EventStore::open(Arc::new(disk.clone()), config).unwrap(), disk };
+    (0..1000).for_each(|nth| replica.append(nth, &[payment(nth)]));
+    assert!(replica.size() >= Replica::with_payments(1000, false).size());
+}
