@@ -218,6 +218,11 @@ impl Partition {
         tables.chain(self.next_offsets.keys().map(|log| log.stream).dedup().map(Collection::Stream))
     }
 
+    /// How many tables and event logs it holds, and how many tables and streams it has dropped.
+    pub fn name_counts(&self) -> [usize; 3] {
+        [self.tables.len(), self.next_offsets.len(), self.dropped.len()]
+    }
+
     /// Names the last torn batch that this replica has found since it was loaded.
     pub fn latest_tear(&self) -> Option<u64> {
         self.tears.latest

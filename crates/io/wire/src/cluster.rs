@@ -87,6 +87,7 @@ pub struct NodeStatus {
     /// `None` if the node was started without `--tier`.
     pub tier: Option<crate::TierStatus>,
     /// The tables and streams that each take a tenth or more of the data directory, largest first.
+    /// It is empty until that takes half of its limit.
     #[serde(skip)]
     pub largest: Vec<(kore_model::Collection, u64)>,
     /// The streams that have reached the node's share of their quotas.

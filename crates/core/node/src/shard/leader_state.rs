@@ -8,14 +8,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
-use kore_control::{ClusterMap, GroupId};
+use kore_control::GroupId;
 use kore_model::{
     Instant, Invalid, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
 };
 use kore_partition::{
-    ApplyOutput, Collection, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
+    ApplyOutput, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
 };
 
+use super::drop_check::DropCheck;
 use super::entry::PendingEntries;
 use super::hot_partition::HotPartitionDetector;
 use super::numbering::NumberingCheck;
@@ -51,6 +52,7 @@ pub(super) struct LeaderState {
     expiry_timer: Interval,
     drop_report_timer: Interval,
     pub numbering: NumberingCheck,
+    pub drops: DropCheck,
     hot_detector: HotPartitionDetector,
     vote_window: VoteWindow,
     receipts: ReceiptAllowance,
@@ -85,6 +87,7 @@ impl LeaderState {
             expiry_timer,
             drop_report_timer: Interval::default(),
             numbering: NumberingCheck::default(),
+            drops: DropCheck::default(),
             hot_detector: HotPartitionDetector::default(),
             vote_window: VoteWindow::default(),
             receipts: ReceiptAllowance::default(),
@@ -296,9 +299,7 @@ impl LeaderState {
     fn follow_drops(&mut self, partition: &Partition, cx: &mut Context) {
         let map = &cx.state.map;
         let agrees = self.numbering.agrees(partition, map);
-        let is_dropped = std::cell::LazyCell::new(|| dropped_in(map));
-        let dropped = (partition.collections())
-            .filter(|&it| partition.has_dropped(it) || (agrees && is_dropped(it)));
+        let dropped = self.drops.left_over(partition, map, agrees).into_iter();
         // Drop even a collection that has no data here, so that it never gets any.
         let (mut logged, unlogged): (Vec<_>, Vec<_>) =
             map.pending_drops().partition(|&it| partition.has_dropped(it));
@@ -475,14 +476,4 @@ fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
     let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Generated { created }) if created > horizon)
-}
-
-/// Tells whether the map shows a collection as dropped. An ID above the map's last is not dropped but
-/// new, and our map is behind.
-fn dropped_in(map: &ClusterMap) -> impl Fn(Collection) -> bool + use<> {
-    let tables = map.catalog.tables.values().copied().map(Collection::Table);
-    let streams = map.catalog.streams.values().map(|it| Collection::Stream(it.id));
-    let (named, last): (hashbrown::HashSet<_>, _) =
-        (tables.chain(streams).collect(), map.last_name_id);
-    move |collection| collection.number() <= last && !named.contains(&collection)
 }

@@ -22,6 +22,7 @@ mod backup_log;
 mod checkpoint_scheduler;
 mod checkpoints;
 mod cut;
+mod drop_check;
 pub(crate) mod entry;
 mod hot_partition;
 mod in_flight;

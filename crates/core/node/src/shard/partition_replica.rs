@@ -241,9 +241,7 @@ impl PartitionReplica {
             has_keys_in_doubt: (self.leadership.state.as_ref())
                 .is_some_and(|it| it.has_keys_in_doubt(partition, cx)),
             refused_numbers: (self.leadership.state.iter())
-                .flat_map(|_| cx.state.map.catalog.collections())
-                .filter(|&(_, it)| partition.has_dropped(it))
-                .map(|(_, it)| it.number())
+                .flat_map(|it| it.drops.refused_numbers(partition, &cx.state.map))
                 .collect(),
             ..status
         }

@@ -37,9 +37,12 @@ impl Api {
 
     /// See [`kore_wire::NodeStatus::largest`].
     pub(super) fn largest(&self, statuses: &[WorkerStatus]) -> Vec<(Collection, u64)> {
-        let least = self.gauges.read().disk.used / 10;
+        let disk = self.gauges.read().disk;
+        if disk.used <= disk.limit / 2 {
+            return Vec::new();
+        }
         let sizes = self.held_sizes(statuses).into_iter();
-        let mut largest = Vec::from_iter(sizes.filter(|&(_, bytes)| least > 0 && bytes >= least));
+        let mut largest = Vec::from_iter(sizes.filter(|&(_, bytes)| bytes >= disk.used / 10));
         largest.sort_by_key(|&(_, bytes)| Reverse(bytes));
         largest
     }

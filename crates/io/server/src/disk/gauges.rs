@@ -48,6 +48,8 @@ const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
 /// large directory is slow to measure, and this keeps it to a hundredth of a core. With wall time,
 /// one stall would stop the measuring for a hundred times as long.
 const PAUSE_PER_MEASURING: u32 = 100;
+/// The pause is this many times as long on a node that has plenty of room, and has been idle since.
+const IDLE_SLOWDOWN: u32 = 8;
 
 /// The latest [`GaugeReadings`], for any thread to read.
 #[derive(Debug, Default)]
@@ -151,13 +153,14 @@ pub fn monitor_disk(
     measure: impl Fn() -> u64,
 ) {
     let (mut is_large, mut room) = (false, RewriteRoom::Ample);
-    let (mut used, mut measure_at) = (0, Instant::now());
+    let (mut used, mut measured, mut pause) = (0, Instant::now(), Duration::ZERO);
     let (salt, mut last_busy) = (rand::random(), Instant::now());
     repeat_reading(|| {
-        if Instant::now() >= measure_at {
+        let can_wait = pacing::is_idle() && room == RewriteRoom::Plentiful && measured > last_busy;
+        if measured.elapsed() >= pause * if can_wait { IDLE_SLOWDOWN } else { 1 } {
             let before = thread_cpu();
             used = ledger.without_ballast(&measure);
-            measure_at = Instant::now() + (thread_cpu() - before) * PAUSE_PER_MEASURING;
+            (measured, pause) = (Instant::now(), (thread_cpu() - before) * PAUSE_PER_MEASURING);
         }
         let limit = limit();
         is_large = is_near(used, 0, limit, is_large);

@@ -6,9 +6,12 @@
 //! starting or cut off therefore keeps everything.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use kore_control::ClusterMap;
 use kore_model::{Compaction, PartitionId, Retention, StreamId, limits};
 use kore_node::{Input, WorkerId};
 use kore_storage::{CompactionPass, Error, RetentionPlan, StoreTime};
@@ -26,34 +29,52 @@ const PURGE_PAUSE: Duration = Duration::from_millis(200);
 /// The scrub reads this much in each step: 10 MB/s, which covers a terabyte in 28 hours.
 const SCRUB_BYTES: usize = 1 << 20;
 const SCRUB_PAUSE: Duration = Duration::from_millis(100);
-/// The shortest pause, because a step that reads little still opens a file.
-const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(10);
 
-/// Each stream's retention by the node's map, and a time that has certainly passed.
+/// The streams' settings, by one version of the node's map.
+#[derive(Default)]
 struct Settings {
+    map: Weak<ClusterMap>,
+    last_name_id: u32,
     retentions: BTreeMap<StreamId, Retention>,
-    now: StoreTime,
+    ever_compacted: BTreeSet<StreamId>,
 }
 
 impl Settings {
-    fn of(node: &Node) -> Self {
-        let (date, age) = node.view.time();
-        let now = StoreTime { date, age: age.unwrap_or_default(), instant: clock::now().instant };
-        Self { retentions: node.view.map().catalog.retentions(), now }
-    }
-
-    fn compacts_any(&self) -> bool {
-        self.retentions.values().any(|it| it.compaction.is_some())
+    /// Returns those of the node's current map. They are built only if that is new.
+    fn refresh(self: Rc<Self>, node: &Node) -> Rc<Self> {
+        let map = node.view.map();
+        if self.map.as_ptr() == Arc::as_ptr(&map) {
+            return self;
+        }
+        node.events.note_new_settings();
+        let (catalog, last_name_id) = (&map.catalog, map.last_name_id);
+        let compacted = catalog.streams.values().filter(|it| catalog.was_ever_compacted(it));
+        let (retentions, ever_compacted) =
+            (catalog.retentions(), compacted.map(|it| it.id).collect());
+        Rc::new(Self { map: Arc::downgrade(&map), last_name_id, retentions, ever_compacted })
     }
 
     fn retention(&self, id: StreamId) -> Option<Retention> {
         self.retentions.get(&id).copied()
     }
+
+    /// A stream that is missing from our map was dropped, unless it is newer than the map. No later map
+    /// undoes a drop, so a map of any age will do.
+    fn is_dropped(&self, id: StreamId) -> bool {
+        id.number() <= self.last_name_id && !self.retentions.contains_key(&id)
+    }
+}
+
+/// A time that has certainly passed.
+fn store_time(node: &Node) -> StoreTime {
+    let (date, age) = node.view.time();
+    StoreTime { date, age: age.unwrap_or_default(), instant: clock::now().instant }
 }
 
 pub fn apply_retention(node: &Node) {
-    let mut waiting: Option<(RetentionPlan, Settings, kore_model::Instant)> = None;
+    let mut settings = Rc::<Settings>::default();
+    let mut waiting: Option<(RetentionPlan, Rc<Settings>, kore_model::Instant)> = None;
     loop {
         if let Some(map) = waiting.as_ref().and_then(|it| node.view.map_current_at(it.2))
             && let Some((plan, settings, _)) = waiting.take()
@@ -63,13 +84,13 @@ pub fn apply_retention(node: &Node) {
                 plan.carry_out(|id| current.get(&id) == settings.retentions.get(&id)),
             );
         }
-        remove_dropped_streams(node);
+        settings = settings.refresh(node);
+        node.events.remove_streams(|id| settings.is_dropped(id));
         is_disk_full_or_halt(node.events.maintain());
-        let settings = Settings::of(node);
-        let plan = node.events.plan_retention(settings.now, |id| settings.retention(id));
+        let plan = node.events.plan_retention(store_time(node), |id| settings.retention(id));
         is_disk_full_or_halt(plan.map(|plan| {
             if waiting.is_none() && !plan.is_empty() {
-                waiting = Some((plan, settings, clock::instant()));
+                waiting = Some((plan, settings.clone(), clock::instant()));
             }
         }));
         if waiting.is_some() {
@@ -82,14 +103,6 @@ pub fn apply_retention(node: &Node) {
     }
 }
 
-/// A stream that is missing from our map was dropped, unless it is newer than the map. No later map
-/// undoes a drop, so a map of any age will do.
-fn remove_dropped_streams(node: &Node) {
-    let map = node.view.map();
-    let named = map.catalog.retentions();
-    node.events.remove_streams(|id| id.number() <= map.last_name_id && !named.contains_key(&id));
-}
-
 /// Compacts one partition log at a time. A step is followed by a pause as long as itself, which
 /// leaves at least half of a disk and of a core to others.
 pub fn compact(node: &Node) {
@@ -97,10 +110,12 @@ pub fn compact(node: &Node) {
         Err(error) if error.is_damage() => warn!(%error, "cannot compact events"),
         result => _ = is_disk_full_or_halt(result),
     };
+    let mut settings = Rc::<Settings>::default();
     loop {
-        let (settings, mut passes) = (Settings::of(node), Vec::new());
-        if settings.compacts_any() {
-            for pass in node.events.plan_compaction(settings.now, |id| settings.retention(id)) {
+        settings = settings.refresh(node);
+        let mut passes = Vec::new();
+        if !settings.ever_compacted.is_empty() {
+            for pass in node.events.plan_compaction(store_time(node), |id| settings.retention(id)) {
                 report(pass.map(|pass| passes.push(pass)));
             }
         }
@@ -116,15 +131,15 @@ pub fn compact(node: &Node) {
 
 /// Agrees with the other replicas of each compacted stream on which tombstones may be purged.
 pub fn agree_on_purges(node: &Node) {
+    let mut settings = Rc::<Settings>::default();
     loop {
-        let settings = Settings::of(node);
+        settings = settings.refresh(node);
         let map = node.view.map();
         let peers = |id: PartitionId| {
             let holders = map.placement(map.group_of(id)).into_iter().flat_map(|it| it.holders());
             holders.filter(|&it| it != node.id).collect()
         };
-        let streams = map.catalog.streams.values().filter(|it| map.catalog.was_ever_compacted(it));
-        let compacted: BTreeSet<_> = streams.map(|it| it.id).collect();
+        let compacted = &settings.ever_compacted;
         // Once compaction is off, no tombstone comes of age, but earlier purges still count.
         let off = Compaction { tombstone_age: limits::LIFETIME, ..Compaction::default() };
         let retention = |id| {
@@ -132,7 +147,7 @@ pub fn agree_on_purges(node: &Node) {
             Some(Retention { compaction: retention.compaction.or(Some(off)), ..retention })
         };
         if !compacted.is_empty() {
-            let questions = node.events.agree_on_purges(settings.now, retention, peers);
+            let questions = node.events.agree_on_purges(store_time(node), retention, peers);
             for (to, progress) in questions {
                 node.inbox(WorkerId::SYSTEM).post([Input::Compaction { to, progress }]);
             }
@@ -159,8 +174,9 @@ fn run_pass(node: &Node, planned_by: &Settings, mut pass: CompactionPass) -> Res
 pub fn scrub(node: &Node) {
     loop {
         for step in node.events.scrub(SCRUB_BYTES) {
-            let bytes = step.inspect_err(|error| warn!(%error, "cannot read events")).unwrap_or(0);
-            sleep(SCRUB_PAUSE.mul_f64(bytes as f64 / SCRUB_BYTES as f64).max(SCRUB_PAUSE_MIN));
+            _ = step.inspect_err(|error| warn!(%error, "cannot read events"));
+            // A step that reads little still opens a file, so it gets the same pause.
+            sleep(SCRUB_PAUSE);
         }
         sleep(PAUSE_BETWEEN_SCRUBS);
     }

@@ -12,16 +12,23 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::debug;
 
+use crate::os::machine::thread_cpu;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// The pause after a search of all logs, as a multiple of its CPU time.
+const PAUSE_PER_SEARCH: u32 = 2000;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Arc<Node>) {
     loop {
         let shared = node.clone();
-        let purged = spawn_blocking(move || shared.events.purged_streams());
-        let (purged, map) = (purged.await.expect("a panic ends the process"), node.view.map());
+        let purged = spawn_blocking(move || {
+            let before = thread_cpu();
+            (shared.events.purged_streams(), thread_cpu() - before)
+        });
+        let ((purged, cpu), map) =
+            (purged.await.expect("a panic ends the process"), node.view.map());
         for (name, stream) in &map.catalog.streams {
             if !purged.contains(&stream.id) || map.catalog.was_ever_compacted(stream) {
                 continue;
@@ -36,6 +43,6 @@ pub async fn run(node: Arc<Node>) {
                 debug!(%error, stream = %name, "cannot mark a stream as once compacted");
             }
         }
-        sleep(PERIOD).await;
+        sleep(PERIOD.max(cpu * PAUSE_PER_SEARCH)).await;
     }
 }

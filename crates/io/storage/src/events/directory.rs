@@ -11,7 +11,7 @@ use super::EventStoreConfig;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
 use super::logs::ChangedLogs;
 use super::salt::Salt;
-use super::sizes::StreamSizes;
+use super::streams::StreamTable;
 use super::tiered::TierLists;
 use crate::error::unless_missing;
 use crate::{Disk, Error, Result, file_number};
@@ -30,7 +30,7 @@ pub struct EventDirectory {
     pub truncations: AtomicU64,
     pub changed: Arc<ChangedLogs>,
     pub tier: TierLists,
-    pub sizes: StreamSizes,
+    pub streams: StreamTable,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -62,7 +62,7 @@ impl EventDirectory {
                 truncations: 0.into(),
                 changed: Arc::default(),
                 tier: TierLists::default(),
-                sizes: StreamSizes::default(),
+                streams: StreamTable::default(),
                 next_serial,
                 tagged: names
                     .iter()

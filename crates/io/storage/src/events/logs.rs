@@ -67,17 +67,12 @@ impl LogTable {
     }
 
     pub fn all(&self) -> Vec<Arc<PartitionLog>> {
-        self.of_streams(|_| true)
+        self.streams().flat_map(|it| self.of_stream(it)).collect()
     }
 
-    /// The logs of the streams that `is_wanted` selects. Each other stream costs one look-up.
-    pub fn of_streams(&self, is_wanted: impl Fn(StreamId) -> bool) -> Vec<Arc<PartitionLog>> {
-        let mut found = Vec::new();
-        for stream in self.streams().filter(|&it| is_wanted(it)) {
-            let [first, last] = [0, u32::MAX].map(|it| log_id(stream, PartitionId(it)));
-            found.extend(self.logs.read().range(first..=last).map(|(_, log)| log.clone()));
-        }
-        self.counted(found)
+    pub fn of_stream(&self, stream: StreamId) -> Vec<Arc<PartitionLog>> {
+        let [first, last] = [0, u32::MAX].map(|it| log_id(stream, PartitionId(it)));
+        self.counted(self.logs.read().range(first..=last).map(|(_, log)| log.clone()).collect())
     }
 
     pub fn of_partition(&self, partition: PartitionId) -> Vec<Arc<PartitionLog>> {

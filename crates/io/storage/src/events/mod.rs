@@ -33,7 +33,7 @@ mod salt;
 mod salvage;
 mod segment;
 mod segment_list;
-mod sizes;
+mod streams;
 mod tail;
 mod tiered;
 
@@ -55,6 +55,7 @@ use self::partition_log::PartitionLog;
 pub use self::retention::{RetentionPlan, StoreTime};
 use self::salt::Salt;
 use self::segment::EventSegment;
+use self::streams::Chore;
 use self::tail::TailMemory;
 pub use self::tiered::{Evictable, LocalLimits};
 use crate::error::unless_full;
@@ -515,7 +516,7 @@ impl EventStore {
         now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> impl Iterator<Item = Result<CompactionPass>> {
-        let logs = self.compacted_logs(&retention).into_iter();
+        let logs = self.compacted_logs(Chore::Compaction, &retention).into_iter();
         logs.filter_map(move |log| {
             let retention = retention(log.id.stream)?;
             let cutoff = self.cutoff(log.id.partition, retention.compaction?.min_lag, now);
@@ -546,7 +547,8 @@ impl EventStore {
 
     /// Removes all of each stream that `should_remove` selects.
     pub fn remove_streams(&self, should_remove: impl Fn(StreamId) -> bool) {
-        for log in self.logs.of_streams(should_remove) {
+        let streams = self.directory.streams.ids().into_iter().filter(|&it| should_remove(it));
+        for log in streams.flat_map(|it| self.logs.of_stream(it)) {
             self.remove(log.id.stream, log.id.partition);
         }
     }
@@ -641,9 +643,10 @@ impl EventStore {
 
     fn compacted_logs(
         &self,
+        chore: Chore,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Vec<Arc<PartitionLog>> {
-        self.logs.of_streams(|id| retention(id).is_some_and(|it| it.compaction.is_some()))
+        self.due_logs(chore, |id| retention(id).is_some_and(|it| it.compaction.is_some()))
     }
 
     fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<PartitionLog>> {

@@ -85,7 +85,7 @@ impl PartitionLog {
         directory.remove(start_offset_files)?;
         let start_offset = start_offset_file.map_or(Offset(0), |name| name.file_id().first);
         let flag = ChangeFlag::new(id, &directory.changed);
-        let size = directory.sizes.new_part(id.stream);
+        let size = directory.streams.new_part(id.stream);
         let segment_list = SegmentList::new(segments, flag.clone(), size.sibling());
         Ok(Self {
             id,

@@ -20,6 +20,7 @@ use kore_model::{
 };
 
 use super::partition_log::PartitionLog;
+use super::streams::Chore;
 use super::{EventStore, StoreTime};
 
 /// One message has about 100 KiB at most.
@@ -57,13 +58,15 @@ impl EventStore {
         peers: impl Fn(PartitionId) -> Vec<NodeId>,
     ) -> Vec<(NodeId, Vec<CompactionProgress>)> {
         let (mut by_peer, mut messages) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for log in self.compacted_logs(&retention) {
+        for log in self.compacted_logs(Chore::Purges, &retention) {
             let Some(compaction) = retention(log.id.stream).and_then(|it| it.compaction) else {
                 continue;
             };
             let (epoch, peers) = (self.first_term(log.id.partition), peers(log.id.partition));
             for (peer, question) in log.agree_on_purge(compaction, now, epoch, &peers) {
                 by_peer.entry(peer).or_default().push(question);
+                // It is asked again, in case the question is lost.
+                self.directory.streams.note_change(log.id.stream);
             }
         }
         for (peer, questions) in by_peer {
@@ -87,6 +90,7 @@ impl EventStore {
                 let wanted = theirs.wanted.filter(|_| theirs.epoch == epoch);
                 state.wanted = state.wanted.max(wanted.unwrap_or_default());
             }
+            self.directory.streams.note_change(theirs.stream);
             let (clean_to, purged_to) = Default::default();
             let nothing = CompactionProgress { epoch, clean_to, purged_to, wanted: None, ..theirs };
             theirs.wanted.map(|_| log.map_or(nothing, |log| log.progress(epoch)))

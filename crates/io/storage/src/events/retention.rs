@@ -21,6 +21,7 @@ use kore_model::{
 use super::EventStore;
 use super::file_name::PartitionLogId;
 use super::partition_log::PartitionLog;
+use super::streams::Chore;
 use crate::Result;
 
 /// One moment, by each of the clocks that the store goes by.
@@ -80,7 +81,7 @@ impl EventStore {
     ) -> Result<RetentionPlan> {
         let (truncations, mut expired) = (self.truncations(), Vec::new());
         let mut commands = Vec::new();
-        for log in self.all_logs() {
+        for log in self.due_logs(Chore::Retention, |_| true) {
             log.end_expired_holds(now.date);
             self.release_objects(&log);
             let PartitionLogId { stream, partition } = log.id;
@@ -97,6 +98,8 @@ impl EventStore {
             let expiry =
                 log.expiry(retention, cutoff)?.max(of_objects.unwrap_or_default()).min(end);
             if expiry > log.start_offset() {
+                // The caller may drop this plan.
+                self.directory.streams.note_change(stream);
                 expired.push((log, expiry));
             }
         }

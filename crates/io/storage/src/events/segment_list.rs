@@ -12,7 +12,7 @@ use kore_model::{Offset, Timestamp};
 use super::hold::overlaps_any;
 use super::logs::ChangeFlag;
 use super::segment::EventSegment;
-use super::sizes::CountedBytes;
+use super::streams::CountedBytes;
 
 /// A partition log's segments, each of them either intact or quarantined.
 #[derive(Debug)]

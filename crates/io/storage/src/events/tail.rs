@@ -19,7 +19,7 @@ use kore_model::{Event, Offset, Timestamp};
 
 use super::FetchedEvents;
 use super::record_set::RecordSet;
-use super::sizes::CountedBytes;
+use super::streams::CountedBytes;
 
 /// A new block's size is the tail's size divided by this, so a quiet log wastes little memory.
 const BLOCKS_PER_TAIL: usize = 4;

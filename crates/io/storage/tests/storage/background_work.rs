@@ -116,3 +116,26 @@ fn a_hole_that_a_replayed_batch_does_not_fill_is_reported_again() {
     store.sync(stream, partition).unwrap();
     assert_eq!(store.missing_events(), BTreeMap::from([(partition, 4)]));
 }
+
+#[test]
+fn retention_visits_quiet_logs_in_turn_and_changed_ones_at_once() {
+    let (store, all) = (settled(), u64::from(STREAMS * PARTITIONS));
+    let pass = |age| {
+        let retention = |_| Some(Retention { age, ..Retention::default() });
+        let now = StoreTime::steady(Timestamp(2));
+        visits(&store, || _ = store.plan_retention(now, retention).unwrap().carry_out(|_| true))
+    };
+    let week = Retention::default().age;
+    assert_eq!(pass(week), all);
+    let quiet = pass(week);
+    assert!(quiet < all / 3, "{quiet} of {all}");
+    append(&store, 1, 0, 1);
+    assert_eq!(pass(week), quiet + u64::from(PARTITIONS));
+    store.note_new_settings();
+    assert_eq!(pass(week), all);
+
+    // Only time passes.
+    (0..4).for_each(|_| _ = pass(std::time::Duration::ZERO));
+    let kept = |stream| store.retained_offsets(StreamId(stream), PartitionId(3));
+    assert!((1..=STREAMS).all(|stream| kept(stream).is_empty()));
+}
