@@ -83,6 +83,11 @@ impl Transaction {
         postcard::from_bytes(value).ok()
     }
 
+    /// With the producer's ID, it tells this transaction from every other.
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = &StagingTarget> {
         self.partitions.keys()
     }

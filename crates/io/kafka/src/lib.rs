@@ -72,13 +72,20 @@ pub struct BrokerConfig {
     pub default_partitions: u32,
     /// How long a group with no members and no commits keeps its committed offsets.
     pub offsets_retention: Duration,
+    /// The most that one transaction may stage through this node.
+    pub transaction_bytes: usize,
 }
 
 impl Default for BrokerConfig {
     fn default() -> Self {
         // A group that has read everything today would still skip tomorrow's events.
         let offsets_retention = kore_model::limits::LIFETIME;
-        Self { auto_create: true, default_partitions: 1, offsets_retention }
+        Self {
+            auto_create: true,
+            default_partitions: 1,
+            offsets_retention,
+            transaction_bytes: usize::MAX,
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod produced_batch;
 mod producer_id;
 mod resumption;
 mod sequence;
+mod staged_bytes;
 mod transactional;
 
 use std::collections::HashMap;
@@ -41,6 +42,7 @@ pub use self::produced_batch::ProducedBatch;
 pub use self::producer_id::ProducerIdIssuer;
 pub use self::sequence::RoutingKeys;
 use self::sequence::{PriorSequence, RETRY_UNCHANGED};
+use self::staged_bytes::StagedBytes;
 use self::transactional::FoundTransaction;
 use crate::error::KafkaError;
 use crate::request::millis;
@@ -86,9 +88,16 @@ impl UnknownOffset {
 pub struct ProduceOrder {
     /// For each partition, the channels on which its latest record batch reports.
     last_tickets: HashMap<(StreamId, StreamPartition), Predecessor>,
+    connection: Arc<ConnectionState>,
+}
+
+/// What one connection's record batches share.
+#[derive(Default)]
+struct ConnectionState {
     /// This lock is held to unpack a record batch. Each connection thus waits for the shared budget
     /// with one record batch at a time, however many it has sent.
-    unpacking: Arc<Mutex<()>>,
+    unpacking: Mutex<()>,
+    staged: parking_lot::Mutex<StagedBytes>,
 }
 
 /// A record batch's place in its connection's order.
@@ -98,7 +107,7 @@ struct ProduceTicket {
     previous: Option<Predecessor>,
     submitted: Submitted,
     finished: oneshot::Sender<PriorSequence>,
-    unpacking: Arc<Mutex<()>>,
+    connection: Arc<ConnectionState>,
 }
 
 /// What a record batch hears from the one before it.
@@ -115,7 +124,7 @@ type Submitted = Option<oneshot::Sender<PriorSequence>>;
 struct AppendAttempt<'a> {
     topic_partition: &'a TopicPartition,
     transaction: Option<&'a FoundTransaction>,
-    unpacking: &'a Mutex<()>,
+    connection: &'a ConnectionState,
     submitted: Submitted,
     /// Whether the record batch before it has yet to finish.
     is_pipelined: bool,
@@ -132,9 +141,9 @@ impl ProduceOrder {
         let own = Predecessor { submitted: submitted.1, finished: finished.1 };
         let previous =
             self.last_tickets.insert((topic_partition.stream, topic_partition.partition), own);
-        let (submitted, finished, unpacking) =
-            (Some(submitted.0), finished.0, self.unpacking.clone());
-        ProduceTicket { topic_partition, transaction, previous, submitted, finished, unpacking }
+        let (submitted, finished, connection) =
+            (Some(submitted.0), finished.0, self.connection.clone());
+        ProduceTicket { topic_partition, transaction, previous, submitted, finished, connection }
     }
 }
 
@@ -216,13 +225,13 @@ impl<H: BrokerBackend> Broker<H> {
             previous,
             submitted,
             finished,
-            unpacking,
+            connection,
         } = ticket;
-        let (topic_partition, unpacking) = (&topic_partition, &*unpacking);
+        let (topic_partition, connection) = (&topic_partition, &*connection);
         let mut attempt = AppendAttempt {
             topic_partition,
             transaction: transaction.as_ref(),
-            unpacking,
+            connection,
             submitted,
             is_pipelined: true,
             timeout,
@@ -262,7 +271,7 @@ impl<H: BrokerBackend> Broker<H> {
         bytes: Bytes,
         prior: &mut PriorSequence,
     ) -> Result<Option<i64>, KafkaError> {
-        let AppendAttempt { topic_partition, unpacking, timeout, .. } = *attempt;
+        let AppendAttempt { topic_partition, connection, timeout, .. } = *attempt;
         let map = self.backend.map();
         let topic = Topic::named(&map, &topic_partition.name)?;
         if let Some(limit) = topic.message_bytes_max() {
@@ -285,7 +294,7 @@ impl<H: BrokerBackend> Broker<H> {
         if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
-        let (events, _permit) = self.unpack(&produced, unpacking).await?;
+        let (events, _permit) = self.unpack(&produced, &connection.unpacking).await?;
         if topic.stream.retention.compaction.is_some() && events.iter().any(|it| it.key.is_none()) {
             return Err(KafkaError::new(
                 Code::InvalidRecord,

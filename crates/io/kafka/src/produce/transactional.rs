@@ -101,7 +101,7 @@ impl<H: BrokerBackend> Broker<H> {
     /// Stages one record batch, and returns what to report as its base offset.
     pub(super) async fn stage(
         &self,
-        &AppendAttempt { topic_partition, transaction, .. }: &AppendAttempt<'_>,
+        &AppendAttempt { topic_partition, transaction, connection, .. }: &AppendAttempt<'_>,
         produced: &ProducedBatch,
         batch: Batch,
         prior: PriorSequence,
@@ -127,7 +127,10 @@ impl<H: BrokerBackend> Broker<H> {
         let target = self.staging_target(&self.backend.map(), topic_partition);
         let end = self.backend.retained_offsets(topic_partition).end;
         let events = SequencedEvents { first_sequence, digest: digest(events.iter()), events };
-        let position = transaction.stage(self, &target, events).await.map_err(error)?;
+        let limit = self.config.transaction_bytes;
+        let admit =
+            |bytes| connection.staged.lock().admit(transaction, topic_partition, bytes, limit);
+        let position = transaction.stage(self, &target, events, admit).await.map_err(error)?;
         Ok(style.base_offset(position, end))
     }
 }

@@ -32,6 +32,8 @@ const HOT_PARTITION_RATE: u32 = 4000;
 /// By default a node leads at most this many Raft groups. More shards would mostly add packets.
 const SHARDS_MAX: usize = 16;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
+/// One Kafka transaction may stage one part in this many of the memory limit, through each node.
+const TRANSACTION_SHARE: u64 = 16;
 const TIER: &str = "Tiered history";
 const SECURITY: &str = "Security";
 const BOOTSTRAP: &str =
@@ -335,6 +337,7 @@ impl ServeArgs {
                 .map_or(usual.default_partitions, NonZero::get),
             offsets_retention: (self.kafka_offsets_retention.or(file.kafka_offsets_retention))
                 .unwrap_or(usual.offsets_retention),
+            transaction_bytes: (memory_limit / TRANSACTION_SHARE) as usize,
         };
         Ok(ServerConfig {
             listen,

@@ -552,3 +552,20 @@ async fn a_full_stream_refuses_a_transactions_new_records_but_not_its_commit() {
     producer.end(true).await.unwrap();
     assert_eq!(kore.values(0).await, ["staged"]);
 }
+
+#[tokio::test]
+async fn a_transaction_is_refused_long_before_it_fills_a_nodes_memory() {
+    let mut options = Kore::options(1);
+    options.flags.push("--memory-limit=400MB".into());
+    let kore = Kore::start_with(options).await;
+    let mut producer = Producer::new(&kore, true).await;
+    let large = [Event { value: Some(vec![7; 999_000].into()), ..Event::default() }];
+    for nth in 0..25 {
+        producer.send(nth % 5, &large).await.unwrap();
+    }
+    assert_eq!(producer.send(0, &large).await, Err(Code::RecordListTooLarge));
+    producer.end(false).await.unwrap();
+    producer.send(0, &large).await.unwrap();
+    producer.end(true).await.unwrap();
+    assert_eq!(kore.end(0).await, Offset(1));
+}
