@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::transaction::TransactionRequest;
+use crate::transaction::TransactionStep;
 use crate::{
     Batch, CutResponse, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row,
     Scan, ScanPage, SnapshotAnswer, SnapshotRequest, StreamPartition, TermReport, UnconfirmedRead,
@@ -29,7 +29,7 @@ pub enum Request {
     /// A step of taking or keeping a table snapshot. Only nodes send it.
     Snapshot(Box<SnapshotRequest>),
     /// A step of a Kafka transaction. Only nodes send it.
-    Transaction(Box<TransactionRequest>),
+    Transaction(Box<TransactionStep>),
 }
 
 /// The response to a [`Request`], or to a change of the cluster's metadata.

@@ -152,7 +152,7 @@ impl Catalog {
             Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::Inspect(id) | Request::Cancel(id) => self.partition_of_id(id),
             Request::Scan(scan) => self.existing(scan.partition),
-            Request::Transaction(request) => self.route_transaction(request),
+            Request::Transaction(step) => self.route_transaction(&step.request),
             Request::Snapshot(request) => self.existing(request.group.first_partition()),
             Request::EndOffset { stream, partition } => {
                 self.raft_partition(self.stream(stream)?, *partition)

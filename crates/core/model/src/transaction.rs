@@ -15,6 +15,15 @@ use crate::{
     TableId, limits,
 };
 
+/// A [`TransactionRequest`] on its way to a leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionStep {
+    pub request: TransactionRequest,
+    /// The ID of the disk of the node that made it. Without certificates, that is all that tells a
+    /// node's call from a client's.
+    pub sender: Option<u64>,
+}
+
 /// A request on the rows of transactions. Only nodes send it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionRequest {
@@ -206,6 +215,6 @@ impl TransactionBatch {
 
 impl From<TransactionRequest> for crate::Request {
     fn from(request: TransactionRequest) -> Self {
-        Self::Transaction(request.into())
+        Self::Transaction(TransactionStep { request, sender: None }.into())
     }
 }

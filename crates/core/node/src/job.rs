@@ -156,7 +156,7 @@ impl Job {
                 (catalog.route(request)?, JobBody::Read(query))
             }
             Request::Transaction(step) => {
-                (catalog.route(request)?, JobBody::of_transaction(catalog, step)?)
+                (catalog.route(request)?, JobBody::of_transaction(catalog, &step.request)?)
             }
             Request::Snapshot(step) => {
                 (catalog.route(request)?, JobBody::Snapshot(SnapshotJob::new(map, step).into()))

@@ -153,7 +153,9 @@ impl TryFrom<pb::Call> for Call {
             call::Request::Inspect(id) => Request::Inspect(id.try_into()?),
             call::Request::Cancel(id) => Request::Cancel(id.try_into()?),
             call::Request::Scan(scan) => Request::Scan(Box::new(scan.try_into()?)),
-            call::Request::TransactionStep(step) => crate::transaction::decode(&step)?.into(),
+            call::Request::TransactionStep(step) => {
+                Request::Transaction(crate::transaction::decode(&step)?.into())
+            }
             call::Request::SnapshotStep(step) => Request::Snapshot(scan::decode_step(&step)?),
         };
         Ok(Self { correlation_id, options: options.into(), request })

@@ -1,13 +1,13 @@
 //! Decodes a step of a Kafka transaction, which one node forwards to another.
 
-use kore_model::transaction::TransactionRequest;
+use kore_model::transaction::TransactionStep;
 use kore_model::{Invalid, limits};
 
 use crate::field::required;
 
 /// A part can take four bytes here and over a hundred in memory, so a batch's parts are counted
 /// first. Their number follows that of the first variant.
-pub(crate) fn decode(bytes: &[u8]) -> Result<TransactionRequest, Invalid> {
+pub(crate) fn decode(bytes: &[u8]) -> Result<TransactionStep, Invalid> {
     if let Ok((0, parts)) = postcard::from_bytes::<(u32, usize)>(bytes) {
         limits::at_most("a transaction's number of parts", parts, limits::TRANSACTION_PARTS)?;
     }
@@ -25,7 +25,9 @@ mod tests {
         let part = (TransactionKey::of_id(TransactionTable::Ids, ""), TransactionPart::Delete);
         let batch = |count| {
             let parts = vec![part.clone(); count];
-            TransactionRequest::Batch(TransactionBatch { parts, ..Default::default() })
+            let request =
+                TransactionRequest::Batch(TransactionBatch { parts, ..Default::default() });
+            TransactionStep { request, sender: Some(7) }
         };
         let arrive = |count| decode(&crate::scan::encode_step(&batch(count)));
         assert_eq!(arrive(limits::TRANSACTION_PARTS), Ok(batch(limits::TRANSACTION_PARTS)));

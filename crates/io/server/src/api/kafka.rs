@@ -34,15 +34,18 @@ pub struct KafkaBackend(pub Arc<Api>, pub Principal);
 impl KafkaBackend {
     /// Runs a request that has been authorized.
     async fn run(&self, mut request: Request, timeout: Duration) -> Response {
-        if let Request::Transaction(step) = &mut request
-            && let Ok(home) = self.map().catalog.route_transaction(step)
-            && let TransactionRequest::Batch(batch) = &mut **step
-        {
-            batch.id = Some(self.0.generate_id(home));
+        if let Request::Transaction(step) = &mut request {
+            let map = self.map();
+            step.sender = map.members.get(&self.id()).map(|it| it.disk.0);
+            if let Ok(home) = map.catalog.route_transaction(&step.request)
+                && let TransactionRequest::Batch(batch) = &mut step.request
+            {
+                batch.id = Some(self.0.generate_id(home));
+            }
         }
         let size = match &request {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
-            Request::Transaction(step) => step.value_bytes(),
+            Request::Transaction(step) => step.request.value_bytes(),
             _ => 0,
         };
         let options = CallOptions {

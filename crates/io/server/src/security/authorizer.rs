@@ -162,7 +162,17 @@ impl Authorizer {
         principal: &Principal,
         request: &Request,
     ) -> Result<(), Invalid> {
-        self.authorize_each(principal, |check| Permission::check_request(request, check))
+        self.authorize_each(principal, |check| Permission::check_request(request, check))?;
+        let is_member =
+            |disk| self.view.borrow_map().node_with_disk(kore_control::DiskId(disk)).is_some();
+        match request {
+            Request::Transaction(step) if !step.sender.is_some_and(is_member) => {
+                let (user, needs) =
+                    (Name::new_static("(client)"), "write:table:$transactions".into());
+                Err(Invalid::PermissionDenied { user, needs })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks the permissions for the group, and for every stream that the request names.

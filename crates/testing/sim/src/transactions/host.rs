@@ -188,7 +188,7 @@ impl Executor {
             Asked::Call(mut request, sender) => {
                 let home = catalog.route(&request).expect("it is valid");
                 if let Request::Transaction(step) = &mut request
-                    && let TransactionRequest::Batch(batch) = &mut **step
+                    && let TransactionRequest::Batch(batch) = &mut step.request
                 {
                     batch.id =
                         Some(GeneratedId::new(wall_clock(world.now()), home, shared.rng.bits()));

@@ -569,3 +569,17 @@ async fn a_transaction_is_refused_long_before_it_fills_a_nodes_memory() {
     producer.end(true).await.unwrap();
     assert_eq!(kore.end(0).await, Offset(1));
 }
+
+#[tokio::test]
+async fn a_client_cannot_send_a_transactions_step_even_without_security() {
+    use kore_model::transaction::*;
+    use kore_model::{Invalid, NotAttempted, Response};
+
+    let kore = Kore::start(1).await;
+    let step = TransactionRequest::Get(TransactionKey::of_id(TransactionTable::Ids, "tx"));
+    let response = kore.client.forward(step.into(), crate::support::TEST_TIMEOUT).await;
+    let Response::NotAttempted(NotAttempted::Invalid(why)) = response else {
+        panic!("{response:?}")
+    };
+    assert!(matches!(why, Invalid::PermissionDenied { .. }), "{why}");
+}
