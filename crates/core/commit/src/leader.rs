@@ -172,6 +172,7 @@ impl<C> TxnLeader<C> {
             }
             ApplyOutput::Unfinished(command) => cx.propose(*command),
             ApplyOutput::Published { .. }
+            | ApplyOutput::PublishedBundle { .. }
             | ApplyOutput::RecordBatchEnded
             | ApplyOutput::Unpublished { .. }
             | ApplyOutput::Cut(_)

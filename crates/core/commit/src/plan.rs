@@ -545,6 +545,11 @@ fn locate_parts<'a>(
         let event = BatchPart::event(log, partition, (&append.event).into(), layout);
         parts.push((layout.group_of(log.partition), (number, event)));
     }
+    if let Some(append) = &batch.bundle {
+        let log = catalog.event_log(writable_stream(catalog, &append.stream)?, append.partition)?;
+        let part = (batch.events.len() as u32, BatchPart::bundle(log, append, layout));
+        parts.push((layout.group_of(log.partition), part));
+    }
     Ok(())
 }
 

@@ -119,6 +119,7 @@ impl<'a> Permission<'a> {
             events,
             offset_commits: progress,
             traceparent: _,
+            bundle,
         } = batch;
         // A chosen ID stores the batch's reads for as long as the caller likes, so it needs the
         // right to write.
@@ -133,6 +134,7 @@ impl<'a> Permission<'a> {
                 check(Self { right: Write, ..needed })?;
             }
         }
+        bundle.iter().try_for_each(|it| check(Self::stream(Write, &it.stream)))?;
         for write in writes {
             check(match [FORGETTING, START_OFFSETS].contains(&&*write.key.table) {
                 true => Self::cluster(Right::Admin),

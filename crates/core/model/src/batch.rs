@@ -29,6 +29,11 @@ pub struct Batch {
     pub offset_commits: Vec<OffsetCommit>,
     /// See [`Self::with_traceparent`].
     pub traceparent: Option<Box<str>>,
+    /// Takes the place of `events`, in a batch that a node runs for a Kafka producer. It has no form on
+    /// the wire.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub bundle: Option<Box<crate::BundleAppend>>,
 }
 
 /// A key in a named table.
@@ -238,7 +243,12 @@ impl Batch {
     /// Counts the conditions, reads, writes, events and committed offsets.
     pub fn parts(&self) -> usize {
         let offsets: usize = self.offset_commits.iter().map(|it| it.partitions.len()).sum();
-        self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len() + offsets
+        self.conditions.len()
+            + self.reads.len()
+            + self.writes.len()
+            + self.events.len()
+            + offsets
+            + usize::from(self.bundle.is_some())
     }
 
     /// Counts the headers of all events.
@@ -247,6 +257,9 @@ impl Batch {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.writes.is_empty() && self.events.is_empty() && self.offset_commits.is_empty()
+        self.writes.is_empty()
+            && self.events.is_empty()
+            && self.bundle.is_none()
+            && self.offset_commits.is_empty()
     }
 }

@@ -37,6 +37,13 @@ pub enum EventsChange {
         time: Timestamp,
         events: Vec<Event>,
     },
+    /// Like [`Self::Publish`], for the events of a bundle. They make one record batch.
+    PublishBundle {
+        log: crate::EventLogId,
+        first: Offset,
+        time: Timestamp,
+        bundle: Box<crate::Bundle>,
+    },
     /// The stream has been dropped, and this partition will publish no more of it.
     Unpublish { stream: StreamId, partition: PartitionId },
     /// Delete the stream's events before `offset`, all of which the partition has published or

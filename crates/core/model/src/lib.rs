@@ -4,6 +4,7 @@
 //! Nothing here knows about logs, sockets or disks.
 
 mod batch;
+mod bundle;
 mod catalog;
 pub mod changes;
 mod compaction;
@@ -38,6 +39,7 @@ mod traceparent;
 pub mod transaction;
 
 pub use batch::{Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Write};
+pub use bundle::{Bundle, BundleAppend, Compression};
 pub use catalog::{
     Catalog, Collection, Compaction, Name, PRODUCER_ROW_HEAD_BYTES, PRODUCERS, PRODUCERS_ID,
     Retention, StreamInfo, TopicConfigs,

@@ -108,7 +108,7 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         return malformed("the batch is empty");
     }
     batch.id.as_ref().map(check_id).transpose()?;
-    let mut size = 0;
+    let mut size = batch.bundle.as_ref().map_or(0, |it| it.bundle.records.len());
     for condition in &batch.conditions {
         size += check_condition(condition)?;
     }

@@ -108,6 +108,9 @@ impl Catalog {
             let stream = self.stream(&append.stream)?;
             return self.raft_partition(stream, stream.partition_of(append));
         }
+        if let Some(append) = &batch.bundle {
+            return self.raft_partition(self.stream(&append.stream)?, append.partition);
+        }
         if let Some(key) = batch.writes.first().map(|write| &write.key).or(batch.reads.first()) {
             return Ok(self.partition_of_row(key));
         }

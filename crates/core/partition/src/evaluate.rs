@@ -13,7 +13,7 @@ use kore_model::{
 };
 
 use crate::output::Outputs;
-use crate::part::{ChangeRef, ExpectRef};
+use crate::part::{BundlePart, ChangeRef, ExpectRef};
 use crate::precheck::Precheck;
 use crate::results::PartResult;
 use crate::staged::PublishStep;
@@ -146,6 +146,7 @@ impl Partition {
                 }
                 BatchPart::Event(..)
                 | BatchPart::EventIn(..)
+                | BatchPart::Bundle(_)
                 | BatchPart::Publish(_)
                 | BatchPart::CheckOwner(..)
                 | BatchPart::CommitOffset(..) => {}
@@ -214,6 +215,13 @@ impl Partition {
                     | BatchPart::EventIn(_, partition, ref event) => {
                         let log = part.event_log(self.id).expect("it names a log");
                         let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
+                        first_offset.get_or_insert(offset);
+                        offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
+                    }
+                    BatchPart::Bundle(BundlePart { log, partition, bundle, .. }) => {
+                        let bundle =
+                            bundle.with_records(sub_batch.buffer.slice_ref(bundle.records));
+                        let offset = self.publish_bundle(log, bundle, out);
                         first_offset.get_or_insert(offset);
                         offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
                     }

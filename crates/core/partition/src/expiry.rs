@@ -135,6 +135,7 @@ pub(crate) fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
         | BatchPart::NextOffset(..)
         | BatchPart::NextOffsetIn(..)
         | BatchPart::Event(..)
+        | BatchPart::Bundle(_)
         | BatchPart::EventIn(..) => None,
     }
 }

@@ -157,6 +157,10 @@ impl Lock {
                 is_first_log: true,
                 ..
             }) => (LockTarget::first_log(stream), LockMode::Add(0)),
+            BatchPart::Bundle(it) if it.is_first_log => {
+                (LockTarget::first_log(it.log.stream), LockMode::Add(0))
+            }
+            BatchPart::Bundle(it) => (LockTarget::later_log(it.log), LockMode::Add(0)),
             BatchPart::EventIn(log, ..) | BatchPart::Publish(StagedRows { log, .. }) => {
                 (LockTarget::later_log(log), LockMode::Add(0))
             }

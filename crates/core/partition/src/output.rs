@@ -23,6 +23,13 @@ pub enum ApplyOutput {
     Resolved { attempt: Attempt, ack: Option<Ack> },
     /// An event got its offset, and is to be appended to the event store.
     Published { log: EventLogId, offset: Offset, time: Timestamp, event: Event },
+    /// The same for the events of a bundle.
+    PublishedBundle {
+        log: EventLogId,
+        first: Offset,
+        time: Timestamp,
+        bundle: Box<kore_model::Bundle>,
+    },
     /// The events so far must not share a record batch with later ones. A small entry can publish
     /// megabytes of staged rows, and a reader must be able to fetch any record batch whole.
     RecordBatchEnded,

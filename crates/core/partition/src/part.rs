@@ -8,8 +8,8 @@ use kore_model::forgetting::FORGETTING_ID;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::transaction::{self, TransactionTable};
 use kore_model::{
-    Add, Collection, Event, EventLogId, Expect, Header, Layout, Mutation, Offset, RaftGroupId,
-    StreamId, StreamPartition, TableId, Timestamp, Version,
+    Add, Bundle, BundleAppend, Collection, Event, EventLogId, Expect, Header, Layout, Mutation,
+    Offset, RaftGroupId, StreamId, StreamPartition, TableId, Timestamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,18 @@ pub enum BatchPart<'a> {
     EventIn(EventLogId, StreamPartition, EventRef<'a>),
     /// Appends the events of a Kafka transaction's staged rows, and deletes those. Such parts come first.
     Publish(StagedRows<'a>),
+    Bundle(BundlePart<'a>),
+}
+
+/// Appends the events of a [`Bundle`]. Its one result is the offset of the first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BundlePart<'a> {
+    pub log: EventLogId,
+    /// Whether the log is on its Raft group's first partition, which has another lock.
+    pub is_first_log: bool,
+    pub partition: StreamPartition,
+    #[serde(borrow)]
+    pub bundle: Bundle<&'a serde_bytes::Bytes>,
 }
 
 /// A row's table and key.
@@ -116,6 +128,12 @@ impl<'a> BatchPart<'a> {
         }
     }
 
+    pub fn bundle(log: EventLogId, append: &'a BundleAppend, layout: Layout) -> Self {
+        let bundle = append.bundle.with_records(serde_bytes::Bytes::new(&append.bundle.records));
+        let is_first_log = layout.rank(log.partition) == 0;
+        Self::Bundle(BundlePart { log, is_first_log, partition: append.partition, bundle })
+    }
+
     /// The log that it appends to or checks, if it is a part for this group.
     pub(crate) fn event_log(&self, group: RaftGroupId) -> Option<EventLogId> {
         match *self {
@@ -124,6 +142,7 @@ impl<'a> BatchPart<'a> {
             }
             Self::NextOffsetIn(log, _) | Self::EventIn(log, ..) => Some(log),
             Self::Publish(rows) => Some(rows.log),
+            Self::Bundle(it) => Some(it.log),
             _ => None,
         }
     }
@@ -141,7 +160,7 @@ impl<'a> BatchPart<'a> {
     }
 
     pub fn is_event(&self) -> bool {
-        matches!(self, Self::Event(..) | Self::EventIn(..) | Self::Publish(_))
+        matches!(self, Self::Event(..) | Self::EventIn(..) | Self::Publish(_) | Self::Bundle(_))
     }
 
     /// Whether it adds to a counter.
@@ -154,7 +173,10 @@ impl<'a> BatchPart<'a> {
     pub fn adds(&self) -> bool {
         match self {
             Self::Write(key, _) if [START_OFFSETS_ID, FORGETTING_ID].contains(&key.table) => false,
-            Self::Event(..) | Self::EventIn(..) | Self::Write(_, ChangeRef::Put { .. }) => true,
+            Self::Event(..)
+            | Self::EventIn(..)
+            | Self::Bundle(_)
+            | Self::Write(_, ChangeRef::Put { .. }) => true,
             _ => self.is_add(),
         }
     }
@@ -164,6 +186,7 @@ impl<'a> BatchPart<'a> {
     pub(crate) fn grown_stream(&self) -> Option<StreamId> {
         match *self {
             Self::Event(stream, ..) | Self::EventIn(EventLogId { stream, .. }, ..) => Some(stream),
+            Self::Bundle(it) => Some(it.log.stream),
             Self::Write(_, ChangeRef::Delete) => None,
             Self::Write(key, _) if key.table == TransactionTable::Staged.id() => {
                 transaction::stream_of(key.bytes)
@@ -181,6 +204,7 @@ impl<'a> BatchPart<'a> {
             | Self::CheckOwner(key, _)
             | Self::CommitOffset(key, ..) => Collection::Table(key.table),
             Self::Publish(rows) => Collection::Stream(rows.log.stream),
+            Self::Bundle(it) => Collection::Stream(it.log.stream),
             Self::NextOffset(stream, _) | Self::Event(stream, ..) => Collection::Stream(stream),
             Self::NextOffsetIn(log, _) | Self::EventIn(log, ..) => Collection::Stream(log.stream),
         }

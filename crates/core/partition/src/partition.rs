@@ -323,14 +323,31 @@ impl Partition {
         self.next_offsets.get(&log).copied().unwrap_or_default()
     }
 
-    pub(crate) fn publish(&mut self, to: EventLogId, event: Event, out: &mut Outputs) -> Offset {
+    pub(crate) fn publish(&mut self, log: EventLogId, event: Event, out: &mut Outputs) -> Offset {
+        let (offset, time) = self.take_offsets(log, 1);
+        out.push(ApplyOutput::Published { log, offset, time, event });
+        offset
+    }
+
+    pub(crate) fn publish_bundle(
+        &mut self,
+        log: EventLogId,
+        bundle: kore_model::Bundle,
+        out: &mut Outputs,
+    ) -> Offset {
+        let (first, time) = self.take_offsets(log, bundle.count.into());
+        out.push(ApplyOutput::PublishedBundle { log, first, time, bundle: bundle.into() });
+        first
+    }
+
+    /// Returns the first offset for so many events, and their commit time.
+    #[inline]
+    fn take_offsets(&mut self, log: EventLogId, count: u64) -> (Offset, Timestamp) {
         self.note_start();
         let time = self.highest_time();
         self.event_aging.on_event(time);
-        let next = self.next_offsets.entry(to).or_default();
-        let offset = std::mem::replace(next, Offset(next.0 + 1));
-        out.push(ApplyOutput::Published { log: to, offset, time, event });
-        offset
+        let next = self.next_offsets.entry(log).or_default();
+        (std::mem::replace(next, Offset(next.0 + count)), time)
     }
 
     /// Refuses new batches on the table or stream. Frees it too, unless an intent still needs it:

@@ -23,6 +23,7 @@ impl Partition {
                     | BatchPart::EventIn(EventLogId { stream, .. }, partition, _) => {
                         events.push((stream, partition))
                     }
+                    BatchPart::Bundle(it) => events.push((it.log.stream, it.partition)),
                     BatchPart::Publish(rows) => events.push((rows.log.stream, rows.partition)),
                     _ => {}
                 }

@@ -47,7 +47,7 @@ use tokio::sync::Semaphore;
 
 pub use self::backend::{BrokerBackend, PartitionWatcher};
 use self::leaders::LeaderCache;
-pub use self::produce::{ProducedBatch, UnknownOffset};
+pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};
 use self::produce::{ProducerIdIssuer, RoutingKeys};
 pub use self::sasl::log_in;
 use self::session_budget::SessionBudget;
@@ -74,6 +74,8 @@ pub struct BrokerConfig {
     pub offsets_retention: Duration,
     /// The most that one transaction may stage through this node.
     pub transaction_bytes: usize,
+    /// Whether large record batches are logged and stored compressed.
+    pub compresses: bool,
 }
 
 impl Default for BrokerConfig {
@@ -85,6 +87,7 @@ impl Default for BrokerConfig {
             default_partitions: 1,
             offsets_retention,
             transaction_bytes: usize::MAX,
+            compresses: true,
         }
     }
 }

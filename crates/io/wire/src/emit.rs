@@ -103,7 +103,17 @@ impl FieldWriter<'_> {
 impl FieldWriter<'_> {
     fn batch(
         &mut self,
-        Batch { id, home, conditions, reads, writes, events, offset_commits, traceparent }: &Batch,
+        Batch {
+            id,
+            home,
+            conditions,
+            reads,
+            writes,
+            events,
+            offset_commits,
+            traceparent,
+            bundle: _,
+        }: &Batch,
     ) -> &mut Self {
         self.each(id, |it, id| it.message(1, |it| it.id(id)))
             .each(home, |it, home| it.varint(2, home.0))

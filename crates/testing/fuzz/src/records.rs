@@ -1,7 +1,7 @@
 //! Any bytes as record batches: as they are, and with the length and checksum put right.
 
 use bytes::Bytes;
-use kore_model::{Event, Header, Offset, TierObject, Timestamp};
+use kore_model::{Bundle, Compression, Event, Header, Offset, TierObject, Timestamp};
 use kore_records::{RecordBatch, decode, encode, encoded_len};
 use kore_tier::ChunkIndex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub fn run(bytes: &[u8]) {
     read(bytes.to_vec());
     read_as_tier_index(bytes);
+    read_as_bundle(bytes);
     sealed(bytes).into_iter().for_each(read);
 }
 
@@ -43,6 +44,16 @@ fn read(bytes: Vec<u8>) {
         assert_eq!(again.len(), encoded_len(record.time, &events));
         assert!(decode(again.into()).map(|it| it.map(|it| it.event)).eq(events.map(Ok)));
     }
+}
+
+/// The first two bytes choose the codec and the count.
+fn read_as_bundle(bytes: &[u8]) -> Option<()> {
+    let (&[codec, count], records) = bytes.split_first_chunk()?;
+    let (count, compression) = (count.into(), Compression::from_id(u16::from(codec % 5))?);
+    let (base_timestamp, max_timestamp, records) =
+        (Timestamp(1), Timestamp(1), records.to_vec().into());
+    let bundle = Bundle { count, base_timestamp, max_timestamp, compression, records };
+    kore_compression::events_of(&bundle).map(|events| assert_eq!(events.len(), count as usize))
 }
 
 /// The checksum is put right, as if the partition's log had listed the object.

@@ -278,6 +278,15 @@ impl Rig {
                 assert!(read.eq(events.into_iter().map(kept)), "consumers can read what commits");
                 self.published.entry((stream, partition)).or_default().push((end, bytes));
             }
+            Effect::Events(EventsChange::PublishBundle { log, first, time, bundle }) => {
+                let (mut bytes, end) = (Vec::new(), Offset(first.0 + u64::from(bundle.count)));
+                let events = kore_compression::events_of(&bundle).expect("it can be read");
+                kore_records::encode(first, time, &events, &mut bytes);
+                self.published
+                    .entry((log.stream, log.partition))
+                    .or_default()
+                    .push((end, bytes.into()));
+            }
             Effect::Map(map) if map.version > self.map.version => self.map = map,
             Effect::Leader { leader, .. } => node.leaders += usize::from(leader == Some(id)),
             // No replica falls behind or moves, and nothing need be trimmed.

@@ -151,6 +151,9 @@ fn publish(
                 }
             }
         }
+        ApplyOutput::PublishedBundle { log, first, time, bundle } => {
+            effects.push(Effect::Events(EventsChange::PublishBundle { log, first, time, bundle }))
+        }
         ApplyOutput::Unpublished { log: EventLogId { stream, partition } } => {
             effects.push(Effect::Events(EventsChange::Unpublish { stream, partition }))
         }

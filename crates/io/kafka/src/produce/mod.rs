@@ -10,7 +10,6 @@
 //! - A transaction's record batch is only staged. It is not pipelined, and fails if the one before
 //!   it did.
 
-mod compression;
 mod describe;
 mod placement;
 mod produced_batch;
@@ -33,12 +32,13 @@ use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::*;
 use kore_control::{ClusterMap, Right};
 use kore_model::{
-    Append, Batch, Event, Offset, Request, Response, StreamId, StreamPartition, limits,
+    Append, Batch, Bundle, BundleAppend, Offset, Request, Response, StreamId, StreamPartition,
+    limits,
 };
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
-pub use self::produced_batch::ProducedBatch;
+pub use self::produced_batch::{ProducedBatch, UnpackedBatch};
 pub use self::producer_id::ProducerIdIssuer;
 pub use self::sequence::RoutingKeys;
 use self::sequence::{PriorSequence, RETRY_UNCHANGED};
@@ -129,6 +129,17 @@ struct AppendAttempt<'a> {
     /// Whether the record batch before it has yet to finish.
     is_pipelined: bool,
     timeout: Duration,
+    bundle: Option<Bundle>,
+}
+
+impl AppendAttempt<'_> {
+    /// Puts the bundle in the place of the batch's events, if there is one.
+    fn bundled(&mut self, batch: Batch) -> Batch {
+        let Some(bundle) = self.bundle.take() else { return batch };
+        let (stream, partition) =
+            (self.topic_partition.name.clone(), self.topic_partition.partition);
+        Batch { bundle: Some(BundleAppend { stream, partition, bundle }.into()), ..Batch::new() }
+    }
 }
 
 impl ProduceOrder {
@@ -234,6 +245,7 @@ impl<H: BrokerBackend> Broker<H> {
             connection,
             submitted,
             is_pipelined: true,
+            bundle: None,
             timeout,
         };
         let mut prior = PriorSequence::Unknown;
@@ -294,7 +306,12 @@ impl<H: BrokerBackend> Broker<H> {
         if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
-        let (events, _permit) = self.unpack(&produced, &connection.unpacking).await?;
+        let (unpacked, _permit) = self.unpack(&produced, &connection.unpacking).await?;
+        let leads = self.backend.leader(topic_partition.raft_partition) == Some(self.backend.id());
+        attempt.bundle = (leads && !produced.is_transactional)
+            .then(|| produced.bundle(&unpacked, self.config.compresses))
+            .flatten();
+        let events = unpacked.events;
         if topic.stream.retention.compaction.is_some() && events.iter().any(|it| it.key.is_none()) {
             return Err(KafkaError::new(
                 Code::InvalidRecord,
@@ -311,8 +328,10 @@ impl<H: BrokerBackend> Broker<H> {
         }
         let Some(sequence) = produced.sequence else {
             self.check_new_records(topic_partition, &batch).await?;
-            return first_offset(self.backend.call(Request::Batch(batch), timeout).await)
-                .map(|it| Some(it.0 as i64));
+            return first_offset(
+                self.backend.call(Request::Batch(attempt.bundled(batch)), timeout).await,
+            )
+            .map(|it| Some(it.0 as i64));
         };
         let (committed, first) =
             self.commit_in_sequence(attempt, sequence, batch, previous).await?;
@@ -337,18 +356,17 @@ impl<H: BrokerBackend> Broker<H> {
         &self,
         produced: &ProducedBatch,
         unpacking: &Mutex<()>,
-    ) -> Result<(Vec<Event>, SemaphorePermit<'_>), KafkaError> {
+    ) -> Result<(UnpackedBatch, SemaphorePermit<'_>), KafkaError> {
         let _unpacking = unpacking.lock().await;
         let permit = self.unpack_budget.acquire_many(produced.memory_bytes_max() as u32).await;
         let mut permit = permit.expect("it is never closed");
         let unpacked = produced.unpack();
-        let memory_bytes =
-            unpacked.as_ref().map_or(permit.num_permits(), |(_, memory_bytes)| *memory_bytes);
+        let memory_bytes = unpacked.as_ref().map_or(permit.num_permits(), |it| it.memory_bytes);
         drop(permit.split(permit.num_permits() - memory_bytes));
         if memory_bytes > YIELD_AFTER_BYTES {
             yield_now().await;
         }
-        Ok((unpacked?.0, permit))
+        Ok((unpacked?, permit))
     }
 }
 

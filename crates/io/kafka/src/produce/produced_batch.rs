@@ -2,10 +2,10 @@
 
 use bytes::{Buf, Bytes};
 use kafka_protocol::ResponseError as Code;
-use kore_model::{Event, Timestamp, limits};
+use kore_compression::DecompressError;
+use kore_model::{Bundle, Compression, Event, Timestamp, limits};
 use kore_records::RecordBatch;
 
-use super::compression::Compression;
 use super::sequence::ProducerSequence;
 use crate::error::KafkaError;
 
@@ -23,6 +23,16 @@ const UNPACKED_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
 /// The memory overhead of each event, and of each header, on its way to the log.
 const EVENT_BYTES: usize = 256;
 const HEADER_BYTES: usize = 128;
+/// Fewer bytes of records make no bundle. They compress better in a segment, together with others.
+const BUNDLE_BYTES_MIN: usize = 8 << 10;
+
+/// The records of a [`ProducedBatch`].
+pub struct UnpackedBatch {
+    pub events: Vec<Event>,
+    /// An estimate of the memory that they take on their way to the log.
+    pub memory_bytes: usize,
+    plain: Bytes,
+}
 
 /// A record batch whose header and checksum have been verified. Its records are still compressed.
 #[derive(Debug)]
@@ -78,7 +88,8 @@ impl ProducedBatch {
             is_transactional: attributes & TRANSACTIONAL_BIT != 0,
             count,
             time,
-            compression: Compression::from_id(attributes & COMPRESSION_BITS)?,
+            compression: Compression::from_id(attributes & COMPRESSION_BITS)
+                .ok_or(Code::UnsupportedCompressionType)?,
             records: bytes.slice(RecordBatch::HEADER_BYTES..),
         })
     }
@@ -91,11 +102,18 @@ impl ProducedBatch {
         memory_bytes(bytes, self.count as usize, limits::BATCH_HEADERS.min(bytes / 2))
     }
 
-    /// Returns the events, and an estimate of the memory that they will take.
-    pub fn unpack(&self) -> Result<(Vec<Event>, usize), KafkaError> {
-        let records = self.compression.decompress(self.records.clone(), UNPACKED_BYTES_MAX)?;
-        let (bytes, mut events, mut headers) = (records.len(), Vec::new(), 0);
-        for record in kore_records::decode_records(self.count, self.time, records) {
+    pub fn unpack(&self) -> Result<UnpackedBatch, KafkaError> {
+        let plain = kore_compression::decompress(
+            self.compression,
+            self.records.clone(),
+            UNPACKED_BYTES_MAX,
+        );
+        let plain = plain.map_err(|why| match why {
+            DecompressError::TooLarge(_) => KafkaError::new(Code::MessageTooLarge, why),
+            DecompressError::Malformed(_) => invalid(why),
+        })?;
+        let (mut events, mut headers) = (Vec::new(), 0);
+        for record in kore_records::decode_records(self.count, self.time, plain.clone()) {
             let mut event = record.map_err(invalid)?.event;
             // In Kafka, a timestamp of -1 means that there is none.
             event.created = event.created.or(Some(self.time)).filter(|time| time.0 as i64 >= 0);
@@ -103,7 +121,36 @@ impl ProducedBatch {
             limits::at_most("a record batch's number of headers", headers, limits::BATCH_HEADERS)?;
             events.push(event);
         }
-        Ok((events, memory_bytes(bytes, self.count as usize, headers)))
+        let memory_bytes = memory_bytes(plain.len(), self.count as usize, headers);
+        Ok(UnpackedBatch { events, memory_bytes, plain })
+    }
+
+    /// Its records as a bundle, if they suit one. Compressed ones stay as they came, and others are
+    /// compressed here if `compresses` is set: once, and not by each replica.
+    pub(super) fn bundle(&self, unpacked: &UnpackedBatch, compresses: bool) -> Option<Bundle> {
+        let UnpackedBatch { events, plain, .. } = unpacked;
+        if !(BUNDLE_BYTES_MIN..=limits::BATCH_BYTES).contains(&plain.len()) {
+            return None;
+        }
+        // What is over a limit is refused on the usual path. So is a missing timestamp filled in.
+        let checked = |it: &Event| limits::check_event(it).ok().and(it.created);
+        let max_timestamp =
+            events.iter().try_fold(Timestamp(0), |max, it| Some(max.max(checked(it)?)))?;
+        let smaller = match self.compression {
+            _ if !compresses => None,
+            Compression::None => {
+                kore_compression::shrink(plain).map(|it| (Compression::Zstd, it.into()))
+            }
+            codec => (self.records.len() < plain.len()).then(|| (codec, self.records.clone())),
+        };
+        let (compression, records) = smaller.unwrap_or_else(|| (Compression::None, plain.clone()));
+        Some(Bundle {
+            count: self.count,
+            base_timestamp: self.time,
+            max_timestamp,
+            compression,
+            records,
+        })
     }
 }
 

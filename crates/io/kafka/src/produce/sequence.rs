@@ -358,7 +358,7 @@ impl<H: BrokerBackend> Broker<H> {
                 _ => TryKind::Plain,
             };
             // The first poll submits the batch. If the next one overtook it, that would only abort.
-            let mut call = pin!(run(batch, kind));
+            let mut call = pin!(run(attempt.bundled(batch), kind));
             let polled = futures::poll!(&mut call);
             if let Some(submitted) = attempt.submitted.take() {
                 _ = submitted.send(committed());

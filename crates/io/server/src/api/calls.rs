@@ -13,7 +13,7 @@ use kore_model::forgetting::ForgetOrder;
 use kore_model::group::{GroupError, GroupResult, GroupSubscription};
 use kore_model::start_offsets;
 use kore_model::{
-    Batch, EventLogId, GeneratedId, Invalid, NotAttempted, PartitionId, Request, RequestId,
+    Append, Batch, EventLogId, GeneratedId, Invalid, NotAttempted, PartitionId, Request, RequestId,
     Response, UnknownOutcome, limits,
 };
 use kore_node::Job;
@@ -33,6 +33,20 @@ use crate::shared::inbox::{BUSY, RequestCost};
 pub(super) fn unaged_id(call: &Call) -> Option<&RequestId> {
     let (Request::Inspect(id) | Request::Cancel(id)) = &call.request else { return None };
     (!call.options.checks_id_age && matches!(id, RequestId::Chosen { .. })).then_some(id)
+}
+
+/// A copy of the request that can be sent to another node.
+fn unbundled(request: &Request) -> Request {
+    let mut copy = request.clone();
+    if let Request::Batch(batch) = &mut copy
+        && let Some(it) = batch.bundle.take()
+    {
+        let events = kore_compression::events_of(&it.bundle).expect("this node has checked them");
+        let append =
+            |event| Append { stream: it.stream.clone(), partition: Some(it.partition), event };
+        batch.events = events.into_iter().map(append).collect();
+    }
+    copy
 }
 
 impl Api {
@@ -147,7 +161,7 @@ impl Api {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 let (free, now) = (self.task_bytes.available_permits(), clock::instant());
                 let mut permit = self.forwarded_requests.admit(group, cost.0, free, now)?;
-                let mut forward = pin!(self.forwarder.forward(request.clone(), deadline - now));
+                let mut forward = pin!(self.forwarder.forward(unbundled(request), deadline - now));
                 let response = tokio::select! {
                     biased;
                     response = &mut forward => response,

@@ -338,6 +338,7 @@ impl ServeArgs {
             offsets_retention: (self.kafka_offsets_retention.or(file.kafka_offsets_retention))
                 .unwrap_or(usual.offsets_retention),
             transaction_bytes: (memory_limit / TRANSACTION_SHARE) as usize,
+            compresses: compresses_events,
         };
         Ok(ServerConfig {
             listen,

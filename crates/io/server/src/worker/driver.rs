@@ -273,6 +273,11 @@ impl WorkerDriver {
                 is_disk_full_or_halt(applied);
                 return out.publish(stream, partition);
             }
+            EventsChange::PublishBundle { log, ref bundle, .. } => {
+                metrics::local(|it| it.events_appended.add(bundle.count.into()));
+                is_disk_full_or_halt(applied);
+                return out.publish(log.stream, log.partition);
+            }
             EventsChange::DeleteBefore { stream, partition, .. } => out.publish(stream, partition),
             EventsChange::Resume { partition, ref next_offsets } => {
                 next_offsets.keys().for_each(|&stream| out.publish(stream, partition))

@@ -13,6 +13,9 @@ impl EventStore {
             EventsChange::Publish { stream, partition, first, time, ref events } => {
                 self.append(stream, partition, first, time, events)?;
             }
+            EventsChange::PublishBundle { log, first, time, ref bundle } => {
+                self.append_bundle(log, first, time, bundle)?;
+            }
             EventsChange::Resume { partition, ref next_offsets } => {
                 for (&stream, &next) in next_offsets {
                     self.extend_to(stream, partition, next);

@@ -8,6 +8,7 @@ use kore_model::Offset;
 use parking_lot::Mutex;
 
 use super::EventStoreConfig;
+use super::bundles::UnpackedCache;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
 use super::logs::ChangedLogs;
 use super::salt::Salt;
@@ -30,6 +31,7 @@ pub struct EventDirectory {
     pub truncations: AtomicU64,
     pub changed: Arc<ChangedLogs>,
     pub tier: TierLists,
+    pub unpacked: Mutex<UnpackedCache>,
     pub streams: StreamTable,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
@@ -62,6 +64,7 @@ impl EventDirectory {
                 truncations: 0.into(),
                 changed: Arc::default(),
                 tier: TierLists::default(),
+                unpacked: Mutex::default(),
                 streams: StreamTable::default(),
                 next_serial,
                 tagged: names

@@ -13,6 +13,7 @@
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
+mod bundles;
 mod change;
 mod compaction;
 mod consistency;
@@ -206,9 +207,13 @@ impl EventStore {
         // Each record batch is appended by itself, because a crash may have kept only the first few.
         let (log, mut next) = (self.find_or_create(stream, partition), first);
         for events in record_set::split(events) {
-            log.append(next, time, events)?;
+            log.append(next, time, events.len() as u64, |it| it.push(next, time, events))?;
             next.0 += events.len() as u64;
         }
+        self.stay_within_limit()
+    }
+
+    fn stay_within_limit(&self) -> Result<()> {
         while self.is_over_limit() {
             // Evict first: it is better for consumers to read from disk than for the shard to wait
             // for a write.

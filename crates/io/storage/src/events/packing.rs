@@ -5,34 +5,31 @@
 //!
 //! - Unpacking gives the very bytes that were packed. So replicas may pack different runs, or none,
 //!   and still serve the same bytes.
-//! - A packed record batch never leaves its segment.
+//! - A compressed bundle is a packed record batch too, from its append on.
+//! - A packed record batch never leaves the store.
 //!
 //! See `journal/compression.md`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use bytes::Bytes;
-use kore_model::Offset;
+use kore_model::{Bundle, Compression, Offset, Timestamp};
 use kore_records::RecordBatch;
-use zstd::zstd_safe::{self, CCtx, DCtx};
 
 use super::record_set::{RECORD_BATCH_BYTES_MAX, RecordBatchRef};
 use super::salvage::LocatedBatch;
 
 /// The first byte of a body that is one zstd frame of whole record batches.
 const RUN: u8 = 0;
-const LEVEL: i32 = 1;
+/// The first byte of a body that is a [`Bundle`], and stands for one record batch.
+const BUNDLE: u8 = 1;
 /// A shorter run could hardly pay for another header.
 const RUN_BYTES_MIN: usize = 256;
 const RUN_BYTES_MAX: usize = 2 * RECORD_BATCH_BYTES_MAX;
-/// A run stays as it is, unless packing leaves at most this percentage of it.
-const PACKED_PERCENT_MAX: usize = 70;
 /// After a run that did not shrink, this many times its size is not even tried.
 const SKIP_FACTOR: usize = 32;
 
 thread_local! {
-    static COMPRESSOR: RefCell<CCtx<'static>> = CCtx::create().into();
-    static DECOMPRESSOR: RefCell<DCtx<'static>> = DCtx::create().into();
     static IS_HURRIED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -48,6 +45,8 @@ pub fn without_packing<T>(work: impl FnOnce() -> T) -> T {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Packer {
     skip_bytes: usize,
+    /// The size of the last run that did not shrink. A much longer one still may.
+    failed_bytes: usize,
 }
 
 impl Packer {
@@ -61,7 +60,8 @@ impl Packer {
     ) -> Option<RecordBatch> {
         let (plain, first, last) = (&out[at..], run.first()?.batch.first, run.last()?.batch);
         let span = last.end().0 - first.0;
-        if self.skip_bytes > 0
+        if (self.skip_bytes > 0 && plain.len() <= 2 * self.failed_bytes)
+            || last.is_packed
             || IS_HURRIED.get()
             || !(RUN_BYTES_MIN..=RUN_BYTES_MAX).contains(&plain.len())
             || span > RecordBatch::SPAN_MAX
@@ -69,13 +69,11 @@ impl Packer {
             self.skip_bytes = self.skip_bytes.saturating_sub(plain.len());
             return None;
         }
-        let mut body = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
-        COMPRESSOR.with_borrow_mut(|it| it.compress(&mut body, plain, LEVEL)).ok()?;
-        let len = RecordBatch::HEADER_BYTES + 1 + body.len();
-        if len > plain.len() * PACKED_PERCENT_MAX / 100 {
-            self.skip_bytes = plain.len() * SKIP_FACTOR;
+        let Some(body) = kore_compression::shrink(plain) else {
+            (self.failed_bytes, self.skip_bytes) = (plain.len(), plain.len() * SKIP_FACTOR);
             return None;
-        }
+        };
+        let len = RecordBatch::HEADER_BYTES + 1 + body.len();
         let (span, max_timestamp) =
             (span as u32, run.iter().map(|it| it.batch.max_timestamp).max()?);
         let (count, time, compacted, is_packed) = (span, last.time, None, true);
@@ -104,7 +102,9 @@ pub fn unpack(
     for (at, batch) in batches.into_iter().filter(|(_, batch)| from < batch.end()) {
         let (stored, known) = (&bytes[at..at + batch.len], located.len());
         if batch.is_packed {
-            located.extend(unpack_run(stored, &batch, &mut out).unwrap_or_default());
+            located.extend(
+                unpack_into(&bytes.slice_ref(stored), &batch, &mut out).unwrap_or_default(),
+            );
         } else {
             located.push((out.len(), batch));
             out.extend_from_slice(stored);
@@ -126,15 +126,43 @@ pub fn unpacked_headers(
     unpack(bytes.into(), batches, Offset(0), usize::MAX).1.into_iter().map(|(_, batch)| batch)
 }
 
-/// Appends the run to `out`. It must be valid record batches that cover exactly `packed`'s offsets.
-fn unpack_run(stored: &[u8], packed: &RecordBatch, out: &mut Vec<u8>) -> Option<Vec<LocatedBatch>> {
-    let body = stored[RecordBatch::HEADER_BYTES..].strip_prefix(&[RUN])?;
-    let size = zstd_safe::get_frame_content_size(body).ok()??;
-    out.reserve(usize::try_from(size).ok().filter(|&size| size <= RUN_BYTES_MAX)?);
+/// The packed record batch that stands for the bundle's events.
+pub fn pack_bundle(first: Offset, time: Timestamp, bundle: &Bundle) -> Bytes {
+    let mut out = Vec::with_capacity(2 * RecordBatch::HEADER_BYTES + bundle.records.len());
+    out.resize(RecordBatch::HEADER_BYTES, 0);
+    let mut out = postcard::to_io(&(BUNDLE, bundle), out).expect("memory has no limit");
+    let Bundle { count, max_timestamp, .. } = *bundle;
+    let (span, len, compacted, is_packed) = (count, out.len(), None, true);
+    RecordBatch { first, span, count, time, max_timestamp, len, compacted, is_packed }
+        .write_header(&mut out);
+    out.into()
+}
+
+/// Appends to `out` the record batches that `stored` stands for. They must be valid, and cover exactly
+/// its offsets.
+pub fn unpack_into(
+    stored: &Bytes,
+    packed: &RecordBatch,
+    out: &mut Vec<u8>,
+) -> Option<Vec<LocatedBatch>> {
     let (mut at, mut next, mut run) = (out.len(), packed.first, Vec::new());
-    let mut end = std::io::Cursor::new(&mut *out);
-    end.set_position(at as u64);
-    DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&mut end, body)).ok()?;
+    match stored[RecordBatch::HEADER_BYTES..].split_first()? {
+        (&RUN, body) => {
+            let body = stored.slice_ref(body);
+            out.extend_from_slice(
+                &kore_compression::decompress(Compression::Zstd, body, RUN_BYTES_MAX).ok()?,
+            )
+        }
+        (&BUNDLE, body) => {
+            let bundle: Bundle<&[u8]> = postcard::from_bytes(body).ok()?;
+            let events = kore_compression::events_of(
+                &bundle.with_records(stored.slice_ref(bundle.records)),
+            )?;
+            out.reserve(kore_records::encoded_len(packed.time, &events));
+            kore_records::encode(packed.first, packed.time, &events, out);
+        }
+        _ => return None,
+    }
     while at < out.len() {
         let batch = RecordBatch::verify(&out[at..]).ok().filter(|it| it.first == next)?;
         run.push((at, batch));

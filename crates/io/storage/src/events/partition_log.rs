@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use kore_model::{Event, Offset, Retention, Timestamp};
+use kore_model::{Offset, Retention, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::consistency::has_stale;
@@ -171,7 +171,13 @@ impl PartitionLog {
     /// Appends events, unless this is a replay of events that are already stored or dropped. Events
     /// with stored offsets but a later commit time belong to a new history of the partition, and
     /// replace the stored ones.
-    pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) -> Result<()> {
+    pub fn append(
+        &self,
+        first: Offset,
+        time: Timestamp,
+        count: u64,
+        push: impl FnOnce(&mut MemoryTail),
+    ) -> Result<()> {
         let old_end = self.end();
         if first < old_end {
             let (stored_time, purged_to) = {
@@ -179,7 +185,7 @@ impl PartitionLog {
                 let stored = segment_list.containing(first);
                 (stored.map(|segment| segment.summary.last_commit_time), segment_list.purged_to())
             };
-            let end = Offset(first.0 + events.len() as u64);
+            let end = Offset(first.0 + count);
             match stored_time {
                 Some(last_commit_time) if time > last_commit_time => {
                     self.truncating(|| self.truncate(first))?
@@ -189,7 +195,7 @@ impl PartitionLog {
                 None => {}
             }
         }
-        self.tail.lock().push(first, time, events);
+        push(&mut self.tail.lock());
         if first > old_end {
             self.flag.raise();
         }
@@ -232,7 +238,7 @@ impl PartitionLog {
 
     /// Answers from memory, or returns `None` if the read needs the disk.
     pub fn read_tail(&self, from: Offset, max_bytes: usize) -> Option<EventLookup<FetchedEvents>> {
-        self.dropped(from).map(Err).or_else(|| self.tail.lock().read(from, max_bytes).map(Ok))
+        self.dropped(from).map(Err).or_else(|| self.read_unpacked(from, max_bytes).map(Ok))
     }
 
     pub fn read(&self, from: Offset, max_bytes: usize) -> Result<EventLookup<FetchedEvents>> {
@@ -245,7 +251,7 @@ impl PartitionLog {
         from: Offset,
         max_bytes: usize,
     ) -> Result<EventLookup<FetchedEvents>> {
-        if let Some(found) = self.tail.lock().read(from, max_bytes) {
+        if let Some(found) = self.read_unpacked(from, max_bytes) {
             return Ok(Ok(found));
         }
         let (disk, extent_bytes) = (&*self.directory.disk, self.directory.config.extent_bytes);

@@ -57,7 +57,7 @@ pub struct RecordBatchRef<'a> {
 /// The whole record batches at the start of `bytes`.
 pub fn batches_in(mut bytes: &[u8]) -> impl Iterator<Item = RecordBatchRef<'_>> {
     std::iter::from_fn(move || {
-        let batch = RecordBatch::peek(bytes).ok()?;
+        let (batch, _) = RecordBatch::peek_with_leader_epoch(bytes).ok()?;
         Some(RecordBatchRef { batch, bytes: bytes.split_off(..batch.len)? })
     })
 }

@@ -90,9 +90,11 @@ impl OpenState {
 }
 
 /// How many of the first record batches make a run: as many as it takes to reach `bytes`.
+/// One that is packed already is a run by itself.
 fn run_len(batches: &[RecordBatchRef], bytes: usize) -> usize {
     let sizes = batches.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.batch.len)));
-    sizes.take_while(|&before| before < bytes).count()
+    let len = sizes.take_while(|&before| before < bytes).count();
+    batches[..len].iter().position(|it| it.batch.is_packed).map_or(len, |nth| nth.max(1))
 }
 
 /// The limits at which a new segment, or a new extent of the index, is started.
@@ -542,14 +544,14 @@ pub struct DraftSegment {
     directory: Arc<EventDirectory>,
     file_id: FileId,
     summary: SegmentSummary,
-    open: OpenState,
+    open: Box<OpenState>,
 }
 
 impl DraftSegment {
     pub fn create(directory: &Arc<EventDirectory>, file_id: FileId) -> Result<Self> {
         let salt = *directory.salt.lock();
         let summary = EventSegment::new(file_id, Timestamp(0), salt).summary;
-        let open = OpenState::new(None, salt);
+        let open = OpenState::new(None, salt).into();
         let draft = Self { directory: directory.clone(), file_id, summary, open };
         let file = directory.disk.create(&draft.path())?;
         file.write_at(0, &encode_header(file_id, salt)).map(|()| draft)

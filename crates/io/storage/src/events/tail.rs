@@ -23,7 +23,7 @@ use super::streams::CountedBytes;
 
 /// A new block's size is the tail's size divided by this, so a quiet log wastes little memory.
 const BLOCKS_PER_TAIL: usize = 4;
-const BLOCK_BYTES_MAX: usize = 32 << 10;
+pub const BLOCK_BYTES_MAX: usize = 32 << 10;
 
 /// The memory that all tails take.
 #[derive(Debug, Default)]
@@ -67,18 +67,30 @@ impl MemoryTail {
     }
 
     pub fn push(&mut self, first: Offset, time: Timestamp, events: &[Event]) {
+        let len = kore_records::encoded_len(time, events);
+        kore_records::encode(first, time, events, self.room_for(first, events.len() as u64, len));
+    }
+
+    /// A packed record batch gets a set of its own, so that a reader need not search for it.
+    pub fn push_packed(&mut self, first: Offset, count: u64, packed: &[u8]) {
+        self.freeze_pending();
+        self.room_for(first, count, packed.len()).extend_from_slice(packed);
+        self.freeze_pending();
+    }
+
+    /// Returns the block to which the caller must add one record batch of `count` events and `len` bytes.
+    fn room_for(&mut self, first: Offset, count: u64, len: usize) -> &mut BytesMut {
         if first != self.pending.end {
             let last = self.freeze_pending().back();
             assert!(last.is_none_or(|(set, _)| set.offsets.end <= first), "offsets only rise");
             self.pending = first..first;
         }
-        let len = kore_records::encoded_len(time, events);
         if self.block.capacity() - self.block.len() < len {
             self.open_block((self.allocated_bytes / BLOCKS_PER_TAIL).min(BLOCK_BYTES_MAX).max(len));
         }
-        kore_records::encode(first, time, events, &mut self.block);
-        self.pending.end = Offset(first.0 + events.len() as u64);
+        self.pending.end = Offset(first.0 + count);
         self.end = self.end.max(self.pending.end);
+        &mut self.block
     }
 
     /// Returns `None` if the event at `from` exists but is not in memory.

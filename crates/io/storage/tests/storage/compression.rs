@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Compaction, Event, Offset, Retention, Timestamp};
+use kore_model::{
+    Bundle, Compaction, Compression, Event, EventLogId, Offset, Retention, Timestamp,
+};
 use kore_storage::{Disk, EventStore, EventStoreConfig, MemoryDisk, StoreTime};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -149,4 +151,58 @@ fn an_append_that_has_to_flush_does_not_compress() {
         Replica { store: EventStore::open(Arc::new(disk.clone()), config).unwrap(), disk };
     (0..1000).for_each(|nth| replica.append(nth, &[payment(nth)]));
     assert!(replica.size() >= Replica::with_payments(1000, false).size());
+}
+
+fn bundle_of(events: &[Event], is_compressed: bool) -> Bundle {
+    let (mut batch, base_timestamp) = (Vec::new(), Timestamp(50));
+    kore_records::encode(Offset(0), base_timestamp, events, &mut batch);
+    let header = kore_records::RecordBatch::peek(&batch).unwrap();
+    let plain = batch.split_off(kore_records::RecordBatch::HEADER_BYTES);
+    let (compression, records) = match kore_compression::shrink(&plain).filter(|_| is_compressed) {
+        Some(shrunk) => (Compression::Zstd, shrunk.into()),
+        None => (Compression::None, plain.into()),
+    };
+    Bundle {
+        count: header.count,
+        base_timestamp,
+        max_timestamp: header.max_timestamp,
+        compression,
+        records,
+    }
+}
+
+proptest! {
+    #[test]
+    fn bundles_read_like_their_events_from_memory_and_from_disk_and_after_a_replay(
+        appends in vec((1..20_u64, 0..3), 1..20),
+        max_bytes in prop_oneof![Just(0), 0..30_000_usize, Just(usize::MAX)],
+    ) {
+        let write = |replica: &Replica, bundles: bool| {
+            let (mut first, log) = (Offset(0), EventLogId { stream: STREAM, partition: FIRST });
+            for (time, &(count, kind)) in (45..).map(Timestamp).zip(&appends) {
+                let event = |n| Event { created: Some(Timestamp(n * 7 % 100)), ..payment(n) };
+                let events = Vec::from_iter((first.0..first.0 + count).map(event));
+                match bundles && kind > 0 {
+                    true => replica.store.append_bundle(log, first, time, &bundle_of(&events, kind > 1)),
+                    false => replica.store.append(STREAM, FIRST, first, time, &events),
+                }
+                .unwrap();
+                first.0 += count;
+            }
+        };
+        let (plain, mut bundled) = (Replica::new(false), Replica::new(true));
+        write(&plain, false);
+        for _ in 0..2 {
+            write(&bundled, true);
+            prop_assert!(bundled.replay() == plain.replay());
+            for from in 0..plain.store.end(STREAM, FIRST).0 {
+                let (page, next) = bundled.read(from, max_bytes).unwrap();
+                prop_assert!(page.len() <= max_bytes.max(plain.read(from, 0).unwrap().0.len()));
+                prop_assert_eq!(plain.read(from, page.len()), Some((page, next)));
+                let search = |it: &Replica| it.store.offset_at(STREAM, FIRST, Timestamp(from)).unwrap();
+                prop_assert_eq!(search(&bundled), search(&plain));
+            }
+            bundled = bundled.restart(true);
+        }
+    }
 }

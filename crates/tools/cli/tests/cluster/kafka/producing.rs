@@ -454,3 +454,44 @@ async fn a_partition_describes_its_own_producers() {
     );
     assert_eq!((partitions[1].error_code, partitions[1].active_producers.len()), (0, 0));
 }
+
+#[tokio::test]
+async fn large_record_batches_are_logged_compressed_and_commit_once_through_crashes() {
+    const EVENTS: i32 = 200;
+    let mut kore = Kore::start_with_http(3).await;
+    kore.settle().await;
+    let event = |n: i32| Event {
+        value: Some(format!("{n} {}", "is paid in full; ".repeat(30)).into()),
+        headers: vec![Header { name: "n".into(), value: Some(n.to_string().into()) }],
+        created: Some(Timestamp(LONG_AGO + n as u64 % 3)),
+        key: None,
+    };
+    let nth = |nth: i32| {
+        let events = Vec::from_iter((nth * EVENTS..(nth + 1) * EVENTS).map(event));
+        let plain = stamped(PRODUCER, 0, nth * EVENTS, &events);
+        if nth % 2 == 0 { zstd(plain) } else { plain }
+    };
+    let logged = async |kore: &Kore| kore.http(0).metric("kore_wal_written_bytes_total").await;
+    let (mut wire, before) = (Wire::to(&kore, 0).await, logged(&kore).await);
+    for n in 0..40 {
+        assert_eq!(insist(&mut wire, nth(n)).await, Ok((n * EVENTS).into()));
+    }
+    let (sent, logged) = (f64::from(40 * EVENTS * 500), logged(&kore).await - before);
+    assert!(logged < sent / 2.0, "{logged} of {sent} bytes were logged");
+
+    for node in 0..3 {
+        kore.nodes.kill(node);
+        let (mut wire, next) = (Wire::to(&kore, (node + 1) % 3).await, 40 + node as i32);
+        for n in [next - 1, next] {
+            assert_eq!(insist(&mut wire, nth(n)).await, Ok((n * EVENTS).into()));
+        }
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    assert!(kore.replay(0).await.into_iter().map(|it| it.event).eq((0..43 * EVENTS).map(event)));
+    for node in 0..3 {
+        let fetched = Wire::to(&kore, node).await.fetch(&fetch(&[(0, 0)])).await;
+        let values = Vec::from_iter(records(&fetched[0]).into_iter().map(|it| it.value));
+        assert!(!values.is_empty() && (0..).zip(values).all(|(n, it)| it == event(n).value));
+    }
+}
