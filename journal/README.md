@@ -77,6 +77,9 @@ Read these five first:
 | [write-ahead-log](write-ahead-log.md) | How is the log written? | By direct writes into zero-filled segments, with a checksum in every block. | Stands. Segments are now recycled. |
 | [flushes](flushes.md) | How many logs, and how many syncs at once? | A node has one log. Up to four syncs overlap when the disk is slow. | Stands. |
 | [checkpoints](checkpoints.md) | How is state saved without a pause? | A checkpoint saves the dirty rows a slice at a time, and is appended to the last one. | Stands. |
+| [compression](compression.md) | How are stored events compressed? | A run of record batches becomes one packed record batch, at the flush. Readers get the original bytes. | Stands. |
+| [bundles](bundles.md) | How does a large Kafka record batch go through the log? | As one compressed part, which only a reader unpacks. | Stands. |
+| [many-streams](many-streams.md) | How does a node with thousands of streams stay idle? | Periodic work visits changed streams at once, and the others in turn. | Stands. |
 | [event-format](event-format.md) | How are events stored? | As Kafka's record batches, the same bytes on disk and on the wire. | Stands. `tails` replaced its buffers. |
 | [tiered-history](tiered-history.md) | How do old events move to an object store? | The partition's log lists objects that are named by their checksums. Each replica sees an object before it relies on it. | Stands. |
 | [history](history.md) | How do old events survive without a sync for each write? | Segments are synced with each checkpoint, and holes are filled by ordinary fetches from peers. | Stands. |
