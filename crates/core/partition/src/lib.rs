@@ -36,6 +36,7 @@ mod reservations;
 mod restore;
 mod results;
 mod scan;
+mod slab;
 mod slab_map;
 mod snapshots;
 mod staged;

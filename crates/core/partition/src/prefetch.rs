@@ -8,15 +8,14 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 
 use crate::hash_index::KeyHash;
-use crate::intent::Intent;
 use crate::sub_batch::SubBatchRef;
 use crate::table::Table;
-use crate::{KeyRef, Partition, PartitionCommand};
+use crate::{KeyRef, Partition, PartitionCommand, RowKey};
 
 /// How many commands, or expired rows, take each step together.
 pub(crate) const PREFETCH_MAX: usize = 32;
 /// More rows or locks than this would push each other out of the nearest cache, so the rest are left out.
-const LOOKUPS_MAX: usize = 96;
+pub(crate) const LOOKUPS_MAX: usize = 96;
 
 type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
 
@@ -55,21 +54,30 @@ impl Partition {
             }
         }
 
-        let mut intents = ArrayVec::<&Intent, PREFETCH_MAX>::new();
-        intents.extend(resolved.iter().filter_map(|&hash| self.intents.all.prefetch_value(hash)));
+        let mut intents = ArrayVec::<_, PREFETCH_MAX>::new();
+        for &hash in &resolved {
+            if let Some(at) = self.intents.all.prefetch_value(hash) {
+                intents.push(at);
+            }
+        }
+        let intents = intents.iter().map(|&at| self.intents.all.prefetched(at));
         records.iter().for_each(|&hash| _ = self.records.prefetch_value(hash));
-        intents.iter().for_each(|intent| intent.sub_batch.prefetch());
+        intents.clone().for_each(|intent| intent.sub_batch.prefetch());
         let mut locks = ArrayVec::<_, LOOKUPS_MAX>::new();
-        for intent in &intents {
+        for intent in intents {
             let sub_batch = &intent.sub_batch.open();
             sub_batch.locks().for_each(|lock| _ = locks.try_push(self.locks.prefetch_index(lock)));
             self.prefetch_indexes(sub_batch, &mut rows);
         }
         locks.iter().for_each(|&hash| self.locks.prefetch_queue(hash));
+        Table::prefetch_rows(rows.iter().copied());
+    }
 
-        let mut slots = ArrayVec::<_, LOOKUPS_MAX>::new();
-        slots.extend(rows.iter().filter_map(|&(table, hash)| table.prefetch_page(hash)));
-        slots.iter().for_each(|slot| slot.prefetch());
+    /// Prefetches the rows that these gets are about to read.
+    pub fn prefetch_gets<'a>(&self, keys: impl Iterator<Item = &'a RowKey>) {
+        let mut rows = Rows::new();
+        keys.take(LOOKUPS_MAX).for_each(|key| _ = self.prefetch_row_index(key.into(), &mut rows));
+        Table::prefetch_rows(rows.iter().copied());
     }
 
     #[inline(always)]
@@ -96,13 +104,7 @@ impl Partition {
     }
 }
 
-/// Begins to load the value into the cache, and does not wait for it.
-#[inline(always)]
-pub(crate) fn prefetch_value<T>(value: &T) {
-    prefetch_bytes(value, size_of::<T>());
-}
-
-/// The same for `len` bytes at any address.
+/// Begins to load `len` bytes at any address into the cache, and does not wait for them.
 #[inline(always)]
 pub(crate) fn prefetch_bytes<T>(start: *const T, len: usize) {
     kore_model::prefetch(std::ptr::slice_from_raw_parts(start.cast::<u8>(), len));

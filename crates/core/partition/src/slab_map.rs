@@ -7,10 +7,9 @@ use std::hash::{Hash, Hasher};
 use std::ops::Index;
 
 use hashbrown::DefaultHashBuilder;
-use slab::Slab;
 
 use crate::hash_index::{KeyHash, ProbeTable};
-use crate::prefetch::prefetch_value;
+use crate::slab::Slab;
 
 /// It never shrinks below this, so that it does not with every round of batches.
 const SPARE_SLOTS: usize = 256;
@@ -25,7 +24,7 @@ pub(crate) struct SlabMap<K, V> {
 
 impl<K, V> Default for SlabMap<K, V> {
     fn default() -> Self {
-        Self { index: ProbeTable::for_len(0), entries: Slab::new(), hasher: Default::default() }
+        Self { index: ProbeTable::for_len(0), entries: Slab::default(), hasher: Default::default() }
     }
 }
 
@@ -35,7 +34,7 @@ impl<K: Copy + Ord + Hash, V> SlabMap<K, V> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.len() == 0
     }
 
     #[inline]
@@ -82,20 +81,20 @@ impl<K: Copy + Ord + Hash, V> SlabMap<K, V> {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = K> {
-        self.entries.iter().map(|(_, (key, _))| *key)
+        self.entries.values().map(|(key, _)| *key)
     }
 
     pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.entries.iter().map(|(_, (_, value))| value)
+        self.entries.values().map(|(_, value)| value)
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
-        self.entries.iter_mut().map(|(_, (_, value))| value)
+        self.entries.values_mut().map(|(_, value)| value)
     }
 
     /// The entries in key order. Use this wherever the order would affect state or messages.
     pub fn sorted(&self) -> impl Iterator<Item = (K, &V)> {
-        let mut all = Vec::from_iter(self.entries.iter().map(|(_, (key, value))| (*key, value)));
+        let mut all = Vec::from_iter(self.entries.values().map(|(key, value)| (*key, value)));
         all.sort_unstable_by_key(|(key, _)| *key);
         all.into_iter()
     }
@@ -108,12 +107,18 @@ impl<K: Copy + Ord + Hash, V> SlabMap<K, V> {
         hash
     }
 
-    /// The second step. It compares no key, so on rare occasions it returns another's value.
+    /// The second step. It compares no key, so on rare occasions it returns the slot of another.
     #[inline]
-    pub fn prefetch_value(&self, hash: KeyHash) -> Option<&V> {
-        let entry = &self.entries[self.index.get(self.index.search(hash, |_| true))? as usize];
-        prefetch_value(entry);
-        Some(&entry.1)
+    pub fn prefetch_value(&self, hash: KeyHash) -> Option<u32> {
+        let at = self.index.get(self.index.search(hash, |_| true))?;
+        self.entries.prefetch(at as usize);
+        Some(at)
+    }
+
+    /// The value in a slot that [`Self::prefetch_value`] returned.
+    #[inline]
+    pub fn prefetched(&self, at: u32) -> &V {
+        &self.entries[at as usize].1
     }
 
     #[inline]
@@ -129,7 +134,7 @@ impl<K: Copy + Ord + Hash, V> SlabMap<K, V> {
     /// Gives back the memory that a burst took.
     #[cold]
     fn shrink(&mut self) {
-        for (_, (key, value)) in std::mem::take(self).entries {
+        for (key, value) in std::mem::take(self).entries.into_values() {
             self.insert_new(key, || value);
         }
     }

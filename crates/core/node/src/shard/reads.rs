@@ -115,6 +115,10 @@ impl ReadQueue {
                 }
             }
         }
+        partition.prefetch_gets(self.waiting.iter().filter_map(|(_, read)| match &read.query {
+            ReadQuery::Row(key) => Some(key),
+            _ => None,
+        }));
         let (mut locking, mut blocked) = (Vec::new(), 0);
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
             let lookup = match query {

@@ -24,12 +24,11 @@ pub(crate) use self::key_range::{KeyRange, OrderedKey, Sorting};
 use self::old_rows::OldRows;
 pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
 use self::order::KeyOrder;
-use self::page::PageSlot;
 pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
 use crate::hash_index::{HashIndex, KeyHash};
-use crate::prefetch::PREFETCH_MAX;
+use crate::prefetch::{LOOKUPS_MAX, PREFETCH_MAX};
 
 /// The rows of one table on all the partitions of one Raft group.
 #[derive(Clone, Debug)]
@@ -113,9 +112,17 @@ impl Table {
         hash
     }
 
+    /// The other two steps, which these rows take together.
     #[inline]
-    pub fn prefetch_page(&self, hash: KeyHash) -> Option<PageSlot<'_>> {
-        self.store.prefetch_page(self.index.find(hash, |_| true)?)
+    pub fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a Self, KeyHash)>) {
+        let mut slots = ArrayVec::<_, LOOKUPS_MAX>::new();
+        for (Self { index, store, .. }, hash) in rows {
+            if let Some(slot_id) = index.find(hash, |_| true) {
+                store.prefetch_page(slot_id);
+                _ = slots.try_push((store, slot_id));
+            }
+        }
+        slots.iter().for_each(|&(store, slot_id)| store.prefetch_row(slot_id));
     }
 
     /// The key's row, and its share of [`Self::bytes`].
@@ -359,8 +366,7 @@ impl Table {
         let prefetched = std::iter::from_fn(move || {
             let next = ArrayVec::<_, PREFETCH_MAX>::from_iter(due.by_ref().take(PREFETCH_MAX));
             next.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
-            let slots = next.iter().filter_map(|&(_, hash)| self.prefetch_page(hash));
-            ArrayVec::<_, PREFETCH_MAX>::from_iter(slots).iter().for_each(|slot| slot.prefetch());
+            Self::prefetch_rows(next.iter().map(|&(_, hash)| (self, hash)));
             Some(next).filter(|it| !it.is_empty())
         });
         let rows = prefetched.flatten().map(|(expiry, hash)| {

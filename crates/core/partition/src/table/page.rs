@@ -38,19 +38,6 @@ enum Slots {
     Large(Vec<Bytes>),
 }
 
-/// A slot whose page is being prefetched.
-#[derive(Clone, Copy)]
-pub(crate) struct PageSlot<'a>(pub(super) &'a Page, pub(super) usize);
-
-impl PageSlot<'_> {
-    /// The last step of prefetching a row.
-    #[inline]
-    pub fn prefetch(self) {
-        let row = self.0.slot(self.1);
-        prefetch_bytes(row.as_ptr(), row.len().min(PREFETCHED_BYTES));
-    }
-}
-
 impl SlotSize {
     /// Slots are multiples of 8 bytes up to 2 KiB, and of 16 above that.
     pub fn of(packed_len: usize) -> Self {
@@ -110,6 +97,12 @@ impl Page {
             }
             Slots::Large(rows) => &rows[slot],
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: usize) {
+        let row = self.slot(slot);
+        prefetch_bytes(row.as_ptr(), row.len().min(PREFETCHED_BYTES));
     }
 
     /// Prefetches the slot that the next new row will take.

@@ -9,11 +9,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kore_model::Row;
-use slab::Slab;
 
 use super::RowRef;
-use super::page::{Page, PageSlot, SLOTS_MAX, SlotSize};
-use crate::prefetch::prefetch_value;
+use super::page::{Page, SLOTS_MAX, SlotSize};
+use crate::slab::Slab;
 
 /// A size class may have a page's worth of free slots, plus one for this many rows, up to
 /// [`FREE_SLOTS_MAX`].
@@ -92,9 +91,14 @@ impl RowStore {
     }
 
     #[inline]
-    pub fn prefetch_page(&self, slot_id: SlotId) -> Option<PageSlot<'_>> {
+    pub fn prefetch_page(&self, slot_id: SlotId) {
+        self.pages.prefetch(slot_id.split().0);
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, slot_id: SlotId) {
         let (page, slot) = slot_id.split();
-        self.pages.get(page).inspect(|page| prefetch_value(*page)).map(|page| PageSlot(page, slot))
+        self.pages[page].prefetch(slot);
     }
 
     #[inline]
@@ -232,7 +236,7 @@ impl RowStore {
     }
 
     pub fn mark_all_dirty(&mut self) {
-        for (_, page) in &mut self.pages {
+        for page in self.pages.values_mut() {
             (page.dirty, page.saved) = (page.used, 0);
         }
         self.dirty = self.classes.values().map(|class| class.rows).sum();
@@ -240,7 +244,7 @@ impl RowStore {
 
     /// The rows that have changed since they were last saved.
     pub fn dirty_rows(&self) -> impl Iterator<Item = RowRef<'_>> {
-        let pages = self.pages.iter().map(|(_, page)| page);
+        let pages = self.pages.values();
         pages.flat_map(|page| set_bits(page.dirty).map(|slot| RowRef::unpack(page.slot(slot))))
     }
 
