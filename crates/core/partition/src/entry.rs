@@ -1,6 +1,6 @@
 //! Encoding and applying a log entry, which is a [`TimeBounds`] followed by commands.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
@@ -10,7 +10,9 @@ use crate::codec::{Codec, Reader};
 use crate::output::Outputs;
 use crate::prefetch::{PREFETCH_MAX, prefetch_bytes};
 use crate::sub_batch::SubBatchRef;
-use crate::{ApplyOutput, Decide, Decision, Partition, PartitionCommand, TimeBounds, epoch};
+use crate::{
+    ApplyOutput, Decide, DecideResult, Decision, Partition, PartitionCommand, TimeBounds, epoch,
+};
 
 /// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;
@@ -105,7 +107,8 @@ impl Partition {
         let earliest = earliest.max(self.time_bounds.earliest);
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
-        let (mut commands, mut out) = (ArrayVec::<_, PREFETCH_MAX>::new(), Outputs::new());
+        let (mut commands, mut out) =
+            (ArrayVec::<_, PREFETCH_MAX>::new(), take(&mut self.spares.outputs));
         let mut rest = Reader(rest);
         while !rest.0.is_empty() {
             prefetch_bytes(rest.0.as_ptr(), rest.0.len().min(PREFETCH_MAX * 192));
@@ -132,6 +135,7 @@ impl Partition {
             }
             commands.clear();
         }
+        self.spares.keep_outputs(out);
         // This is the cheap case of the invariant. A checkpoint checks every lock.
         assert!(self.locks.is_empty() || !self.intents.all.is_empty(), "every lock has an intent");
         Ok(())
@@ -163,6 +167,8 @@ impl Partition {
                 let result = self.decide(decide, sub_batch, out);
                 if is_leader {
                     out.push(ApplyOutput::Decided { attempt: decide.attempt, result });
+                } else if let DecideResult::Final(Ok(receipt)) = result {
+                    self.spares.keep_receipt(receipt);
                 }
             }
             PartitionCommand::Resolve { attempt, position, ref mut decision } => {

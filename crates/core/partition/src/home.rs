@@ -23,18 +23,21 @@ impl Partition {
     /// The partition that brought the batch to this group as its home: that of the first event, or else of
     /// the first write. It is a guess if the batch named its home.
     pub fn home_of(&self, sub_batch: &crate::SubBatch) -> kore_model::PartitionId {
-        let mut written = None;
-        for (_, part) in sub_batch.open().parts() {
-            match part {
-                crate::BatchPart::Write(key, _) => _ = written.get_or_insert(key),
-                _ if part.is_event() => {
-                    return part.event_log(self.id).expect("it is an event").partition;
+        let (mut appended, mut written) = (None, None);
+        sub_batch.open().try_for_each_part(
+            #[inline(always)]
+            |_, part| {
+                match *part {
+                    crate::BatchPart::Write(key, _) => _ = written.get_or_insert(key),
+                    _ if part.is_event() => appended = part.event_log(self.id),
+                    _ => {}
                 }
-                _ => {}
-            }
-        }
-        written
-            .map_or(self.id.first_partition(), |key| self.layout.partition_of_stored_key(key.bytes))
+                appended.is_none().then_some(())
+            },
+        );
+        (appended.map(|log| log.partition))
+            .or_else(|| written.map(|key| self.layout.partition_of_stored_key(key.bytes)))
+            .unwrap_or(self.id.first_partition())
     }
 
     pub(crate) fn decide(
@@ -114,7 +117,7 @@ impl Partition {
                     self.insert_record(attempt, record);
                     return DecideResult::AwaitingOffsets;
                 }
-                Ok(PartResults::receipt(&[&own, &offsets, away]))
+                Ok(PartResults::receipt(&[&own, &offsets, away], take(&mut self.spares.receipt)))
             }
             Err(EvalError::Abort(reason)) => Err(reason),
             Err(EvalError::Duplicate(duplicate)) => {
@@ -155,7 +158,7 @@ impl Partition {
         }
         let record = self.records.get_mut(&attempt)?;
         let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
-        let outcome = Ok(PartResults::receipt(&[results, &offsets]));
+        let outcome = Ok(PartResults::receipt(&[results, &offsets], Default::default()));
         let participants = take(&mut record.participants);
         self.records.remove(&attempt);
         self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));

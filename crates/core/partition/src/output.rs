@@ -1,8 +1,11 @@
 //! The outputs of applying a command. Every replica publishes the events, and only the leader acts
 //! on the rest.
 
+use std::hash::{Hash, Hasher};
+
 use kore_model::{
-    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, TierObject, Timestamp,
+    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, Receipt, TierObject,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +13,37 @@ use crate::{ApplyPosition, Attempt, Duplicate, PartResults, PartitionCommand, Sn
 
 /// The outputs of one command.
 pub(crate) type Outputs = Vec<ApplyOutput>;
+
+/// Empty buffers that are used again, because an allocation usually waits for memory. They are no part of the state.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Spares {
+    pub outputs: Outputs,
+    pub receipt: Receipt,
+}
+
+impl Spares {
+    /// A larger buffer is freed.
+    const ITEMS_MAX: usize = 8;
+
+    pub fn keep_outputs(&mut self, outputs: Outputs) {
+        if outputs.capacity() <= Self::ITEMS_MAX {
+            self.outputs = outputs;
+        }
+    }
+
+    #[inline]
+    pub fn keep_receipt(&mut self, Receipt { mut writes, mut events, .. }: Receipt) {
+        if writes.capacity().max(events.capacity()) <= Self::ITEMS_MAX {
+            writes.clear();
+            events.clear();
+            (self.receipt.writes, self.receipt.events) = (writes, events);
+        }
+    }
+}
+
+impl Hash for Spares {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
 
 /// Something that happened as a command was applied.
 #[derive(Clone, Debug, PartialEq, Eq)]

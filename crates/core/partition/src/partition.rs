@@ -14,7 +14,7 @@ use crate::changes::PendingChanges;
 use crate::event_ages::EventAging;
 use crate::intent::{IntentState, Intents};
 use crate::locks::{Lock, Locks};
-use crate::output::Outputs;
+use crate::output::{Outputs, Spares};
 use crate::request_ids::RequestIds;
 use crate::slab_map::SlabMap;
 use crate::snapshots::Snapshots;
@@ -61,6 +61,7 @@ pub struct Partition {
     /// See [`Self::former_history`].
     pub(crate) former_history: Vec<u8>,
     pub(crate) changes: PendingChanges,
+    pub(crate) spares: Spares,
     pub(crate) tears: TearDetector,
     pub(crate) snapshots: Snapshots,
     /// See [`Self::unload`].
@@ -110,6 +111,7 @@ impl Partition {
             epoch_starts: Vec::new(),
             former_history: Vec::new(),
             changes: PendingChanges::default(),
+            spares: Spares::default(),
             tears: TearDetector::new(layout),
             snapshots: Snapshots::default(),
             unloaded: None,

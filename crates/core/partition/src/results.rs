@@ -53,12 +53,11 @@ impl PartResults {
             .filter_map(|(_, it)| if let PartResult::Write(it) = it { Some(*it) } else { None })
     }
 
-    /// Builds the receipt. Between them, `all` must have each of the batch's results exactly once.
-    pub(crate) fn receipt(all: &[&Self]) -> Receipt {
+    /// Fills an empty receipt. Between them, `all` must have each of the batch's results exactly once.
+    pub(crate) fn receipt(all: &[&Self], mut receipt: Receipt) -> Receipt {
         let mut results = SmallVec::<[_; 8]>::new();
         all.iter().flat_map(|it| &it.0).for_each(|result| results.push(result));
         results.sort_unstable_by_key(|(number, _)| *number);
-        let mut receipt = Receipt::default();
         for (_, result) in results {
             match result {
                 PartResult::Read(row) => receipt.reads.push(row.as_deref().cloned()),
