@@ -79,7 +79,7 @@ impl<T: Copy> HashIndex<T> {
     }
 
     #[inline]
-    pub fn find(&self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> Option<T> {
+    pub fn find(&self, hash: KeyHash, is_match: impl FnMut(T) -> bool) -> Option<T> {
         let part = &self.parts[self.part_of(hash)];
         part.get(part.search(hash, is_match))
     }
@@ -152,7 +152,7 @@ impl<T: Copy> ProbeTable<T> {
 
     /// The slot of the matching entry, or else the free one that it would take.
     #[inline]
-    pub fn search(&self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> usize {
+    pub fn search(&self, hash: KeyHash, mut is_match: impl FnMut(T) -> bool) -> usize {
         let mut slot = self.home(hash);
         while self.slots[slot].is_some_and(|it| it.0 != hash || !is_match(it.1)) {
             slot = self.after(slot);

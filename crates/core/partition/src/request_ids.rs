@@ -82,6 +82,7 @@ struct TimeBucket {
     until: Timestamp,
     outcomes: Vec<StoredOutcome>,
     index: HashIndex<u32>,
+    bytes: usize,
     /// How many of the outcomes a checkpoint has.
     saved: usize,
 }
@@ -451,6 +452,7 @@ impl RequestIds {
             self.create_bucket(key);
         }
         let bucket = self.buckets.get_mut(&key).expect("the bucket has been created");
+        bucket.bytes += stored.bytes();
         let TimeBucket { outcomes, index, .. } = bucket;
         // Doubling would leave a quarter of all this memory unused.
         if outcomes.len() == outcomes.capacity() {
@@ -483,7 +485,7 @@ impl RequestIds {
         self.keys.remove(&key);
         let bucket = self.buckets.remove(&key)?;
         self.len -= bucket.outcomes.len();
-        self.bytes -= bucket.outcomes.iter().map(StoredOutcome::bytes).sum::<usize>();
+        self.bytes -= bucket.bytes;
         if self.chosen.len() > 0 {
             for (at, stored) in (0..).zip(&bucket.outcomes) {
                 self.chosen.remove(self.chosen.hash(u128::from_ne_bytes(stored.digest)), |it| {

@@ -19,8 +19,12 @@ pub(crate) type Expiry = (Timestamp, Version);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiries {
     /// Each run has the expiries from its key up to the next run's. None is empty.
-    runs: BTreeMap<Expiry, VecDeque<ExpiryEntry>>,
+    runs: BTreeMap<Expiry, Run>,
+    /// The last run, which may be empty, and its key. Most writes are for it, so it is kept out of the tree.
+    last: (Expiry, Run),
 }
+
+type Run = VecDeque<ExpiryEntry>;
 
 /// It is packed, to save each row four bytes of padding.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +40,7 @@ impl ExpiryEntry {
 impl Expiries {
     pub fn insert(&mut self, expiry: Expiry, hash: KeyHash) {
         let entry = ExpiryEntry(expiry, hash);
-        let Some((_, run)) = self.run_of(expiry) else {
+        let Some((key, run)) = self.run_of(expiry) else {
             let (_, first) = self.runs.pop_first().unwrap_or_default();
             self.runs.insert(Expiry::default(), first);
             return self.insert(expiry, hash);
@@ -50,15 +54,19 @@ impl Expiries {
         if run.len() == RUN_MAX {
             // Rows that come in order leave nearly full runs behind.
             let is_near_end = at >= RUN_MAX * 7 / 8;
-            let mut later = VecDeque::with_capacity(RUN_MAX);
-            later.extend(run.drain(if is_near_end { RUN_MAX - 8 } else { RUN_MAX / 2 }..));
-            self.runs.insert(later[0].expiry(), later);
+            let mut earlier = Run::with_capacity(RUN_MAX);
+            earlier.extend(run.drain(..if is_near_end { RUN_MAX - 8 } else { RUN_MAX / 2 }));
+            let later = run[0].expiry();
+            match self.runs.insert(key, earlier) {
+                Some(rest) => drop(self.runs.insert(later, rest)),
+                None => self.last.0 = later,
+            }
         }
     }
 
     pub fn remove(&mut self, expiry: Expiry) {
         let Some((key, run)) = self.run_of(expiry) else { return };
-        if run[0].expiry() == expiry {
+        if run.front().is_some_and(|it| it.expiry() == expiry) {
             run.pop_front();
         } else if let Ok(at) = run.binary_search_by_key(&expiry, ExpiryEntry::expiry) {
             run.remove(at);
@@ -79,22 +87,29 @@ impl Expiries {
             }
             count -= run.remove().len();
         }
+        self.last.1.drain(..count);
     }
 
     pub fn first(&self) -> Option<Expiry> {
-        self.runs.first_key_value().map(|(_, run)| run[0].expiry())
+        self.runs.values().next().unwrap_or(&self.last.1).front().map(ExpiryEntry::expiry)
     }
 
     /// The rows that have expired by `now`, oldest first.
     pub fn due(&self, now: Timestamp) -> impl Iterator<Item = (Expiry, KeyHash)> + Clone {
-        let all = self.runs.values().flatten().map(|&ExpiryEntry(expiry, hash)| (expiry, hash));
+        let all = self
+            .runs
+            .values()
+            .chain([&self.last.1])
+            .flatten()
+            .map(|&ExpiryEntry(expiry, hash)| (expiry, hash));
         all.take_while(move |((time, _), _)| *time <= now)
     }
 
-    /// The run that has the expiry or would have it, with its key. Most writes are for the last.
-    fn run_of(&mut self, expiry: Expiry) -> Option<(Expiry, &mut VecDeque<ExpiryEntry>)> {
-        if *self.runs.last_key_value()?.0 <= expiry {
-            return self.runs.last_entry().map(|last| (*last.key(), last.into_mut()));
+    /// The run that has the expiry or would have it, with its key.
+    #[inline]
+    fn run_of(&mut self, expiry: Expiry) -> Option<(Expiry, &mut Run)> {
+        if self.last.0 <= expiry {
+            return Some((self.last.0, &mut self.last.1));
         }
         self.runs.range_mut(..=expiry).next_back().map(|(&key, run)| (key, run))
     }

@@ -258,13 +258,13 @@ impl Table {
         may_expire: impl Fn(RowRef) -> bool,
         mut observe: impl FnMut(RowRef),
     ) -> usize {
-        let expired: Vec<_> = self.expired(now, delays, may_expire).take(limit).collect();
+        let goes = |row: RowRef| may_expire(row).then(|| observe(row)).is_some();
+        let expired: Vec<_> = self.expired(now, delays, goes).take(limit).collect();
         let in_order = expired.iter().zip(self.expiries.due(now));
         let oldest = in_order.take_while(|(row, due)| row.0 == due.0).count();
         self.expiries.remove_first(oldest);
         expired[oldest..].iter().for_each(|&(expiry, _)| self.expiries.remove(expiry));
         for (nth, &(expiry, entry @ (_, slot_id))) in expired.iter().enumerate() {
-            observe(self.store.get(slot_id));
             // Usually the checkpoint has this version of the row, and no row with an earlier expiry
             // remains. The shared tombstone then covers it.
             if !self.store.is_dirty(slot_id) && nth < oldest {
@@ -357,7 +357,7 @@ impl Table {
         &self,
         now: Timestamp,
         delays: &DeletionDelays,
-        may_expire: impl Fn(RowRef) -> bool,
+        mut may_expire: impl FnMut(RowRef) -> bool,
     ) -> impl Iterator<Item = (Expiry, IndexEntry)> {
         let mut due = self
             .expiries
@@ -369,11 +369,14 @@ impl Table {
             Self::prefetch_rows(next.iter().map(|&(_, hash)| (self, hash)));
             Some(next).filter(|it| !it.is_empty())
         });
-        let rows = prefetched.flatten().map(|(expiry, hash)| {
-            let slot_id = self.index.find(hash, |it| self.store.get(it).expiry() == Some(expiry));
-            (expiry, (hash, slot_id.expect("an expiry has a row")))
-        });
-        rows.filter(move |(_, (_, slot_id))| may_expire(self.store.get(*slot_id)))
+        prefetched.flatten().filter_map(move |(expiry, hash)| {
+            let mut goes = false;
+            let slot_id = self.index.find(hash, |it| {
+                let row = Some(self.store.get(it)).filter(|row| row.expiry() == Some(expiry));
+                row.inspect(|&row| goes = may_expire(row)).is_some()
+            });
+            goes.then_some((expiry, (hash, slot_id.expect("an expiry has a row"))))
+        })
     }
 
     fn save_old_row(&mut self, key: &[u8]) {
