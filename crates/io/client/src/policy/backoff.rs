@@ -31,6 +31,10 @@ impl RetryBudget {
         Self { credit: Self::FULL }
     }
 
+    pub fn empty() -> Self {
+        Self { credit: 0 }
+    }
+
     pub fn earn(&mut self) {
         self.credit = Self::FULL.min(self.credit + 1);
     }

@@ -568,7 +568,15 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         let sent = call.pending.stage;
-        let mut response = call.pending.on_response(now, received, &mut self.budget, &mut self.rng);
+        // When a remote coordinator is busy, the cause is the batch's home.
+        let class = match sent {
+            CallStage::Sent { node, .. } => call.pending.class(node, call.pending.routed_to),
+            _ => None,
+        };
+        let is_last = matches!(received, Response::NotAttempted(NotAttempted::Busy { .. }))
+            && class.is_some_and(|(class, _)| self.shedder.forbids_retry(class));
+        let budget = if is_last { &mut RetryBudget::empty() } else { &mut self.budget };
+        let mut response = call.pending.on_response(now, received, budget, &mut self.rng);
         if call.pending.is_map_recent_enough(self.map()) {
             response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
@@ -583,10 +591,7 @@ impl<W> Dispatcher<W> {
             let pending = &call.pending;
             self.repeats.note_served(pending.repeats.is_some(), now - at, pending.timeout());
         }
-        // When a remote coordinator is busy, the cause is the batch's home.
-        if let CallStage::Sent { node, .. } = sent
-            && let Some((class, partition)) = call.pending.class(node, call.pending.routed_to)
-        {
+        if let Some((class, partition)) = class {
             match response {
                 Some(Response::NotAttempted(NotAttempted::Busy { .. })) => {
                     self.shedder.note_busy(now, class, partition);

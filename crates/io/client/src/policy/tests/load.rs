@@ -105,6 +105,23 @@ fn reads_are_shed_for_a_busy_node_but_not_for_one_hot_partition() {
 }
 
 #[test]
+fn a_node_that_is_offered_twice_its_capacity_in_reads_refuses_under_a_tenth_of_what_it_gets() {
+    let (mut story, mut room, mut served, mut refused) = (Story::new(), 0, 0, 0);
+    for millis in 0..10_000 {
+        story.submit(Request::Get(Key::new("orders", format!("{millis}"))).into());
+        story.wait_ms(1);
+        room = (room + millis % 2).min(50);
+        while served + refused < story.sent.len() {
+            let response = if room > 0 { Response::Row(None) } else { busy(20) };
+            story.answer_copy(served + refused, response);
+            *(if room > 0 { &mut served } else { &mut refused }) += 1;
+            room = (room - 1).max(0);
+        }
+    }
+    assert!(served > 4500 && refused < served / 9, "{served} served, {refused} refused");
+}
+
+#[test]
 fn two_nodes_that_name_each_other_do_not_start_a_storm() {
     let mut story = Story::new();
     [A, B, C].into_iter().for_each(|node| story.freeze(node));
