@@ -1,8 +1,10 @@
 //! The event store: committed events, kept as Kafka record batches for consumers to read.
 //!
 //! - An append only encodes the events into memory. An *event flush* later writes the new events of
-//!   every partition log, and evicts those that the previous flush wrote. So writes are large, and
+//!   a partition log, and evicts those that its previous flush wrote. So writes are large, and
 //!   a consumer that is a whole flush behind is still served from memory.
+//! - Logs are flushed in turn, and only while a quarter of the memory is unwritten. So events reach
+//!   the disk at the pace at which they come, and not in bursts.
 //! - A failed write loses no event, because events stay in memory until a flush succeeds.
 //! - Unlike a flush of the write-ahead log, an event flush syncs nothing. Until
 //!   [`EventStore::sync`], the write-ahead log is the durable copy.
@@ -40,8 +42,8 @@ mod tiered;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use kore_model::{Event, EventAges, NO_EPOCH, Offset, PartitionId, Retention, StreamId, Timestamp};
@@ -142,8 +144,8 @@ pub struct EventStore {
     logs: LogTable,
     /// Logs that have been removed, and whose files and memory have yet to be freed.
     removed: Mutex<Vec<Arc<PartitionLog>>>,
-    /// Lets one event flush run at a time.
-    flush_lock: Mutex<()>,
+    /// Lets one event flush run at a time. It guards the logs that wait for their turn, the next last.
+    flush_lock: Mutex<Vec<Weak<PartitionLog>>>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     ages: Mutex<BTreeMap<PartitionId, EventAges>>,
     usage: Arc<TailMemory>,
@@ -238,24 +240,34 @@ impl EventStore {
         }
     }
 
-    /// Writes unwritten events to their segments if enough have accumulated, and otherwise returns
-    /// at once. Call it every few milliseconds from a thread that may block. After an error, call
-    /// it again.
+    /// Flushes one partition log after another, while too many events are unwritten. Call it every few
+    /// milliseconds from a thread that may block. After an error, call it again.
     pub fn flush_if_due(&self) -> Result<()> {
-        let _flush_lock = self.flush_lock.lock();
+        let mut waiting = self.flush_lock.lock();
         let EventDirectory { disk, config, .. } = &*self.directory;
         let unwritten = || self.usage.unwritten.load(Relaxed);
-        let is_due = unwritten() > config.memory_bytes / 4;
-        if !is_due && !self.is_over_limit() {
+        let is_due = || unwritten() > config.memory_bytes / 4 || self.is_over_limit();
+        if !is_due() {
             return Ok(());
         }
         self.delete_removed()?;
-        let flushed = self.all_logs().iter().try_for_each(|log| {
-            // If clearly more is unwritten than made the flush due, appends are outrunning it.
-            disk.set_backlogged(unwritten() > config.memory_bytes / 3);
-            log.evict();
-            log.write_tail()
-        });
+        let flush = |waiting: &mut Vec<Weak<PartitionLog>>| -> Result<()> {
+            while let Some(next) = waiting.last().filter(|_| is_due()) {
+                // If clearly more is unwritten than makes a flush due, appends are outrunning it.
+                disk.set_backlogged(unwritten() > config.memory_bytes / 3);
+                if let Some(log) = next.upgrade() {
+                    log.evict();
+                    log.write_tail()?;
+                }
+                waiting.pop();
+            }
+            Ok(())
+        };
+        let mut flushed = flush(&mut waiting);
+        if flushed.is_ok() && waiting.is_empty() && is_due() {
+            *waiting = self.all_logs().iter().rev().map(Arc::downgrade).collect();
+            flushed = flush(&mut waiting);
+        }
         disk.set_backlogged(false);
         flushed
     }
