@@ -1,6 +1,8 @@
 //! Everything that enters and leaves a worker, and the contract that its driver must keep. The
 //! server and the simulator are the two drivers.
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -53,7 +55,9 @@ pub enum CheckpointTask {
     ///
     /// A full disk only delays a write to the old file, but ends a new one with
     /// [`Input::CheckpointRefused`].
-    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<EndOffsets> },
+    ///
+    /// The driver may hold its answer back for `pause`, which leaves the shard and the disk to others.
+    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<EndOffsets>, pause: Duration },
     /// Read the file for the node `to`, which may be this one, from the cursor or else from the
     /// start. Read at least one block if there is one.
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },

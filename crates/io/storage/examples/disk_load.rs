@@ -2,7 +2,8 @@
 //! and times the log's flushes. See `journal/background-writes.md`.
 //!
 //! Its arguments are updates a second, seconds, and the kinds of background work: any of `e` for
-//! events, `d` for their deletion, `c` for checkpoints and `r` for their rewrites.
+//! events, `d` for their deletion, `c` for checkpoints and `r` for their rewrites. With `p`, checkpoints
+//! pause between slices.
 
 use std::sync::Arc;
 use std::thread::{scope, sleep};
@@ -86,6 +87,7 @@ impl Node<'_> {
             let is_full = kind == 'r' || self.checkpoints.file_bytes(group) == 0;
             for slice in 1..=slices {
                 self.checkpoints.save(group, is_full && slice == 1, &blocks, slice == slices)?;
+                sleep(Duration::from_millis(if self.kinds.contains('p') { 2 } else { 0 }));
             }
             let mut partitions = (group.0..PARTITIONS).step_by(GROUPS as usize);
             partitions.try_for_each(|it| self.events.sync(STREAM, PartitionId(it)))

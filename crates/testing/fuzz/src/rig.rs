@@ -257,7 +257,7 @@ impl Rig {
             }
             Effect::Checkpoint {
                 partition,
-                task: CheckpointTask::Write { fresh, blocks, end_offsets: seal },
+                task: CheckpointTask::Write { fresh, blocks, end_offsets: seal, .. },
             } => {
                 let file = node.unsealed.entry(partition).or_default();
                 file.splice(if fresh { 0 } else { file.len() }.., blocks);

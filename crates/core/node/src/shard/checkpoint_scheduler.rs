@@ -2,8 +2,8 @@
 //! `journal/checkpoints.md`.
 //!
 //! A checkpoint is incremental: it appends the changes since the last one to the partition's file.
-//! Each slice waits for the previous one to be written. So a checkpoint goes as fast as the disk,
-//! and never blocks the shard for longer than one slice.
+//! Each slice waits for the previous one to be written. So a checkpoint never blocks the shard for
+//! longer than one slice. On a busy node it also pauses between slices, unless something waits for it.
 //!
 //! A new file lies beside the old one until it is complete, so the driver must first reserve room
 //! for it. While that is refused, checkpoints are appended to the old file if they can be.
@@ -32,9 +32,14 @@ const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(
 /// A file is rewritten once it is this many times the size of the state. The factor is drawn for
 /// each file, because partitions grow alike and would otherwise all be rewritten at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
-/// A node whose log grows by this many bytes a second lets its files grow by half as much again, if it
-/// has plenty of room. That halves what rewrites write. See `journal/background-writes.md`.
+/// A node has its full *write load* when its log grows by this many bytes a second. See
+/// `journal/background-writes.md`.
 const BUSY_LOG_RATE: f64 = 100e6;
+/// The pause between slices at the full write load. A slice takes its shard and the disk about a
+/// tenth of this each.
+const SLICE_PAUSE: Duration = Duration::from_millis(4);
+/// A checkpoint no longer pauses once the first entry that it will cover has this age.
+const HURRIED_AGE: f64 = 0.6;
 /// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
 /// size, and this much more.
 const WASTE_BYTES_MIN: usize = 16 << 10;
@@ -88,6 +93,7 @@ struct InProgress {
     /// The bytes that a slice may take. It doubles whenever the partition changes faster than it is
     /// written.
     budget: usize,
+    pause: Duration,
     /// How many changes remained after the last slice.
     unsaved: usize,
     /// The checkpoint's log index, if the last slice completed it.
@@ -197,6 +203,15 @@ impl CheckpointScheduler {
         is_stale() || is_given_up || self.wastes_scarce_room(partition, cx)
     }
 
+    /// Whether the log, a peer, a backup or a short disk waits for the checkpoint.
+    fn is_awaited(&self, raft: &RaftGroup, cx: &Context) -> bool {
+        raft.uncheckpointed_age(cx) > HURRIED_AGE
+            || raft.is_restoring()
+            || self.due_at <= cx.now.instant
+            || cx.now.instant < self.fetched_until.max(self.pinned_until)
+            || cx.is_disk_scarce()
+    }
+
     /// Whether a new file was refused a moment ago.
     pub fn waits_for_room(&self, cx: &Context) -> bool {
         self.retry_at.is_some_and(|at| cx.now.instant < at)
@@ -230,9 +245,9 @@ impl CheckpointScheduler {
         let slice = cx.state.config.slice_bytes;
         let state_bytes = partition.bytes();
         let logged = raft.uncheckpointed_age(cx) * cx.log_budget();
-        let stretch =
-            growth_stretch(logged, cx.now.instant - self.saved_at, cx.state.limits.rewrite_room);
-        let bytes_max = (stretch * self.growth_max * state_bytes as f64) as usize + slice;
+        let load = write_load(logged, cx.now.instant - self.saved_at);
+        let growth_max = self.growth_max * growth_stretch(load, cx.state.limits.rewrite_room);
+        let bytes_max = (growth_max * state_bytes as f64) as usize + slice;
         let is_too_large = self.file_bytes > bytes_max && self.may_rewrite(cx);
         let progress = InProgress {
             is_fresh: false,
@@ -241,6 +256,7 @@ impl CheckpointScheduler {
             file_bytes: self.file_bytes,
             logged_bytes: cx.state.wal.written(),
             budget: slice,
+            pause: SLICE_PAUSE.mul_f64(load),
             unsaved: usize::MAX,
             end_index: None,
             tier_lists: SavedLists::default(),
@@ -276,7 +292,10 @@ impl CheckpointScheduler {
     /// Writes the next slice, or finishes the checkpoint, now that the previous slice has been
     /// written.
     pub fn written(&mut self, partition: &mut Partition, raft: &mut RaftGroup, cx: &mut Context) {
-        let progress = self.progress.take().expect("a slice was at the disk");
+        let mut progress = self.progress.take().expect("a slice was at the disk");
+        if self.is_awaited(raft, cx) {
+            progress.pause = Duration::ZERO;
+        }
         if progress.is_reserving {
             return self.write(progress, true, partition, cx);
         } else if self.needs_new_file {
@@ -332,6 +351,7 @@ impl CheckpointScheduler {
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
         let task = CheckpointTask::Write {
             fresh,
+            pause: if end_index.is_some() { Duration::ZERO } else { progress.pause },
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),
             end_offsets: end_index.map(|_| partition.next_offsets().clone()),
         };
@@ -339,9 +359,13 @@ impl CheckpointScheduler {
     }
 }
 
-/// By how much a file may outgrow its usual limit, if the log has grown by `logged` bytes in `span`.
-fn growth_stretch(logged: f64, span: Duration, room: RewriteRoom) -> f64 {
-    let load = (logged / span.as_secs_f64().max(1.0) / BUSY_LOG_RATE).min(1.0);
+/// The write load, from 0 to 1, of a node whose log has grown by `logged` bytes in `span`.
+fn write_load(logged: f64, span: Duration) -> f64 {
+    (logged / span.as_secs_f64().max(1.0) / BUSY_LOG_RATE).min(1.0)
+}
+
+/// By how much a file may outgrow its usual limit. The most halves what rewrites write.
+fn growth_stretch(load: f64, room: RewriteRoom) -> f64 {
     if room == RewriteRoom::Plentiful { 1.0 + load / 2.0 } else { 1.0 }
 }
 
@@ -351,7 +375,8 @@ mod tests {
 
     #[test]
     fn files_grow_further_only_on_a_busy_node_with_plenty_of_room() {
-        let stretch = |logged, room| growth_stretch(logged, Duration::from_secs(4), room);
+        let stretch =
+            |logged, room| growth_stretch(write_load(logged, Duration::from_secs(4)), room);
         assert_eq!(stretch(900e6, RewriteRoom::Plentiful), 1.5);
         assert_eq!(stretch(900e6, RewriteRoom::Ample), 1.0);
         assert!(stretch(1e6, RewriteRoom::Plentiful) < 1.01);

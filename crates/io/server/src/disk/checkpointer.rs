@@ -26,6 +26,8 @@ use crate::shared::node::Node;
 
 /// There are several, so that one partition's sync does not delay all the others.
 const THREADS: usize = 4;
+/// A shorter pause between slices is not worth a wake-up.
+const PAUSE_MIN: Duration = Duration::from_micros(200);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 /// A write takes up to this much more than its blocks, for frames and for a part of a page.
 const WRITE_OVERHEAD: u64 = 16 << 10;
@@ -49,7 +51,8 @@ impl Checkpointer {
         for _ in 0..THREADS {
             let ((queue, tasks), node, space) = (channel(), node.clone(), space.clone());
             let (ledger, delayed) = (ledger.clone(), BTreeMap::new());
-            let thread = CheckpointThread { node, space, ledger, delayed };
+            let thread =
+                CheckpointThread { node, space, ledger, delayed, pausing: BTreeMap::new() };
             spawn_background("checkpointer", move || thread.run(&tasks))?;
             queues.push(queue);
         }
@@ -87,23 +90,29 @@ struct CheckpointThread {
     ledger: Arc<RewriteLedger>,
     /// The writes that wait for room. Other tasks pass them, because those may make the room.
     delayed: BTreeMap<RaftGroupId, CheckpointTask>,
+    /// When to report each slice that has been written, and is followed by a pause.
+    pausing: BTreeMap<RaftGroupId, Instant>,
 }
 
 impl CheckpointThread {
     fn run(mut self, tasks: &Receiver<(RaftGroupId, CheckpointTask)>) {
         let mut retry_at = Instant::now();
         loop {
-            let next = if self.delayed.is_empty() {
-                tasks.recv().map_err(RecvTimeoutError::from)
-            } else {
-                tasks.recv_timeout(PAUSE_WHEN_FULL)
+            let retry = Some(retry_at).filter(|_| !self.delayed.is_empty());
+            let next = match self.pausing.values().copied().chain(retry).min() {
+                None => tasks.recv().map_err(RecvTimeoutError::from),
+                Some(due) => tasks.recv_timeout(due.saturating_duration_since(Instant::now())),
             };
             match next {
                 Ok((partition, task)) => self.run_task(partition, task),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            if Instant::now() >= retry_at {
+            let now = Instant::now();
+            while let Some((&partition, _)) = self.pausing.iter().find(|(_, due)| **due <= now) {
+                self.end_pause(partition);
+            }
+            if now >= retry_at {
                 for (partition, task) in std::mem::take(&mut self.delayed) {
                     self.run_task(partition, task);
                 }
@@ -113,6 +122,8 @@ impl CheckpointThread {
     }
 
     fn run_task(&mut self, partition: RaftGroupId, task: CheckpointTask) {
+        // A partition's tasks are answered in order.
+        self.end_pause(partition);
         let input = match task {
             CheckpointTask::Reserve { bytes } => {
                 self.remove_draft(partition);
@@ -122,7 +133,7 @@ impl CheckpointThread {
                     Input::CheckpointRefused { partition }
                 }
             }
-            CheckpointTask::Write { fresh, ref blocks, ref end_offsets } => {
+            CheckpointTask::Write { fresh, ref blocks, ref end_offsets, pause } => {
                 let (node, is_last) = (&self.node, end_offsets.is_some());
                 let bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64 + WRITE_OVERHEAD;
                 self.ledger.keep_ballast_ahead();
@@ -153,6 +164,9 @@ impl CheckpointThread {
                     written.unwrap_or_else(|error| report_damage(partition, error, node));
                     if is_last {
                         self.ledger.release(partition);
+                    } else if pause >= PAUSE_MIN {
+                        self.pausing.insert(partition, Instant::now() + pause);
+                        return;
                     }
                     Input::CheckpointWritten { partition }
                 }
@@ -171,6 +185,16 @@ impl CheckpointThread {
                 Input::CheckpointWritten { partition }
             }
         };
+        self.answer(partition, input);
+    }
+
+    fn end_pause(&mut self, partition: RaftGroupId) {
+        if self.pausing.remove(&partition).is_some() {
+            self.answer(partition, Input::CheckpointWritten { partition });
+        }
+    }
+
+    fn answer(&self, partition: RaftGroupId, input: Input) {
         self.node.inbox(self.node.worker_of(partition.into())).post([input]);
     }
 

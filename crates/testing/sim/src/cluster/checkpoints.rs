@@ -28,7 +28,7 @@ impl Checkpointer {
         let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
             Task::Reserve { .. } => self.files.remove_draft(partition).map(|()| None),
-            Task::Write { fresh, ref blocks, ref end_offsets } => {
+            Task::Write { fresh, ref blocks, ref end_offsets, .. } => {
                 let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
                 streams.try_for_each(|log| events.sync(log.stream, log.partition))?;
                 if end_offsets.is_some() {
