@@ -139,3 +139,20 @@ fn retention_visits_quiet_logs_in_turn_and_changed_ones_at_once() {
     let kept = |stream| store.retained_offsets(StreamId(stream), PartitionId(3));
     assert!((1..=STREAMS).all(|stream| kept(stream).is_empty()));
 }
+
+#[test]
+fn events_reach_the_disk_at_the_pace_at_which_they_come_and_each_log_gets_its_turn() {
+    const MEMORY_BYTES: usize = 400_000;
+    let disk = Arc::new(MemoryDisk::new());
+    let config = EventStoreConfig { memory_bytes: MEMORY_BYTES, ..EventStoreConfig::default() };
+    let store = EventStore::open(disk.clone(), config).unwrap();
+    for (offset, partition) in (0..200).flat_map(|it| (0..PARTITIONS).map(move |id| (it, id))) {
+        append(&store, 1, partition, offset);
+        let before = disk.files();
+        store.flush_if_due().unwrap();
+        let written = disk.files().into_iter().filter(|file| !before.contains(file)).count();
+        assert!(written <= 2, "one event had {written} logs flushed");
+        assert!(store.held_bytes() <= MEMORY_BYTES);
+    }
+    assert_eq!(disk.files().len(), PARTITIONS as usize);
+}
