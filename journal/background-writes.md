@@ -29,3 +29,42 @@ While something else was copying gigabytes, new data took the loop's median to 4
 - **The log's manifest** replaced four small files for each segment. At 65,000 updates a second, discards took 0.5 to 3.6% of the time though they freed only 1 to 3 MB/s.
 - **The scrubs** of the log and of checkpoints let the kernel read ahead, by 8 MiB on this machine.
 - **Flushes overlapped as soon as their mean passed 1 ms,** and went on for as long as any was in flight. On a busy disk that makes more syncs, and slower ones.
+
+## What was measured
+
+The storage crate's example `disk_load` puts the main job's writes for three nodes on one disk, with none of its other work. It gives the length of the flush that a random moment falls in.
+These are runs at 200,000 updates a second, about 1.1 GB/s, while compilers shared the disk. The runs of 8 s took turns.
+
+| code | background work | seconds | p50, p90, p99 of a flush, ms |
+|---|---|--:|--:|
+| old | none | 4 | 0.35, 0.55, 2.1 |
+| old | events | 4 | 0.48, 1.4, 3.1 |
+| old | events and checkpoints | 4 | 0.85, 2.0, 3.4 |
+| old | those and rewrites | 4 | 1.2, 2.7, **10.0** |
+| old | those and deletions | 8 | 1.3, 3.2, **11.6**; 0.75, 1.9, **8.8** |
+| freeing in steps, direct checkpoints, reused checkpoints and manifests | the same | 8 | 0.84, 2.6, **6.0**; 1.3, 3.4, **5.9** |
+
+The changes in the last row were not timed apart. With them, writing checkpoints and their rewrites took 0.55 and 0.76 µs an update on each node, where it had taken 1.07 and 1.21.
+The example's rewrites are as frequent as a busy node's would be at twice the state's size.
+
+**These are argued, and were not timed.** The one attempt met stalls of a second with and without them, while the machine was busy.
+
+- **Later rewrites.** A file that is rewritten at three times the state's size costs half a byte for each byte appended, and one at twice the size costs a whole one. Appends were 890 B an update, so that should save about 440.
+  The price is room, and a third more to read at a restart or in a snapshot. It also moves most rewrites past the end of a run of 90 s, so **only a longer run shows their cost.**
+- **Pauses between slices.** A rewrite otherwise takes a large share of its shard and of the device for some hundreds of milliseconds.
+- **Flushing partition logs in turn.** The replicas all wrote 32 MiB at the same moment. They now write evenly, and twice as much to a file at a time. It saved no CPU: 2.3 µs an update, as before.
+- **The rule for overlapping flushes.**
+
+**That the step is gone from the main job is not shown here.** One full run of the old code, at 65,000 a second, had no wave of rewrites. Its median was worst while the host held back one to two cores, for 25 s.
+So record the steal time with any run.
+
+## Wrong guesses, and what was not built
+
+- ext4's journal was a suspect, but this file system has none.
+- The log's segments were already reused. Zeroes are written only until the log first reaches its size.
+- Direct writes save only a quarter of the CPU of writes through the page cache. Events stay in the cache, for consumers that are a little behind.
+- The prefaulter's CPU is the first touch of memory that is growing. It falls to nearly nothing once memory is flat.
+- **Reusing event segments** needs a change of their format. A record batch's checksum leaves out its offset and its salt. A write that is torn just after those, over an old record batch of the same size, would pass with the old events.
+  Masking the checksum with a salt for each file would close that. It may be worth it on a file system with a journal, which can gather the steps of a deletion into one discard.
+- **Never rewriting rows that will expire** needs a second file for each group, and a generation for each row.
+- Checkpoints half as often would save about 90 B an update, by our sums, because nearly every row outlives the log. The job's values are random, so compression would save little.
