@@ -30,3 +30,25 @@ shrinks by one with each failure. Repeats for a group that is down add at most a
 - **The first form of the pacer did not drain a client that was itself short of CPU.** Its answers waited in its own run queue, so none looked prompt. Its callers waited there too, so returned turns found nobody and overflowed.
   The Rust client now takes its timer's lateness off an answer's time, and all four keep turns for callers that have just been told of a failure.
 - **A gateway of the generator that fell behind began every overdue update before it read any answer.** It now lets its other tasks run after 128. The wait still counts in the latency.
+
+## What it gave
+
+Three nodes and the generator had 16 cores of a busy 32-core VM, with data in memory. Timeouts were 100 ms, and runs lasted 14 to 16 s. All were verified. These are all the runs that were made.
+
+| offered | client | committed a second | failed | attempts for a commit | p99 back within 20 ms, after the second kill |
+|--:|---|--:|--:|--:|---|
+| 70,000 | before | 35,700 | 439,000 | 3.44 | never; 33,000 a second at the end |
+| 70,000 | the first pacer | 50,600; 51,300 | 227,000; 201,000 | 1.29; 1.30 | never |
+| 70,000 | the kept one | 59,900 | 10,175 | 1.32 | not in 8 s, but falling |
+| 70,000 | the same, with later nodes | 68,500 | 5 | 1.13 | not in 8 s: it fell from 2.2 s to 0.9 |
+| 50,000 | before | 50,000 | 0 | 1.007 | 0.7 s |
+| 50,000 | the kept one | 49,900 | 0 | 1.006 | 3.9 s; it was 15 to 28 ms after the first second |
+| 50,000 | the same, with later nodes | 49,900; 49,900 | 0 | 1.001 | 0.6 s; 0.6 s |
+
+70,000 was beyond capacity there: with no fault, p99 was 40 ms, and the generator's four threads were four fifths busy. They limit how fast the backlog drains. At 50,000 the old client did not storm in its one run.
+The Go, Java and Python forms have unit tests, and were not run under load. The TypeScript library has no pacer.
+
+## Refusals
+
+A refusal costs a node as much kernel time as an answer. Shedding aimed at one refusal in six, and did not count those that were retried. Reads now aim at one in eighteen, and are not retried while they are being shed.
+Against a scripted node that is offered twice its capacity, refusals fell from 27% of its calls to under 10%. That was not measured on a real cluster.
