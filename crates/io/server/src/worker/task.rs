@@ -85,6 +85,7 @@ impl WorkerTask {
 
     /// Returns how many events there were.
     pub fn on_events(&mut self, events: &Events) -> usize {
+        events.iter().for_each(|event| self.framed.prefetch_for(event));
         for event in events.iter().filter(|event| !self.inbound.on_event(event)) {
             self.framed.on_event(event);
         }

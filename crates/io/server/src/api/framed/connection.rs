@@ -10,6 +10,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
+use kore_model::Instant;
 use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 use kore_wire::framed::{self, MAGIC};
 use kore_wire::{PipelineRequest, codec};
@@ -17,7 +18,6 @@ use mio::event::Event;
 use mio::net::TcpStream;
 
 use crate::metrics::{self, SocketKind};
-use crate::os::clock;
 use crate::security::Principal;
 use crate::shared::client_connection::{ClientConnection, ConnectionPhase};
 use crate::shared::inbox::RequestCost;
@@ -74,6 +74,7 @@ impl ClientConnection {
     pub(super) fn read(
         &mut self,
         buffer: &mut [u8],
+        now: Instant,
         begin: impl FnMut(&Principal, PipelineRequest, RequestCost, usize),
     ) -> io::Result<()> {
         if !self.is_readable || self.has_backlog() || self.phase == ConnectionPhase::Draining {
@@ -84,7 +85,7 @@ impl ClientConnection {
             Some(0) => self.phase = ConnectionPhase::Draining,
             Some(len) => {
                 metrics::received(SocketKind::Client, len);
-                self.unacked_since.get_or_insert_with(clock::instant);
+                self.unacked_since.get_or_insert(now);
                 // A short read has emptied the socket, so a further read would be wasted.
                 self.is_readable = len == buffer.len() || self.is_closing;
                 self.partial = if self.partial.is_empty() {
@@ -120,10 +121,11 @@ impl ClientConnection {
         mut new_responses: impl Iterator<Item = PendingResponse>,
         node: &Node,
         buffer: &mut Vec<u8>,
+        now: Instant,
     ) -> io::Result<()> {
         if !self.unsent.is_empty() {
             let mut unsent = std::mem::take(&mut self.unsent);
-            let sent = self.send(&unsent)?;
+            let sent = self.send(&unsent, now)?;
             unsent.advance(sent);
             if unsent.is_empty() {
                 self.unsent_claim.clear();
@@ -162,7 +164,7 @@ impl ClientConnection {
             assert!(self.unanswered > 0, "a call must get only one response");
             self.unanswered -= 1;
         }
-        if let rest @ [_, ..] = &buffer[self.send(buffer)?..] {
+        if let rest @ [_, ..] = &buffer[self.send(buffer, now)?..] {
             self.unsent_claim.set(rest.len())?;
             self.unsent = Bytes::copy_from_slice(rest);
         }
@@ -201,7 +203,7 @@ impl ClientConnection {
 
     /// Returns how many bytes the socket took, which is all of them unless it is no longer
     /// writable.
-    fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    fn send(&mut self, bytes: &[u8], now: Instant) -> io::Result<usize> {
         let mut sent = 0;
         while self.is_writable && sent < bytes.len() {
             match unless_blocked(self.socket.write(&bytes[sent..]))? {
@@ -210,7 +212,7 @@ impl ClientConnection {
             }
         }
         let since = self.unacked_since.take_if(|_| sent > 0);
-        if since.is_some_and(|since| clock::instant() - since >= ACK_PAUSE) {
+        if since.is_some_and(|since| now - since >= ACK_PAUSE) {
             delay_acks(self.socket.tcp());
         }
         metrics::sent(SocketKind::Client, sent);

@@ -88,8 +88,13 @@ impl FramedServer {
         self.shedding = target;
     }
 
+    /// Begins to load the event's connection, so that the cache misses of several overlap.
+    pub fn prefetch_for(&self, event: &Event) {
+        self.prefetch(connection_of(event));
+    }
+
     pub fn on_event(&mut self, event: &Event) {
-        let id = KeyData::from_ffi(event.token().0 as u64).into();
+        let id = connection_of(event);
         if let Some(connection) = self.connections.get_mut(id) {
             connection.on_event(event);
             self.ready.push(id);
@@ -124,8 +129,8 @@ impl FramedServer {
                     submissions[api.node.worker_of(submission.job.group()).0].push(submission);
                 }
             };
-            let served = connection.write(std::iter::empty(), &api.node, outgoing);
-            let served = served.and_then(|()| connection.read(incoming, begin));
+            let served = connection.write(std::iter::empty(), &api.node, outgoing, now);
+            let served = served.and_then(|()| connection.read(incoming, now, begin));
             self.update_state(id, served);
         }
         self.ready.drain(..count);
@@ -140,16 +145,23 @@ impl FramedServer {
     /// Sends the responses, grouped so that those of one connection leave in one write.
     pub fn send_responses(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
         self.delayed.exchange(responses);
+        responses.iter().for_each(|&(id, _)| self.prefetch(id));
         responses.sort_by_cached_key(|&(id, _)| id);
-        let mut responses = responses.drain(..).peekable();
+        let (mut responses, now) = (responses.drain(..).peekable(), clock::instant());
         while let Some(&(id, _)) = responses.peek() {
             let mut own = std::iter::from_fn(|| Some(responses.next_if(|(to, _)| *to == id)?.1));
             if let Some(connection) = self.connections.get_mut(id) {
-                let written = connection.write(&mut own, &self.api.node, &mut self.outgoing);
+                let written = connection.write(&mut own, &self.api.node, &mut self.outgoing, now);
                 self.update_state(id, written);
                 self.shed(id);
             }
             own.for_each(drop);
+        }
+    }
+
+    fn prefetch(&self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get(id) {
+            kore_model::prefetch(std::slice::from_ref(connection));
         }
     }
 
@@ -193,4 +205,8 @@ impl FramedServer {
             ConnectionState::Closed => drop(self.connections.remove(id)),
         }
     }
+}
+
+fn connection_of(event: &Event) -> ConnectionId {
+    KeyData::from_ffi(event.token().0 as u64).into()
 }
