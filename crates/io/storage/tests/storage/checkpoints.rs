@@ -309,3 +309,16 @@ fn a_real_file_that_is_read_while_it_grows_and_is_reused_shows_what_was_written(
     let loaded = Checkpoints::open(disk).unwrap().load(PARTITION).unwrap();
     assert!(loaded.map(Result::unwrap).eq(written));
 }
+
+#[test]
+fn a_reader_does_not_take_the_reuse_of_its_file_for_damage() {
+    let (_, files, blocks) = filled(500);
+    std::thread::scope(|scope| {
+        let sizes = [blocks.len(), 2, 2].into_iter().cycle().take(300);
+        let writer = scope.spawn(|| sizes.for_each(|size| rewrite(&files, &blocks[..size])));
+        while !writer.is_finished() {
+            let found = files.read(PARTITION, None, usize::MAX).unwrap();
+            assert!(found.is_none_or(|(found, _)| blocks.starts_with(&found)));
+        }
+    });
+}
