@@ -25,10 +25,6 @@ pub use real::RealDisk;
 
 use crate::{Error, Result};
 
-/// A file system may tell the device of freed blocks at once, and the device may do nothing else
-/// meanwhile. This much takes it about as long as one paced write.
-const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
-
 /// One data directory. A path is `name` or `directory/name`, and the top directory is `""`.
 pub trait Disk: Debug + Send + Sync {
     /// The size of a sector: a power of two, from 512 to 4,096.
@@ -105,8 +101,7 @@ pub trait File: Debug + Send + Sync {
 
     /// Truncates the file a little at a time, so that the log's flushes reach the device in between.
     fn shorten_gradually(&self, size: u64) -> Result<()> {
-        let steps = self.size()?.saturating_sub(size).div_ceil(FREED_AT_ONCE_BYTES);
-        (0..steps).rev().try_for_each(|step| self.resize(size + step * FREED_AT_ONCE_BYTES))
+        self.resize(size)
     }
 
     /// Reads `len` bytes, or fewer if the file ends first.

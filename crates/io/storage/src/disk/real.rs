@@ -8,15 +8,22 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use super::privacy::{self, create_private_directory};
 use super::writeback::{self, Writeback};
-use super::{Disk, FREED_AT_ONCE_BYTES, File, directory_of};
+use super::{Disk, File, directory_of};
 use crate::{Error, Result};
 
 const LOCK: &str = "lock";
 /// The smallest unit that the page cache writes to the device.
 const PAGE_BYTES: usize = 4096;
+/// A file system may tell the device of freed blocks at once, and the device may do nothing else
+/// meanwhile. This much takes it about as long as one paced write.
+const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
+/// After freeing that much, we leave the device to others for as long as it took, up to this.
+const FREEING_PAUSE_MAX: Duration = Duration::from_millis(2);
 
 /// A data directory, which is locked against other processes for as long as it is open.
 #[derive(Debug)]
@@ -201,6 +208,20 @@ impl File for RealFile {
 
     fn resize(&self, size: u64) -> Result<()> {
         self.cached.set_len(size).map_err(|cause| Error::reading(&self.path, size, cause))
+    }
+
+    fn shorten_gradually(&self, size: u64) -> Result<()> {
+        let steps = self.size()?.saturating_sub(size).div_ceil(FREED_AT_ONCE_BYTES);
+        for step in (0..steps).rev() {
+            // Events are now written faster than steps would free them, so the disk could fill.
+            if self.writeback.as_deref().is_some_and(Writeback::is_wide) {
+                return self.resize(size);
+            }
+            let began = Instant::now();
+            self.resize(size + step * FREED_AT_ONCE_BYTES)?;
+            sleep(began.elapsed().min(FREEING_PAUSE_MAX));
+        }
+        Ok(())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {

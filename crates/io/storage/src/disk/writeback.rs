@@ -79,11 +79,14 @@ impl Writeback {
                 .map_err(|cause| Error::reading(path, offset, cause))?;
             let range =
                 DirtyRange { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
-            let width =
-                if self.is_wide.load(Relaxed) { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
+            let width = if self.is_wide() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
             self.window.lock().submit(range, width)?;
         }
         Ok(())
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.is_wide.load(Relaxed)
     }
 
     pub fn set_wide(&self, is_wide: bool) {
