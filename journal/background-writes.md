@@ -20,6 +20,16 @@ A throwaway C loop timed direct overwrites of 64 KiB, each synced, while three t
 | overwrites, direct | 0.24, 0.55, 1.6 | 0 | 0.68 |
 | new data, direct, **and files of 32 MiB deleted** | 0.29, 0.66, **17.1** | **6.2%** | 0.70 |
 
+Three more runs of each, in turn, wrote through the page cache and deleted as much as they wrote:
+
+| a file is freed | the loop's p99, ms | its worst, ms | its time in syncs over 2 ms |
+|---|--:|--:|--:|
+| at once | 0.7 to 0.8 | 17.4 to 17.7 | 7.1 to 8.4% |
+| by the megabyte | 1.5 to 1.7 | 2.2 to 8.1 | 0.1 to 2.1% |
+| by the megabyte, 2 ms apart | 1.1 to 1.3 | 3.1 to 8.7 | 0.4 to 0.9% |
+
+Kore pauses for as long as a step took, up to 2 ms. While events pile up it frees at once, so that retention keeps pace.
+
 While something else was copying gigabytes, new data took the loop's median to 4.9 ms, and overwrites left it at 0.27.
 
 ## The causes
@@ -45,18 +55,21 @@ These are runs at 200,000 updates a second, about 1.1 GB/s, while compilers shar
 | freeing in steps, direct checkpoints, reused checkpoints and manifests | the same | 8 | 0.84, 2.6, **6.0**; 1.3, 3.4, **5.9** |
 
 The changes in the last row were not timed apart. With them, writing checkpoints and their rewrites took 0.55 and 0.76 µs an update on each node, where it had taken 1.07 and 1.21.
+**Two later pairs, on a busier machine, did not repeat the gain in p99:** 11.8 and 26 ms for the old code, and 70 and 14 for the new. The gain in CPU did repeat.
 The example's rewrites are as frequent as a busy node's would be at twice the state's size.
 
-**These are argued, and were not timed.** The one attempt met stalls of a second with and without them, while the machine was busy.
+**These are argued, and were not timed.** Two attempts met stalls of up to a second, with and without them, while the machine was busy.
 
 - **Later rewrites.** A file that is rewritten at three times the state's size costs half a byte for each byte appended, and one at twice the size costs a whole one. Appends were 890 B an update, so that should save about 440.
   The price is room, and a third more to read at a restart or in a snapshot. It also moves most rewrites past the end of a run of 90 s, so **only a longer run shows their cost.**
 - **Pauses between slices.** A rewrite otherwise takes a large share of its shard and of the device for some hundreds of milliseconds.
 - **Flushing partition logs in turn.** The replicas all wrote 32 MiB at the same moment. They now write evenly, and twice as much to a file at a time. It saved no CPU: 2.3 µs an update, as before.
-- **The rule for overlapping flushes.**
+
+**The rule for overlapping flushes does not make 40 nodes on one machine cheap.** At 8,000 updates a second their syncers are now idle, but their flushers take 2.5 to 2.9 cores.
+A flush costs about 80 µs of CPU here however small it is, so only fewer flushes would help.
 
 **That the step is gone from the main job is not shown here.** One full run of the old code, at 65,000 a second, had no wave of rewrites. Its median was worst while the host held back one to two cores, for 25 s.
-So record the steal time with any run.
+So record the steal time with any run. A full run at 140,000 on a slower VM collapsed, before the pauses and the turns were added. Its short runs were already far over 20 ms at 160,000.
 
 ## Wrong guesses, and what was not built
 
