@@ -30,7 +30,35 @@ group's last entry holds the point's ID, so a stored cut that is wrong is refuse
 Two cuts are in the same order in every group, because each is one instant. So a base needs no tie to the points: it is an ordinary backup, taken while they go on.
 That matters because a base takes minutes, and no node could keep the entries for so long.
 
+## The standby
+
+A standby is a restore that keeps its states in memory, and applies each new point. It is no running cluster, so nodes need no new role, and the sites share only the store.
+
+A planned switch needs the old cluster to stop at a known position. A flag in the map would reach each leader at its own time, and one with a stale map could commit after the last cut.
+So the restore point itself raises the fence, in the replicated state, and no later Decide commits. The standby takes over one point later, so that a batch
+which was in flight has the offsets that its client was told.
+
+After an unplanned promotion the old cluster is fenced only when its backup reaches the store. A lease would close that window, but then an outage of the store would stop the first site.
+
 ## What testing found
 
 - The simulator found a point that was cut just before the first base and stored just after it. It was reported as restorable, and was not.
 - One lost request failed a base if `--stall-timeout` was under the ten seconds that a read may take, because the wait for it counted as the stall.
+- A batch that was in flight at the fence was tried again until its deadline. Its coordinator now refuses it at once.
+- Replay stored only one kind of change, so it dropped the events of bundles when those were added. It now names every kind.
+- A standby first wrote a whole checkpoint every few seconds. In the simulator, a node that lost its disk after the promotion fetched such a file, stopped at a checkpoint
+  of the old cluster's log, and never caught up. The file now has one checkpoint, which the promotion ends.
+
+## Measurements
+
+Three nodes, the generator at 65,000 updates a second and the backup shared 16 cores of a busy machine, with every file in memory. A one-node standby ran on the other cores.
+Each run measured 8 s, and runs with and without the backup took turns.
+
+| | without | with |
+|---|---|---|
+| p50, ms | 26, 59, 16 | 29, 29, 20 |
+| p99, ms | 83, 300, 35 | 106, 97, 77 |
+| the longest pause of a cut, ms | | 19, 19, 17 |
+| the standby's worst lag, s | | 4.3, 5.8, 4.7 |
+
+The machine missed 20 ms with no backup, so these do not show whether a backup keeps it. Two of three pairs were worse with one. An update took about 1.4 kB of entries.

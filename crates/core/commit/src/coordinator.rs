@@ -515,6 +515,11 @@ impl<C> Coordinator<C> {
             NextStep::BackOff => {
                 self.backing_off.insert(self.batches[&sequence].priority, sequence);
             }
+            NextStep::Retry if cx.partition.is_fenced() => {
+                let refusal =
+                    Response::NotAttempted(kore_partition::Partition::refusal_of_fenced());
+                self.take_step(sequence, NextStep::Answer(refusal), cx);
+            }
             NextStep::Retry => {
                 let mut batch = self.take(sequence);
                 self.bytes -= std::mem::take(&mut batch.read_bytes);

@@ -27,6 +27,18 @@ pub struct RestorePoint {
     pub id: CutId,
     /// The point up to which the backup has stored the log. The first of a series names itself.
     pub stored: CutId,
+    pub fence: Option<FenceChange>,
+}
+
+/// Identifies one request to promote a standby. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PromotionId(pub u64);
+
+/// Stops a cluster's commits for a promotion, or lets them go on if that one was cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FenceChange {
+    Raise(PromotionId),
+    Lift(PromotionId),
 }
 
 /// The last entry of a leader's log, committed or not.

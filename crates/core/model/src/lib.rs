@@ -45,7 +45,10 @@ pub use catalog::{
     Retention, StreamInfo, TopicConfigs,
 };
 pub use compaction::CompactionProgress;
-pub use cut::{CutId, CutRequest, CutResponse, CutState, LogEnd, RestorePoint, SeriesId};
+pub use cut::{
+    CutId, CutRequest, CutResponse, CutState, FenceChange, LogEnd, PromotionId, RestorePoint,
+    SeriesId,
+};
 pub use event_ages::EventAges;
 pub use events_change::EventsChange;
 pub use ids::{

@@ -64,6 +64,7 @@ pub(crate) enum Item<'a> {
     EpochStarts(Vec<EpochStart>),
     /// The next offsets of all partitions but the first, whose own are in the [`CheckpointEnd`].
     NextOffsets(EndOffsets),
+    Fenced(kore_model::PromotionId),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -112,6 +113,7 @@ pub struct CheckpointLoader {
     records: SlabMap<Attempt, TxnRecord>,
     next_offsets: EndOffsets,
     reservations: Reservations,
+    fenced_for: Option<kore_model::PromotionId>,
     delays: DeletionDelays,
     is_complete: bool,
 }
@@ -153,6 +155,15 @@ impl Partition {
 
     /// Writes the next slice, of about `budget` bytes. Call it only between entries.
     pub fn checkpoint_slice(&mut self, budget: usize) -> CheckpointSlice {
+        let (mut slice, is_last) = self.unfinished_slice(budget);
+        if is_last {
+            self.push_end(&mut slice);
+        }
+        slice
+    }
+
+    /// Like [`Self::checkpoint_slice`], but it never ends the checkpoint. It says whether it could have.
+    pub fn unfinished_slice(&mut self, budget: usize) -> (CheckpointSlice, bool) {
         let (mut slice, mut spent) = (CheckpointSlice::default(), 0);
         let mut push = |item: Item| {
             spent += slice.push(&item);
@@ -173,10 +184,7 @@ impl Partition {
                 has_room
             });
         }
-        if has_room {
-            self.push_end(&mut slice);
-        }
-        slice
+        (slice, has_room)
     }
 
     /// The blocks that would complete a checkpoint now. Nothing is marked as saved, so the
@@ -235,6 +243,9 @@ impl Partition {
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
         }
+        if let Some(promotion) = self.fenced_for {
+            slice.push(&Item::Fenced(promotion));
+        }
         if !self.delays.is_empty() {
             slice.push(&Item::Delays(self.delays.clone()));
         }
@@ -256,6 +267,7 @@ impl CheckpointLoader {
             locks: Locks::default(),
             records: SlabMap::default(),
             reservations: Reservations::default(),
+            fenced_for: None,
             delays: DeletionDelays::default(),
             is_complete: true,
         }
@@ -299,6 +311,7 @@ impl CheckpointLoader {
                 Item::EventAging(aging) => self.partition.event_aging = aging,
                 Item::Starts(starts) => self.partition.starts = Some(starts),
                 Item::Delays(delays) => self.delays = delays,
+                Item::Fenced(promotion) => self.fenced_for = Some(promotion),
                 Item::End(end) => self.load_end(end),
             }
         }
@@ -337,6 +350,7 @@ impl CheckpointLoader {
         partition.records = take(&mut self.records);
         partition.reservations = take(&mut self.reservations);
         partition.delays = take(&mut self.delays);
+        partition.fenced_for = self.fenced_for.take();
     }
 }
 

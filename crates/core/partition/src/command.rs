@@ -138,7 +138,7 @@ pub enum PartitionCommand<S = SubBatch> {
     UncheckedPrepare { attempt: Attempt, priority: Priority, sub_batch: S },
     /// List an object of the tier, or unlist those that have expired.
     Tier(Box<TierCommand>),
-    /// Change nothing, and mark a cut of a continuous backup. It has an entry to itself.
+    /// Mark a cut of a continuous backup, which may fence the group. It has an entry to itself.
     RestorePoint(kore_model::RestorePoint),
 }
 

@@ -211,7 +211,10 @@ impl Partition {
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
             PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
             PartitionCommand::Tier(command) => self.apply_tier_command(*command, out),
-            PartitionCommand::RestorePoint(point) => out.push(ApplyOutput::RestorePoint(point)),
+            PartitionCommand::RestorePoint(point) => {
+                self.change_fence(point.fence);
+                out.push(ApplyOutput::RestorePoint(point));
+            }
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
             PartitionCommand::Snapshot(command) => {
                 self.prepare_for(&command);

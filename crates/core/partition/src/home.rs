@@ -67,6 +67,10 @@ impl Partition {
                 DecideResult::Conflict
             };
         }
+        if self.is_fenced() {
+            self.release(attempt);
+            return DecideResult::Conflict;
+        }
         match self.wait_die(attempt, priority, sub_batch) {
             WaitDie::Proceed => {}
             WaitDie::Die => return DecideResult::Conflict,

@@ -19,6 +19,7 @@ mod epoch;
 mod evaluate;
 mod event_ages;
 mod expiry;
+mod fence;
 mod hash_index;
 mod home;
 mod intent;

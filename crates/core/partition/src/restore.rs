@@ -40,14 +40,24 @@ impl Partition {
     /// have no record. That leader is of a new epoch, which skips the versions that the old cluster
     /// gave out after the cut.
     pub fn into_restored(mut self) -> Self {
-        self.index = RESTORED_INDEX;
+        self.leave_cluster();
+        self.start_full_checkpoint();
+        self
+    }
+
+    /// Like [`Self::into_restored`], but the state's checkpoint file stays valid.
+    pub fn leave_cluster(&mut self) {
+        (self.index, self.fenced_for) = (RESTORED_INDEX, None);
         self.membership.clear();
         self.term_history.clear();
         self.epoch_starts.clear();
         self.reservations.0.clear();
         self.forget_tier();
-        self.start_full_checkpoint();
-        self
+    }
+
+    /// Gives a restored state its old index back, so that a standby can apply the entries that follow.
+    pub fn resume_at(&mut self, index: LogIndex) {
+        self.index = index;
     }
 
     /// The table's rows that have not expired, in no order. The state must be [restored](Self::into_restored).

@@ -38,10 +38,10 @@ pub struct NodeDisks {
 /// A restore that is under way, of some of the new cluster's nodes. Threads may share it.
 #[derive(Debug)]
 pub struct Restore<'a> {
-    repository: &'a Repository,
-    manifest: &'a Manifest,
+    pub(crate) repository: &'a Repository,
+    pub(crate) manifest: &'a Manifest,
     map: &'a ClusterMap,
-    nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
+    pub(crate) nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
     /// The last term and time of each group that has been written.
     written: Mutex<BTreeMap<RaftGroupId, (Term, Timestamp)>>,
     streams: BTreeSet<StreamId>,
@@ -113,7 +113,8 @@ impl<'a> Restore<'a> {
             checkpoints.claim(map.cluster.0)?;
             nodes.push((disks, checkpoints, events));
         }
-        let (written, streams) = (Mutex::default(), map.catalog.retentions().into_keys().collect());
+        let (written, streams) =
+            (Mutex::default(), manifest.catalog.retentions().into_keys().collect());
         Ok(Self { repository, manifest, map, nodes, written, streams, regrouping, tier: None })
     }
 
@@ -132,39 +133,85 @@ impl<'a> Restore<'a> {
     /// Verifies one group, and writes it for each node that holds it. This computes and blocks
     /// at length, so give each concurrent call a thread.
     pub async fn write_group(&self, group: RaftGroupId) -> Result<Verified, Error> {
+        let (mut state, verified) = self.begin_group(group).await?;
+        self.end_group(&mut state).map(|()| verified)
+    }
+
+    /// Writes all but the end of the group's checkpoint.
+    pub(crate) async fn begin_group(
+        &self,
+        group: RaftGroupId,
+    ) -> Result<(Partition, Verified), Error> {
         let (Self { repository, manifest, .. }, layout) = (self, self.map.layout());
-        let store = |change| self.store_new_events(group, &change);
+        let store = |change| self.store_new_events(group, &self.streams, &change);
         let mut state = match &self.regrouping {
             Some(it) => it.build(repository, manifest, (group, layout), store).await?,
             None => load_state(repository, manifest, group, store).await?.into_restored(),
         };
         let verified = Verified::of(manifest, &state);
-        self.written.lock().expect("none panics").insert(group, (state.term(), state.time()));
         for (log, copy) in manifest.streams_of(group, layout) {
             self.write_events(log, copy, &mut state).await?;
         }
-        for (.., events) in self.holders(group) {
+        self.save(&mut state, true)?;
+        Ok((state, verified))
+    }
+
+    /// Ends the group's checkpoint, and makes it and the events durable. A file must have no earlier
+    /// end, because a peer that fetches it could stop there.
+    pub(crate) fn end_group(&self, state: &mut Partition) -> Result<(), Error> {
+        self.save(state, false)?;
+        let end =
+            Vec::from_iter(state.checkpoint_slice(usize::MAX).blocks.into_iter().map(Bytes::from));
+        for (_, checkpoints, events) in self.holders(state.id()) {
+            checkpoints.save(state.id(), false, &end, true)?;
             state.next_offsets().keys().try_for_each(|it| events.sync(it.stream, it.partition))?;
         }
-        let (mut is_first, mut is_complete) = (true, false);
-        while !is_complete {
-            let slice = state.checkpoint_slice(SLICE_BYTES);
+        self.written.lock().expect("none panics").insert(state.id(), (state.term(), state.time()));
+        Ok(())
+    }
+
+    /// Writes the rows that have changed, or all to a new file if `is_fresh`. Returns their size.
+    pub(crate) fn save(&self, state: &mut Partition, is_fresh: bool) -> Result<usize, Error> {
+        if is_fresh {
+            state.start_full_checkpoint();
+        }
+        let (group, mut bytes) = (state.id(), 0);
+        let (mut is_first, mut is_last) = (is_fresh, false);
+        while !is_last {
+            let slice;
+            (slice, is_last) = state.unfinished_slice(SLICE_BYTES);
             let blocks: Vec<_> = slice.blocks.into_iter().map(Bytes::from).collect();
             for (_, checkpoints, _) in self.holders(group) {
-                checkpoints.save(group, is_first, &blocks, slice.is_complete)?;
+                checkpoints.save(group, is_first, &blocks, false)?;
             }
-            (is_first, is_complete) = (false, slice.is_complete);
+            (bytes, is_first) = (bytes + blocks.iter().map(Bytes::len).sum::<usize>(), false);
         }
-        Ok(verified)
+        Ok(bytes)
     }
 
     /// Stores the events that an entry has published, if they are the group's. A node learns of every
     /// other change from the state.
-    fn store_new_events(&self, group: RaftGroupId, change: &EventsChange) -> Result<(), Error> {
-        if let EventsChange::Publish { stream, partition, .. } = *change
-            && self.map.layout().group_of(partition) == group
-            && self.streams.contains(&stream)
-        {
+    pub(crate) fn store_new_events(
+        &self,
+        group: RaftGroupId,
+        streams: &BTreeSet<StreamId>,
+        change: &EventsChange,
+    ) -> Result<(), Error> {
+        let log = match *change {
+            EventsChange::Publish { stream, partition, .. } => EventLogId { stream, partition },
+            EventsChange::PublishBundle { log, .. } => log,
+            EventsChange::Resume { .. }
+            | EventsChange::Truncate { .. }
+            | EventsChange::KeepShared { .. }
+            | EventsChange::Epoch { .. }
+            | EventsChange::Tier { .. }
+            | EventsChange::Ages { .. }
+            | EventsChange::Unpublish { .. }
+            | EventsChange::DeleteBefore { .. }
+            | EventsChange::Cut { .. }
+            | EventsChange::Discard { .. } => return Ok(()),
+        };
+        if self.map.layout().group_of(log.partition) == group && streams.contains(&log.stream) {
             for (.., events) in self.holders(group) {
                 events.apply(change, Timestamp::default)?;
             }
@@ -212,22 +259,26 @@ impl<'a> Restore<'a> {
     /// Writes each node's log, once all of [`Self::groups`] have been written. It remains for
     /// the caller to give each directory its identity.
     pub fn finish(self) -> Result<(), Error> {
-        let written = self.written.into_inner().expect("none panics");
+        self.write_logs(self.manifest, self.map)
+    }
+
+    pub(crate) fn write_logs(&self, manifest: &Manifest, map: &ClusterMap) -> Result<(), Error> {
+        let written = self.written.lock().expect("none panics");
         let term_of = |id| written[&id].0;
         // A cluster that began its time from the wall clocks would age everything by the time since the cut.
         let reached = written.values().map(|&(_, time)| time).max().unwrap_or_default();
         let by_logs = TimeOrigin { reached, behind: TimeOrigin::IN_DOUBT, ..TimeOrigin::default() };
-        let time = self.manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
-        let time = time.map(|time| (time, self.manifest.cluster_version));
+        let time = manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
+        let time = time.map(|time| (time, manifest.cluster_version));
         for (disks, _, events) in &self.nodes {
             assert!(events.holes().is_empty(), "every group has been written");
-            let chunk = kore_node::restored_log(self.map, disks.node, time, term_of);
+            let chunk = kore_node::restored_log(map, disks.node, time, term_of);
             Wal::open(disks.disk.clone(), disks.wal)?.flush(chunk.as_slice())?;
         }
         Ok(())
     }
 
-    fn holders(
+    pub(crate) fn holders(
         &self,
         group: RaftGroupId,
     ) -> impl Iterator<Item = &(NodeDisks, Checkpoints, EventStore)> {

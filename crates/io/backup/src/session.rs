@@ -71,6 +71,8 @@ pub enum Progress<'a> {
     Restorable { taken: Timestamp },
     /// It has missed entries, so no later point can be restored until it has a new base.
     SeriesEnded,
+    /// It has stopped the cluster's commits, for a promotion.
+    Fenced,
 }
 
 /// One step for one replica.

@@ -17,10 +17,12 @@ mod group;
 mod input;
 mod kernel;
 mod names;
+mod new_cluster;
 mod output;
 mod restore;
 mod scan;
 mod serve;
+mod standby;
 mod stream;
 mod table;
 mod user;
@@ -97,6 +99,9 @@ A node with an empty directory joins its seeds' cluster as a new member. It foun
     #[command(after_help = "Example:\n  kore backup create s3://backups/kore --incremental")]
     Backup(Noun<backup::Verb>),
     Restore(restore::Args),
+    /// Keep a second site ready, and have it take over
+    #[command(subcommand, after_help = "Example:\n  kore standby promote s3://backups/kore")]
+    Standby(standby::Verb),
     /// Manage users, their tokens and their rights
     #[command(
         after_help = "Example:\n  kore user create gateway --grant 'read,write:table:orders*'"
@@ -150,6 +155,7 @@ impl Command {
             Self::Cluster(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Backup(noun) => noun.verb.run(&noun.connection, output),
             Self::Restore(args) => args.run(output),
+            Self::Standby(verb) => verb.run(output),
             Self::User(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Certs(verb) => verb.run(output),
             Self::Bench(job) => block_on(job.run(output)),

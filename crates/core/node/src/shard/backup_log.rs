@@ -113,7 +113,11 @@ mod tests {
     fn push(log: &mut BackupLog, term: Term, index: u64, series: u64, stored: u64) {
         let entry = LogEntry::of_command(term, LogIndex(index), vec![0; 100_000].into());
         let (series, id, stored) = (SeriesId(series), CutId(index), CutId(stored));
-        log.push(&entry, Some(RestorePoint { series, id, stored }), Instant::default());
+        log.push(
+            &entry,
+            Some(RestorePoint { series, id, stored, fence: None }),
+            Instant::default(),
+        );
     }
 
     fn has(log: &BackupLog, from: u64, to: u64) -> bool {

@@ -104,6 +104,9 @@ impl LeaderState {
         partition: &Partition,
         cx: &mut Context,
     ) {
+        if partition.is_fenced() && matches!(body, JobBody::Batch(_)) {
+            return cx.refuse(caller, Partition::refusal_of_fenced());
+        }
         match body {
             // A batch whose ID is from the future must not run, because its outcome would have to
             // be kept until then. But it may already have run while the clocks were ahead, so "not

@@ -4,12 +4,13 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_model::{Name, SeriesId, Timestamp};
+use kore_model::{LogEnd, LogIndex, Name, RaftGroupId, SeriesId, Timestamp};
 
 use super::point::{
     GroupLog, LogSinceBase, LogStart, Metadata, Point, PointName, damaged, point_path,
     start_of_hour,
 };
+use crate::manifest::{FileBackup, GroupBackup};
 use crate::{Error, Manifest, Repository};
 
 /// Ends the name of each base. Pruning touches no other backup.
@@ -34,9 +35,34 @@ impl Repository {
             Some(base) => Some(base),
             None => self.newest_of(self.names().await?, time).await?,
         };
-        let mut manifest = newest.ok_or(Error::NothingSoOld)?;
-        let Some(start) = manifest.log_start else { return Ok(manifest) };
+        let base = newest.ok_or(Error::NothingSoOld)?;
+        let Some(start) = base.log_start else { return Ok(base) };
         let names = self.newest_points(start.from..=time, Some(start.series), usize::MAX).await?;
+        self.extended(base, names).await
+    }
+
+    /// The newest cut by `time` in the series of `from`, if that is a later one. Its manifest has only
+    /// the entries between the two.
+    pub async fn step(&self, from: &Manifest, time: Timestamp) -> Result<Option<Manifest>, Error> {
+        let series = from.log_start.map(|it| it.series);
+        let names = self.newest_points(from.taken.moved(1)..=time, series, usize::MAX).await?;
+        Ok(Some(self.extended(from.without_objects(), names).await?).filter(|it| it.log.is_some()))
+    }
+
+    /// The time of the newest restore point of any series, if that is later than `time`.
+    pub async fn newest_time_after(&self, time: Timestamp) -> Result<Option<Timestamp>, Error> {
+        Ok(self.newest_point(time.moved(1)..=Self::LATEST, None).await?.map(|it| it.0))
+    }
+
+    pub async fn newest_base(&self) -> Result<Option<Manifest>, Error> {
+        self.newest_of(self.base_names().await?, Self::LATEST).await
+    }
+
+    async fn extended(
+        &self,
+        mut manifest: Manifest,
+        names: Vec<PointName>,
+    ) -> Result<Manifest, Error> {
         // If the two cuts overlapped, the later one has all that was acknowledged before either began.
         manifest.taken = names.first().map_or(manifest.taken, |it| it.0.max(manifest.taken));
         let points = self.points_after(&manifest, names).await?;
@@ -128,33 +154,73 @@ impl Repository {
         names: Vec<PointName>,
     ) -> Result<Vec<Point>, Error> {
         let Some(&(mut wanted, series)) = names.first() else { return Ok(Vec::new()) };
-        let mut points = pin!(stream::iter(names).map(|it| self.point(it)).buffered(READ_AHEAD));
+        let mut points =
+            pin!(stream::iter(names).map(|it| self.point(it)).buffered(READ_AHEAD).fuse());
         let mut chain = Vec::new();
-        while let Some(point) = points.try_next().await? {
+        loop {
+            let point = match points.try_next().await? {
+                Some(listed) => listed,
+                None => self.point((wanted, series)).await?,
+            };
             if point.taken != wanted {
                 continue;
             }
             if (point.cluster, point.groups.len()) != (base.cluster, base.groups.len()) {
                 return Err(damaged(&point_path((wanted, series)), "is of another cluster"));
             }
-            // Two cuts are in the same order in every group.
-            if point.groups[0].after <= base.groups[0].after {
+            if point.groups[0].after <= base.position() {
                 chain.reverse();
                 return Ok(chain);
             }
-            wanted = point.previous.unwrap_or_default();
+            wanted = point.previous.filter(|&it| it < wanted).unwrap_or_default();
             chain.push(point);
         }
-        Err(damaged(&point_path((wanted, series)), "is missing"))
     }
 }
 
 impl Manifest {
+    /// What a standby's map is made from. Its cluster's ID is the same at every cut, because its files
+    /// are marked with that long before the promotion.
+    pub fn for_standby(&self) -> Self {
+        Self { name: "standby".into(), taken: Timestamp(0), ..self.without_objects() }
+    }
+
+    /// Whether a standby that cannot go on from the cut `at` must begin again from this base.
+    pub fn replaces(&self, at: &Self, is_log_damaged: bool) -> bool {
+        let series = |it: &Self| it.log_start.map(|start| start.series);
+        self.taken > at.taken && (is_log_damaged || series(self) != series(at))
+    }
+
+    /// Where the cut is in the first group's log. Two cuts are in the same order in every group.
+    pub fn position(&self) -> LogEnd {
+        self.entry_before_cut(0)
+    }
+
+    pub(crate) fn cut_index(&self, group: RaftGroupId) -> LogIndex {
+        self.entry_before_cut(group.0 as usize).index.next()
+    }
+
+    fn entry_before_cut(&self, group: usize) -> LogEnd {
+        self.log.as_ref().map_or(self.groups[group].after, |log| log.groups[group].after)
+    }
+
+    /// A base at the same cut, with nothing in it.
+    fn without_objects(&self) -> Self {
+        let empty = |(group, old): (usize, &GroupBackup)| GroupBackup {
+            after: self.entry_before_cut(group),
+            file: FileBackup { node: old.file.node, objects: Vec::new() },
+            delta: Vec::new(),
+            streams: Vec::new(),
+        };
+        let groups = self.groups.iter().enumerate().map(empty).collect();
+        let (name, catalog, users) = (self.name.clone(), self.catalog.clone(), self.users.clone());
+        Self { name, catalog, users, groups, log: None, ..*self }
+    }
+
     /// Makes a base stand for the last of the points that follow it.
     fn extend(&mut self, points: Vec<Point>, metadata: Metadata) {
         let last = points.last().expect("there is a point");
-        (self.taken, self.time) = (last.taken, Some(last.time));
-        self.cluster_version = last.cluster_version;
+        (self.time, self.cluster_version) = (Some(last.time), last.cluster_version);
         Metadata { catalog: self.catalog, last_name_id: self.last_name_id, users: self.users } =
             metadata;
         let streams = self.catalog.retentions();

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::try_join;
 use kore_control::ClusterMap;
-use kore_model::{SeriesId, Timestamp};
+use kore_model::{FenceChange, SeriesId, Timestamp};
 
 use super::find::BASE_SUFFIX;
 use super::point::{LogStart, Point};
@@ -53,8 +53,7 @@ pub async fn follow(
     options: &Options,
     schedule: Schedule,
 ) -> Result<Infallible, Error> {
-    let bases = repository.base_names().await?;
-    let base = unless_damaged(source, repository.newest_of(bases, Repository::LATEST).await)?;
+    let base = unless_damaged(source, repository.newest_base().await)?;
     let last = match repository.newest_point(Timestamp(0)..=Repository::LATEST, None).await? {
         Some(name) => unless_damaged(source, repository.point(name).await.map(Some))?,
         None => None,
@@ -110,6 +109,9 @@ impl<S: Source> Follower<'_, S> {
         let slices = point.groups.iter().flat_map(|it| &it.slices);
         let bytes = slices.map(|it| it.range.end - it.range.start).sum();
         self.session.source.report(Progress::PointStored { bytes });
+        if let Some(FenceChange::Raise(_)) = point.fence.filter(|_| !point.is_final) {
+            self.session.source.report(Progress::Fenced);
+        }
         if self.is_restorable(point) {
             self.session.source.report(Progress::Restorable { taken });
         }

@@ -6,12 +6,14 @@
 //!
 //! - `follow` runs the two tasks: storing points (`ship`), and taking bases and pruning (`prune`).
 //! - `point` has the stored form, `find` chooses a base and points for a time, and `replay` applies them.
+//! - `promotion` has a standby take over at one point.
 //!
 //! See `journal/continuous-backup.md`.
 
 mod find;
 mod follow;
 mod point;
+mod promotion;
 mod prune;
 mod replay;
 mod ship;
@@ -20,4 +22,5 @@ pub use find::Window;
 pub use follow::{Schedule, follow};
 pub(crate) use point::LogSinceBase;
 pub use point::LogStart;
+pub use promotion::{ChosenCut, Promotion};
 pub(crate) use replay::replay;

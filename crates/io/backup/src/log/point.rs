@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterVersion, Users};
-use kore_model::{Catalog, CutId, LogEnd, Name, SeriesId, TimeOrigin, Timestamp};
+use kore_model::{Catalog, CutId, FenceChange, LogEnd, Name, SeriesId, TimeOrigin, Timestamp};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub(super) struct Point {
     /// The first point of a series has none, and no entries.
     pub previous: Option<Timestamp>,
     pub time: TimeOrigin,
+    pub fence: Option<FenceChange>,
+    /// Whether the previous point had the same `fence`. The batches that were in flight then have had time to end.
+    pub is_final: bool,
     /// Its [`Metadata`], which an earlier point may have stored.
     pub metadata: Slice,
     pub groups: Vec<GroupLog>,

@@ -19,7 +19,7 @@ use super::point::{GroupLog, Metadata, Point, Slice};
 use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
 use crate::protocol::HoldEvents;
 use crate::session::{READ_TIMEOUT, STEP_TIMEOUT, Session};
-use crate::{Error, Progress, Repository, Source};
+use crate::{Error, Progress, Promotion, Repository, Source};
 
 /// How long leaders wait for the second round. It doubles after each failure, and halves after a success.
 const PAUSE_MIN: Duration = Duration::from_millis(25);
@@ -83,11 +83,12 @@ impl<'a, S: Source> Shipper<'a, S> {
     pub async fn store_point(&mut self) -> Result<&Point, Error> {
         let Self { session, repository, .. } = *self;
         self.paused = Duration::ZERO;
+        let fence = repository.promotion().await?.map(Promotion::fence);
         let before = session.latest_map().await?;
         let id = CutId(session.source.random());
         let (series, stored) =
             self.last.as_ref().map_or((SeriesId(id.0), id), |it| (it.series, it.id));
-        let mark = RestorePoint { series, id, stored };
+        let mark = RestorePoint { series, id, stored, fence };
         let (taken, ends) = self.cut(mark).await?;
         let holders = self.await_commit(mark).await?;
         let map = session.latest_map().await?;
@@ -121,6 +122,8 @@ impl<'a, S: Source> Shipper<'a, S> {
             taken,
             previous: self.last.as_ref().map(|it| it.taken),
             time,
+            fence,
+            is_final: self.last.as_ref().is_some_and(|it| fence.is_some() && it.fence == fence),
             metadata,
             groups: groups.into_values().collect(),
         };

@@ -66,6 +66,17 @@ impl Journal {
         Ok(())
     }
 
+    /// Waits until every writer has been told that the standby is taking over, and stops the rest.
+    pub async fn await_fence(&mut self) -> Result<()> {
+        for _ in 0..WRITERS {
+            let ended = tokio::time::timeout(wait::WAIT_TIMEOUT, self.tasks.join_next()).await?;
+            let why = ended.context("a writer is missing")??.err().context("a writer has ended")?;
+            ensure!(why.to_string().contains("its standby is taking over"), why);
+        }
+        self.tasks.shutdown().await;
+        Ok(())
+    }
+
     /// Checks a cluster restored from a backup that began at `began`, and returns how many batches
     /// it has. It also sends some of them again.
     pub async fn check(&self, client: &Client, began: Instant) -> Result<usize> {

@@ -103,13 +103,19 @@ impl Args {
         let directory = self.out.join("store").display().to_string();
         let locations = [directory.clone(), s3.url("backups")];
         let points = (self.backups, StdRng::seed_from_u64(!seed));
+        let standby = Cluster::prepare(self.options(&kore, "restored", 3))?;
+        let mut site = follow::SecondSite::new(s3.url("follow"), standby);
         let taken = match self.follow {
-            true => follow::take_points(&kore, &client, &servers, &s3, points).await,
+            true => follow::take_points(&kore, &client, &servers, &s3, points, &mut site).await,
             false => self.take_backups(&kore, &client, &servers, locations).await,
         };
         end.send_replace(true);
         let (mut cluster, faults) = nodes.await?;
         let (taken, faults, updates) = (taken?, faults?, main_job.await??);
+        if self.follow {
+            let batches = site.switch(&kore, &client, &mut journal).await?;
+            println!("standby    took over with all {batches} batches");
+        }
         journal.stop().await?;
         cluster.check()?;
         drop(cluster);

@@ -1,10 +1,11 @@
 //! A run with a continuous backup, which is killed now and then, under the usual traffic and faults.
-//! Some of its restore points are then restored, and checked against the history.
+//! Some of its restore points are then restored or promoted, and checked against the history.
 
 use std::time::Duration;
 
 use futures::executor::block_on;
-use kore_backup::Schedule;
+use kore_backup::{Error, Manifest, NodeDisks, Repository, Restore, Schedule, Standby};
+use kore_control::ClusterMap;
 use kore_model::Timestamp;
 
 use super::{Backups, FAULT_PHASE, draw_world};
@@ -60,7 +61,9 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         let found = block_on(follower.backups.repository.at(taken));
         let manifest = found.map_err(|why| Violation(format!("{taken:?} is lost: {why}")))?;
         require!(manifest.taken == taken, "{taken:?} is restored as {:?}", manifest.taken);
-        let mut restored = follower.backups.restore(&manifest, &world)?;
+        let earlier =
+            if rng.percent(40) { follower.cuts_before(&manifest, &mut rng) } else { vec![] };
+        let mut restored = follower.backups.restore_by_way_of(&earlier, &manifest, &world)?;
         let began = taken - wall_clock(Time::ZERO);
         world.history.judge_restore(began, &restored.read_state(&world.history)?)?;
         follower.backups.check_request_ids(&mut restored)?;
@@ -71,7 +74,44 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     Ok(Report { runs: 1, simulated, commits, faults, hash, backups, ..Report::default() })
 }
 
+/// Writes the disks as a standby does that begins at the first of `earlier`, and is promoted at `last`.
+pub(super) async fn stand_by(
+    repository: &Repository,
+    earlier: &[Manifest],
+    last: &Manifest,
+    map: &ClusterMap,
+    disks: Vec<NodeDisks>,
+) -> Result<(), Error> {
+    let standby = Standby::new(Restore::begin(repository, &earlier[0], map, None, disks)?);
+    let (groups, mut at) = (standby.groups(), earlier[0].clone());
+    for &group in &groups {
+        standby.load(group).await?;
+    }
+    for cut in earlier.iter().chain([last]) {
+        let Some(next) = repository.step(&at, cut.taken).await? else { continue };
+        for &group in &groups {
+            standby.advance(group, &next).await?;
+        }
+        standby.expire(&next)?;
+        at = next;
+    }
+    groups.into_iter().try_for_each(|group| standby.promote(group))?;
+    standby.finish(&at, map)
+}
+
 impl Follower {
+    /// Some earlier cuts from which entries lead to this one, in order. From any other, a standby would
+    /// begin again.
+    fn cuts_before(&self, last: &Manifest, rng: &mut SimRng) -> Vec<Manifest> {
+        let times = self.restorable.iter().filter(|&&it| it < last.taken && rng.percent(70));
+        let cuts = times.filter_map(|&it| block_on(self.backups.repository.at(it)).ok());
+        let leads_to_last = |from: &Manifest| {
+            let step = block_on(self.backups.repository.step(from, last.taken));
+            step.expect("nothing is damaged").is_some_and(|it| it.position() == last.position())
+        };
+        cuts.filter(leads_to_last).collect()
+    }
+
     /// Follows every step of the world. With `traffic`, it sends batches while cuts are taken.
     fn act(&mut self, world: &mut World, traffic: Option<&mut Traffic>) -> Judgement {
         let backups = &mut self.backups;

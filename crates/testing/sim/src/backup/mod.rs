@@ -249,15 +249,29 @@ impl Backups {
     /// Verifies the backup, restores it, and runs the new cluster until it is at rest. Sometimes a
     /// node then loses its disk, so that it must get the restored state from its peers.
     fn restore(&mut self, manifest: &Manifest, source: &World) -> Judgement<World> {
+        self.restore_by_way_of(&[], manifest, source)
+    }
+
+    /// With any `earlier` cuts of its series, a standby goes through those and is then promoted.
+    fn restore_by_way_of(
+        &mut self,
+        earlier: &[Manifest],
+        manifest: &Manifest,
+        source: &World,
+    ) -> Judgement<World> {
         let (nodes, replicas) = (self.rng.within(1..=6), self.rng.pick(&[1, 3, 3, 5]));
         info!("{} is restored to {nodes} nodes, with {replicas} replicas", manifest.name);
         let addresses = (0..nodes).map(|host| (HostId(host).to_string(), "0".into()));
-        let (groups, regrouping) = self.draw_regrouping(manifest)?.unzip();
+        let (groups, regrouping) =
+            self.draw_regrouping(manifest)?.filter(|_| earlier.is_empty()).unzip();
         let map = restored_map(manifest, &addresses.collect::<Vec<_>>(), replicas, groups, "");
         let shape = Shape { settings: map.settings, ..Shape::plain(nodes as u32, 0) };
         let shape = Shape { tick: source.cluster.shape().tick, ..shape };
         let (cluster, disks) = Cluster::for_restore(shape, &map, source.now(), self.rng.fork());
         let written = block_on(async {
+            if !earlier.is_empty() {
+                return follow::stand_by(&self.repository, earlier, manifest, &map, disks).await;
+            }
             let (restore, mut all) =
                 (Restore::begin(&self.repository, manifest, &map, regrouping, disks)?, vec![]);
             for group in map.layout().groups() {

@@ -23,6 +23,7 @@ use serde::Serialize;
 use tokio::runtime::Runtime;
 
 pub use self::choice::Choice;
+pub use self::metrics::Metrics;
 use self::source::ClientSource;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
@@ -299,29 +300,39 @@ pub fn read_all_in_flight(
     read_groups("settling batches", &Vec::from_iter(manifest.settings.layout().groups()), read)
 }
 
-/// Calls `read` for each partition on several threads, and returns the results in order. It stops
-/// at the first error.
+/// Like [`for_each_group`], with a line of progress.
 pub fn read_groups<E: Send>(
     doing: &str,
-    partitions: &[RaftGroupId],
+    groups: &[RaftGroupId],
     read: impl Fn(RaftGroupId) -> Result<Verified, E> + Sync,
 ) -> Result<Vec<Verified>, E> {
-    let (next, done, bytes) = (AtomicUsize::new(0), AtomicU64::new(0), AtomicU64::new(0));
-    let (progress, began, of) = (Progress::new(), Instant::now(), partitions.len() as u64);
+    let (done, bytes) = (AtomicU64::new(0), AtomicU64::new(0));
+    let (progress, began, of) = (Progress::new(), Instant::now(), groups.len() as u64);
+    for_each_group(groups, |group| {
+        let verified = read(group)?;
+        let done = done.fetch_add(1, Relaxed) + 1;
+        let bytes = bytes.fetch_add(verified.bytes, Relaxed) + verified.bytes;
+        progress.show(done, of, || {
+            let seconds = began.elapsed().as_secs_f64();
+            let rate = size((bytes as f64 / seconds) as u64);
+            let left = seconds * (of - done) as f64 / done as f64;
+            format!("{doing}: {done} of {of} Raft groups, {rate}/s, {left:.0} s left")
+        });
+        Ok(verified)
+    })
+}
+
+/// Calls `act` for each group on several threads, and returns the results in order. It stops at the
+/// first error.
+pub fn for_each_group<T: Send, E: Send>(
+    groups: &[RaftGroupId],
+    act: impl Fn(RaftGroupId) -> Result<T, E> + Sync,
+) -> Result<Vec<T>, E> {
+    let next = AtomicUsize::new(0);
     let work = || {
         let mut results = Vec::new();
-        while let Some(&partition) = partitions.get(next.fetch_add(1, Relaxed)) {
-            let verified =
-                read(partition).inspect_err(|_| next.store(partitions.len(), Relaxed))?;
-            let done = done.fetch_add(1, Relaxed) + 1;
-            let bytes = bytes.fetch_add(verified.bytes, Relaxed) + verified.bytes;
-            progress.show(done, of, || {
-                let seconds = began.elapsed().as_secs_f64();
-                let rate = size((bytes as f64 / seconds) as u64);
-                let left = seconds * (of - done) as f64 / done as f64;
-                format!("{doing}: {done} of {of} Raft groups, {rate}/s, {left:.0} s left")
-            });
-            results.push((partition, verified));
+        while let Some(&group) = groups.get(next.fetch_add(1, Relaxed)) {
+            results.push((group, act(group).inspect_err(|_| next.store(groups.len(), Relaxed))?));
         }
         Ok::<_, E>(results)
     };

@@ -109,6 +109,9 @@ impl Source for ClientSource {
             Progress::BaseStored { name, bytes } => {
                 self.line.say(format!("stored {name}, of which {} is new", size(bytes)));
             }
+            Progress::Fenced => self
+                .line
+                .say("warning: the standby is taking over, so this cluster now refuses writes"),
             Progress::SeriesEnded => {
                 self.line.say(
                     "warning: entries were missed, so the next restore point needs a new base",

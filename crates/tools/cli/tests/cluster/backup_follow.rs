@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use std::time::SystemTime;
 
 use kore_local::Cluster;
-use kore_model::{Key, StreamPartition};
+use kore_model::Key;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 
@@ -101,6 +101,13 @@ impl Store {
     }
 }
 
+/// How many events can be read from the stream.
+pub fn events(cluster: &Cluster) -> usize {
+    let fetch =
+        format!("stream fetch {STREAM} --json --timeout 60s --servers {}", cluster.address(0));
+    finish(&mut command(&fetch)).text().lines().count()
+}
+
 fn sorted_lines(finished: &Finished) -> Vec<&str> {
     let mut lines = Vec::from_iter(finished.text().lines());
     lines.sort_unstable();
@@ -142,13 +149,7 @@ async fn a_continuous_backup_gives_back_a_table_as_it_was_before_it_was_dropped(
         assert!(client.get(Key::new("later", "key")).await.unwrap().is_some());
         assert!(client.get(key("order/40")).await.unwrap().is_none());
         assert_eq!(committed(client.commit_outcome(payment(39)).await), receipt);
-        let mut events = 0;
-        for partition in (0..Kore::PARTITIONS).map(StreamPartition) {
-            events += client.end_offset(STREAM, partition).await.unwrap().0;
-        }
-        let fetch =
-            format!("stream fetch {STREAM} --json --timeout 60s --servers {}", cluster.address(0));
-        assert_eq!((events, finish(&mut command(&fetch)).text().lines().count()), (40, 40));
+        assert_eq!(events(&cluster), 40);
     }
 }
 

@@ -58,6 +58,7 @@ mod restarts;
 mod scans;
 mod security;
 mod stale_replicas;
+mod standby;
 mod stored_data;
 mod stream_quotas;
 mod streams;

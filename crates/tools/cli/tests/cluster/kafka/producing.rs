@@ -495,3 +495,21 @@ async fn large_record_batches_are_logged_compressed_and_commit_once_through_cras
         assert!(!values.is_empty() && (0..).zip(values).all(|(n, it)| it == event(n).value));
     }
 }
+
+#[tokio::test]
+async fn a_restore_point_has_the_large_record_batches_since_its_base() {
+    use crate::backup;
+    use crate::support::command::{command, finish};
+
+    let (kore, store) = (Kore::start(1).await, crate::backup_follow::Store::new());
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    let event = Event { key: None, ..Event::new("", "is paid in full; ".repeat(30)) };
+    let batch = stamped(PRODUCER, 0, 0, &vec![event; 200]);
+    assert_eq!(insist(&mut Wire::to(&kore, 0).await, batch).await, Ok(0));
+    let at = format!("--at {}", store.next_point().await);
+    let mut cluster = kore_local::Cluster::prepare(Kore::options(1)).unwrap();
+    finish(&mut command(&backup::restore(store.location(), &at, &cluster))).text();
+    backup::start(&mut cluster);
+    assert_eq!(crate::backup_follow::events(&cluster), 200);
+}

@@ -1,0 +1,85 @@
+//! The record by which the two sites agree that the standby takes over, and at which cut.
+//!
+//! 1. `promote` stores a request. The continuous backup reads it before each point, and from then on
+//!    its points fence the old cluster.
+//! 2. `promote` then chooses the newest cut, and stores that. In a planned switch it waits for a fenced one.
+//! 3. Each machine of the standby goes to exactly that cut.
+//!
+//! No machine is ever past it, because each looks for a request *after* it has listed the points that it
+//! is about to apply. That needs a store whose listings show every finished write, as S3's do.
+
+use kore_model::{FenceChange, LogEnd, PromotionId, Timestamp};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use super::point::ROOT;
+use crate::manifest::{seal, unseal};
+use crate::{Error, Manifest, Repository};
+
+/// How far a location's promotion has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Promotion {
+    Requested(PromotionId),
+    Cancelled(PromotionId),
+    Decided(PromotionId, ChosenCut),
+}
+
+/// The cut from which the standby serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChosenCut {
+    pub taken: Timestamp,
+    /// Whether the old cluster was fenced by then, so that it has acknowledged nothing later.
+    pub is_final: bool,
+    position: LogEnd,
+}
+
+impl Promotion {
+    pub(super) fn fence(self) -> FenceChange {
+        match self {
+            Self::Requested(id) | Self::Decided(id, _) => FenceChange::Raise(id),
+            Self::Cancelled(id) => FenceChange::Lift(id),
+        }
+    }
+}
+
+impl ChosenCut {
+    pub fn is_that_of(&self, manifest: &Manifest) -> bool {
+        (self.taken, self.position) == (manifest.taken, manifest.position())
+    }
+}
+
+impl Repository {
+    pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
+        self.read(&path()).await?.map(|bytes| unseal(path().as_ref(), &bytes)).transpose()
+    }
+
+    pub async fn set_promotion(&self, promotion: Promotion) -> Result<(), Error> {
+        self.write(&path(), seal(&promotion)).await
+    }
+
+    /// The newest cut that a standby can reach. Choose it only once the request is stored.
+    pub async fn newest_cut(&self, request: PromotionId) -> Result<ChosenCut, Error> {
+        let base = self.newest_base().await?.ok_or(Error::NotFollowed)?;
+        let mut cut = ChosenCut { taken: base.taken, is_final: false, position: base.position() };
+        let series = base.log_start.map(|it| it.series);
+        if let Some(name) = self.newest_point(Timestamp(0)..=Self::LATEST, series).await? {
+            // A standby reaches a point by replay, so that is better than a base of a moment later.
+            let base = self.newest_of(self.base_names().await?, name.0).await?;
+            let point = self.point(name).await?;
+            if let Some(base) = base.filter(|it| it.log_start.map(|it| it.series) == series) {
+                let is_final = point.is_final && point.fence == Some(FenceChange::Raise(request));
+                let position = point.groups.first().map_or(base.position(), |it| it.after);
+                cut = ChosenCut {
+                    taken: point.taken,
+                    is_final,
+                    position: position.max(base.position()),
+                };
+            }
+        }
+        Ok(cut)
+    }
+}
+
+fn path() -> Path {
+    Path::from_iter([ROOT, "promotion"])
+}

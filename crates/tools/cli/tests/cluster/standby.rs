@@ -1,0 +1,136 @@
+//! The runbooks of a second site. `cargo xtask backups --follow` tests a switch under load, after faults.
+
+use std::time::SystemTime;
+
+use kore_client::Client;
+use kore_local::Cluster;
+use kore_model::Outcome;
+
+use crate::backup::{self, pay, payment};
+use crate::backup_follow::{Running, Store, events};
+use crate::support::command::{Finished, command, finish};
+use crate::support::{Kore, committed, key, until};
+
+fn standby(store: &Store, verb: &str, flags: &str) -> Finished {
+    finish(&mut command(&format!("standby {verb} {} {flags}", store.location())))
+}
+
+/// Starts one node's standby, and waits until it has the latest cut.
+async fn stand_by(store: &Store, cluster: &Cluster, node: usize) -> Running {
+    let (nodes, dir) = (cluster.addresses().join(","), cluster.data_dir(node));
+    let flags = format!("--nodes {nodes} --into {}={}", cluster.address(node), dir.display());
+    let line = format!("standby run {} {flags} --metrics 127.0.0.1:0", store.location());
+    let running = Running::start(command(&line));
+    until("it has a cut", async || running.log().contains("follows the backup")).await;
+    running
+}
+
+async fn catch_up(standby: &Running) {
+    let since = SystemTime::now();
+    until("the standby has caught up", async || {
+        let waited = since.elapsed().unwrap().as_secs_f64();
+        standby.metric("kore_backup_lag_seconds").await < waited
+    })
+    .await;
+}
+
+async fn take_over(mut machines: Vec<Running>, cluster: &mut Cluster) -> Client {
+    for machine in &mut machines {
+        until("it is promoted", async || machine.child.try_wait().unwrap().is_some()).await;
+        assert!(machine.child.wait().unwrap().success());
+    }
+    backup::start(cluster);
+    backup::connect(cluster).await
+}
+
+async fn is_fenced(client: &Client) -> bool {
+    let outcome = client.commit_outcome(kore_model::Batch::new().put(key("probe"), "")).await;
+    match outcome {
+        Outcome::Committed(_) => false,
+        Outcome::NotAttempted(why) if why.to_string().contains("standby") => true,
+        other => panic!("a batch that meets the fence must be told so, and not {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_planned_switch_to_the_standby_and_back_loses_nothing() {
+    let (mut kore, store) = (Kore::start(1).await, Store::new());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    let mut second = Cluster::prepare(Kore::options(3)).unwrap();
+    let mut machines = vec![stand_by(&store, &second, 0).await];
+    pay(&kore, 0..20).await;
+    drop(stand_by(&store, &second, 1).await);
+    machines.push(stand_by(&store, &second, 1).await);
+    kore.client.create_table("later").await.unwrap();
+    let receipt = committed(kore.client.commit_outcome(payment(20)).await);
+    standby(&store, "promote", "").failed(2, &["--yes"]);
+    assert_eq!(standby(&store, "promote", "--yes --json").json()["nothing_lost"], true);
+    standby(&store, "cancel", "").failed(1, &["has been promoted"]);
+    drop(follower);
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    assert!(is_fenced(&kore.stranger().await).await);
+
+    machines.push(stand_by(&store, &second, 2).await);
+    let client = take_over(machines, &mut second).await;
+    assert_eq!(committed(client.commit_outcome(payment(20)).await), receipt);
+    client.put(kore_model::Key::new("later", "key"), "").await.unwrap();
+    assert_eq!(events(&second), 21);
+
+    let (back, mut first) = (Store::new(), Cluster::prepare(Kore::options(1)).unwrap());
+    let _follower = back.follow(&kore, &format!("--servers {}", second.address(0)));
+    back.next_point().await;
+    let machine = stand_by(&back, &first, 0).await;
+    committed(client.commit_outcome(payment(21)).await);
+    standby(&back, "promote", "--yes").text();
+    let client = take_over(vec![machine], &mut first).await;
+    assert!(client.get(key("order/21")).await.unwrap().is_some());
+    assert_eq!(events(&first), 22);
+}
+
+#[tokio::test]
+async fn a_standby_outlasts_a_gap_and_a_lost_site_which_is_fenced_when_it_returns() {
+    let (mut kore, store) = (Kore::start(1).await, Store::new());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    let machine = stand_by(&store, &second, 0).await;
+    drop(follower);
+    pay(&kore, 0..10).await;
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let follower = store.follow(&kore, "");
+    catch_up(&machine).await;
+    drop(follower);
+    pay(&kore, 10..15).await;
+
+    standby(&store, "promote", "--yes --wait 1ms").failed(1, &["--site-is-lost"]);
+    assert_eq!(
+        standby(&store, "promote", "--yes --site-is-lost --json").json()["nothing_lost"],
+        false
+    );
+    let _follower = store.follow(&kore, "");
+    until("the old cluster is fenced", async || is_fenced(&kore.client).await).await;
+    let client = take_over(vec![machine], &mut second).await;
+    assert!(client.get(key("order/10")).await.unwrap().is_none());
+    assert_eq!(events(&second), 10);
+}
+
+#[tokio::test]
+async fn a_cluster_commits_again_once_its_standbys_promotion_is_cancelled() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    standby(&store, "promote", "--yes").failed(1, &["no continuous backup"]);
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    drop(follower);
+    standby(&store, "promote", "--yes --wait 1ms").failed(1, &["kore standby cancel"]);
+    let _follower = store.follow(&kore, "");
+    until("it is fenced", async || is_fenced(&kore.client).await).await;
+    standby(&store, "cancel", "").text();
+    until("it commits again", async || !is_fenced(&kore.client).await).await;
+    store.next_point().await;
+    pay(&kore, 0..10).await;
+}
