@@ -353,6 +353,25 @@ impl RaftGroup {
         })
     }
 
+    /// Whether the group is in its usual state, with nothing to write, send or apply. Most appends,
+    /// acknowledgements and syncs leave it so, and [`Self::advance`] need not follow those.
+    pub fn is_steady(&self) -> bool {
+        let next = self.raft.store().last() + 1;
+        self.apply_limit() <= self.applied()
+            && !self.has_ready()
+            && self.is_proven()
+            && !(self.has_diverged() || self.is_rebuilding())
+            && self.transferee().is_none()
+            && self.state_log_id.index == self.applied()
+            && self.announced == (self.leader(), self.term())
+            && (!self.is_leader()
+                || self
+                    .raft
+                    .prs()
+                    .iter()
+                    .all(|(&id, it)| id == self.raft.id || it.next_idx == next))
+    }
+
     /// The replica's status. The caller fills in the figures that describe the applied state.
     pub fn status(&self, cx: &Context) -> LocalReplicaStatus {
         let (voters, learners) = self.durable_membership().voters_and_learners();

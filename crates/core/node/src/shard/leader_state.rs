@@ -329,6 +329,11 @@ impl LeaderState {
         self.time.advance(&mut self.rounds, partition, raft, cx);
     }
 
+    /// Whether there are actions to run, or a ReadIndex to begin.
+    pub fn has_work(&self) -> bool {
+        !self.actions.is_empty() || self.rounds.is_wanted()
+    }
+
     /// Whether the end of the round may have an entry to propose, or a ReadIndex to begin.
     pub fn awaits_round_end(&self) -> bool {
         !self.entries.is_empty() || self.rounds.is_wanted()

@@ -1,6 +1,6 @@
 //! A shard: a worker that holds the replicas of some of the node's partitions.
 //!
-//! [`Shard::step`] gives each input to its partition's replica, and marks that replica as ready.
+//! [`Shard::step`] gives each input to its partition's replica, and marks that as ready if it has work.
 //! [`Shard::finish`] then processes each ready replica once, so that the inputs of an iteration
 //! share their log entries and messages.
 //!
@@ -271,8 +271,11 @@ impl Shard {
             }
             Input::Written { position } => {
                 let (chunk, groups) = cx.state.wal.synced(position);
-                for group in groups {
-                    self.with_replica(group, |replica| replica.raft.synced(chunk, cx));
+                for id in groups.into_iter().filter_map(GroupId::data_group) {
+                    self.replicas.visit(id, |replica| {
+                        replica.raft.synced(chunk, cx);
+                        !replica.raft.is_steady()
+                    });
                 }
             }
             Input::Read { group, ticket, spans } => {
@@ -422,9 +425,10 @@ impl Shard {
                 if cx.state.read_budget.is_full() {
                     self.count_reads(cx);
                 }
-                if let Some(replica) = self.replicas.mark_ready(id) {
+                self.replicas.visit(id, |replica| {
                     replica.admit_message(txn, cx);
-                }
+                    replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
+                });
             }
             // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
             PeerMessage::Replica(message::Message::ReadIndex(request)) => {
@@ -432,6 +436,12 @@ impl Shard {
                     replica.raft.answer_read_index(from, request, cx);
                 }
             }
+            PeerMessage::Replica(
+                message @ (message::Message::FastAppend(_) | message::Message::FastAppendAck(_)),
+            ) => self.replicas.visit(id, |replica| {
+                replica.receive(from, message, &mut self.permits, cx);
+                !replica.raft.is_steady()
+            }),
             PeerMessage::Replica(message) => match (self.replicas.mark_ready(id), message) {
                 (Some(replica), message) => replica.receive(from, message, &mut self.permits, cx),
                 (None, message::Message::RecoveryRequest(_))

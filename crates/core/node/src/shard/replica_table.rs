@@ -94,6 +94,16 @@ impl ReplicaTable {
         Some(replica)
     }
 
+    /// Visits the partition's replica, if there is one, and marks it as ready if `visit` returns true.
+    #[inline]
+    pub fn visit(&mut self, id: RaftGroupId, visit: impl FnOnce(&mut PartitionReplica) -> bool) {
+        if let PartitionSlot::Present(at) = self.slot(id)
+            && visit(&mut self.replicas[at as usize])
+        {
+            self.mark_ready(id);
+        }
+    }
+
     /// Visits every replica, and marks as ready each one for which `visit` returns true.
     pub fn visit_all(&mut self, mut visit: impl FnMut(&mut PartitionReplica) -> bool) {
         for replica in &mut self.replicas {
