@@ -85,7 +85,8 @@ impl Message {
 /// Something that a leader asks its node to do. `C` identifies a caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TxnAction<C> {
-    /// Append this to our own log, in order, and either in this term or never.
+    /// Append this to our own log, either in this term or never. One attempt's commands must keep their
+    /// order, and so must the Decides of remote coordinators, and those that have no participants.
     Propose(PartitionCommand),
     /// Send this to the leader of a partition, which may be our own. `is_resend` means that an
     /// earlier message got no answer, so the cached leader may be wrong.

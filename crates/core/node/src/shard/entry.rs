@@ -25,7 +25,7 @@ const LINGER: Duration = Duration::from_millis(10);
 /// of one iteration share an entry, and those that nobody waits for linger for the next urgent one.
 #[derive(Debug, Default)]
 pub(super) struct PendingEntries {
-    /// Each entry has the number of the ReadIndex round that it waits for.
+    /// Each entry has the number of the ReadIndex round that it waits for. They are in that order.
     builders: VecDeque<(EntryBuilder, u64)>,
     /// When the commands must be proposed, if there are any.
     due: Option<Instant>,
@@ -34,17 +34,20 @@ pub(super) struct PendingEntries {
 }
 
 impl PendingEntries {
-    /// The command waits for this ReadIndex round, and so do all after it.
-    pub fn push(&mut self, command: &PartitionCommand, round: u64, now: Instant) {
-        match self.builders.back_mut() {
-            Some((builder, awaited)) if round <= *awaited && builder.bytes() < ENTRY_BYTES => {
+    /// The command waits for this ReadIndex round. It overtakes those that wait for later rounds, unless
+    /// those are `confirmed` already.
+    pub fn push(&mut self, command: &PartitionCommand, round: u64, confirmed: u64, now: Instant) {
+        let round = round.max(confirmed);
+        let at = self.builders.partition_point(|&(_, awaited)| awaited <= round);
+        match at.checked_sub(1).map(|before| &mut self.builders[before]) {
+            Some((builder, awaited))
+                if round == confirmed.max(*awaited) && builder.bytes() < ENTRY_BYTES =>
+            {
                 builder.push(command)
             }
-            last => {
-                let round = last.map_or(round, |(_, awaited)| round.max(*awaited));
-                self.builders
-                    .push_back((EntryBuilder::with_capacity(command, self.capacity), round))
-            }
+            _ => self
+                .builders
+                .insert(at, (EntryBuilder::with_capacity(command, self.capacity), round)),
         }
         // The client already has its answer when these commands are made.
         let can_wait = matches!(

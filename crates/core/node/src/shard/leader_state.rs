@@ -382,7 +382,7 @@ impl LeaderState {
             match action {
                 TxnAction::Propose(command) => {
                     let (command, round) = self.time.schedule(command, partition, &mut self.rounds);
-                    self.entries.push(&command, round, cx.now.instant);
+                    self.entries.push(&command, round, self.rounds.confirmed(), cx.now.instant);
                 }
                 action => {
                     if let TxnAction::Send { message, is_resend: false, .. } = &action

@@ -26,6 +26,9 @@ pub(super) struct LeaderTime {
     /// The attempts that each remote coordinator has said are begun, in order, each with a round that
     /// began later. Of those whose rounds have ended, only the last is needed.
     begun: HashMap<RaftGroupId, SmallVec<[(Attempt, u64); 2]>>,
+    /// The latest round that any command has waited for, and that a remote Decide has.
+    last_round: u64,
+    last_remote_round: u64,
     /// The round that the keeper waits for.
     settling: Option<u64>,
     is_new: bool,
@@ -41,6 +44,8 @@ impl LeaderTime {
             keeper,
             unchecked: Unordered::default(),
             begun: HashMap::new(),
+            last_round: 0,
+            last_remote_round: 0,
             settling: None,
             is_new: true,
             leap: None,
@@ -82,26 +87,35 @@ impl LeaderTime {
         rounds: &mut Rounds,
     ) -> (PartitionCommand, u64) {
         let round = match command {
-            PartitionCommand::Prepare { attempt, priority, sub_batch }
-                if !partition.needs_checked_time(&sub_batch) =>
-            {
-                self.unchecked.insert(attempt, rounds.want());
-                return (PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch }, 0);
+            PartitionCommand::Prepare { attempt, priority, sub_batch } => {
+                // This also keeps the attempt's Resolve behind its Prepare.
+                let round = rounds.want();
+                self.unchecked.insert(attempt, round);
+                if !partition.needs_checked_time(&sub_batch) {
+                    return (
+                        PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch },
+                        0,
+                    );
+                }
+                self.last_round = round;
+                return (PartitionCommand::Prepare { attempt, priority, sub_batch }, round);
             }
-            PartitionCommand::Decide(ref decide)
-                if !decide.participants.is_empty() && !decide.attempt.is_remote() =>
-            {
+            // These are applied in the order in which they were admitted (rule 13).
+            PartitionCommand::Decide(ref decide) if decide.attempt.is_remote() => {
+                let round = self.round_since_begun(decide.attempt).unwrap_or_else(|| rounds.want());
+                self.last_remote_round = round.max(self.last_remote_round);
+                Some(self.last_remote_round)
+            }
+            PartitionCommand::Decide(ref decide) if !decide.participants.is_empty() => {
                 self.unchecked.remove(&decide.attempt)
             }
-            PartitionCommand::Decide(ref decide) if decide.attempt.is_remote() => {
-                Some(self.round_since_begun(decide.attempt).unwrap_or_else(|| rounds.want()))
-            }
-            PartitionCommand::Prepare { .. } | PartitionCommand::Decide(_) => Some(rounds.want()),
+            PartitionCommand::Decide(_) => Some(rounds.want()),
             // An earlier leader's Prepare is covered by the round with which our term began.
             PartitionCommand::Resolve { attempt, .. } => self.unchecked.remove(&attempt),
-            // These apply only batches that were checked before they were logged.
-            _ => None,
+            // These apply only batches that were checked before they were logged. They overtake nothing.
+            _ => Some(self.last_round),
         };
+        self.last_round = self.last_round.max(round.unwrap_or(0));
         (command, round.unwrap_or(0))
     }
 

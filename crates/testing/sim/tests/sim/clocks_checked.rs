@@ -170,3 +170,25 @@ fn a_get_during_an_open_round_gets_a_round_of_its_own_at_once() -> Judgement {
     assert!((8..10).contains(&took), "a round trip takes 8 ms, and the get took {took}");
     Ok(())
 }
+
+/// Has the leader of `AWAY` take a put, which waits for a check that gets no answer.
+fn block_away(world: &mut World, key: Key) -> Judgement {
+    let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), AWAY, 8));
+    let waiting = world.history.begin(Request::Batch(Batch::new().put(key, "").with_id(id)));
+    world.send_copy(leader(world, AWAY), waiting, CALL_TIMEOUT);
+    world.cluster.network.intercept(|packet| {
+        let is_away = packet.envelope.group() == RaftGroupId(AWAY.0).into();
+        if is_away && packet.envelope.is_read_index() { Delivery::Drop } else { Delivery::Pass }
+    });
+    world.run_for(SECOND / 10)
+}
+
+#[test]
+fn a_batch_that_waits_for_a_check_of_the_time_holds_up_no_prepare() -> Judgement {
+    let (mut world, [here, there]) = two_partitions(0)?;
+    block_away(&mut world, there.clone())?;
+    let request = at_home(&world, Batch::new().put(here, "").put(there, ""));
+    let answer = world.ask(leader(&world, HOME), request, SECOND / 5)?;
+    assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+    Ok(())
+}
