@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, LogIndex, NotAttempted, Offset, Response, UnknownOutcome};
+use kore_model::{Instant, Layout, LogIndex, NotAttempted, Offset, Response, UnknownOutcome};
 use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, epoch, rare};
 
 use super::leader_state::BUSY;
@@ -59,6 +59,33 @@ pub(super) struct ReadQueue {
     /// Scans take this last step in place of `waiting`. See [`super::scans`]. Each ignores
     /// expiries after its time too, or a steady flow of them could starve it.
     pub scans: Vec<PendingScan>,
+}
+
+/// Limits the reads that wait for intents, or one key that stays locked during an outage would leave no
+/// room to read the others. Once those take a quarter of the room, each partition of a shared group
+/// still gets its part of another quarter.
+#[derive(Default)]
+struct BlockedReads {
+    count: usize,
+    extra_by_rank: Vec<usize>,
+}
+
+impl BlockedReads {
+    fn admit(&mut self, query: &ReadQuery, layout: Layout) -> bool {
+        self.count += 1;
+        let partitions = layout.partitions_per_group();
+        if self.count <= READS_MAX / 4 || partitions == 1 {
+            return self.count <= READS_MAX / 4;
+        }
+        let rank = match query {
+            ReadQuery::Row(key) => layout.rank(layout.partition_of_stored_key(&key.bytes)),
+            ReadQuery::EndOffset(log) => layout.rank(log.partition),
+            _ => 0,
+        };
+        self.extra_by_rank.resize(partitions, 0);
+        self.extra_by_rank[rank] += 1;
+        self.extra_by_rank[rank] <= READS_MAX / 4 / partitions
+    }
 }
 
 impl ReadQueue {
@@ -119,7 +146,7 @@ impl ReadQueue {
             ReadQuery::Row(key) => Some(key),
             _ => None,
         }));
-        let (mut locking, mut blocked) = (Vec::new(), 0);
+        let (mut locking, mut blocked) = (Vec::new(), BlockedReads::default());
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
             let lookup = match query {
                 ReadQuery::Row(key) => partition.get(key, *began, time).map(Response::Row),
@@ -152,14 +179,13 @@ impl ReadQueue {
                         *deadline,
                     ));
                 }
-                // Limit the blocked reads, or one key that stays locked during an outage would
-                // leave no room to read the others.
-                (LocalRead::Wait | LocalRead::Lock, _) if blocked == READS_MAX / 4 => {
+                (LocalRead::Wait | LocalRead::Lock, _)
+                    if !blocked.admit(query, partition.layout()) =>
+                {
                     cx.refuse(*caller, BUSY);
                 }
                 (LocalRead::Wait | LocalRead::Lock, _) => {
                     rare!("a read waited for an intent");
-                    blocked += 1;
                     return true;
                 }
             }
@@ -210,5 +236,23 @@ fn inspection(stored: Option<Duplicate>) -> Response {
         Some(Duplicate::Final(outcome)) => Response::Replayed(outcome),
         Some(Duplicate::TooOld) => Response::Unknown(UnknownOutcome::TooOld),
         Some(other) => unreachable!("an inspection matches any batch, and runs none: {other:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{EventLogId, PartitionId, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn reads_that_are_blocked_on_one_partition_leave_its_neighbours_room_to_wait() {
+        let mut blocked = BlockedReads::default();
+        let mut admit = |partition| {
+            let log = EventLogId { stream: StreamId(1), partition: PartitionId(partition) };
+            blocked.admit(&ReadQuery::EndOffset(log), Layout::new(512, Some(48)))
+        };
+        assert!((0..READS_MAX).filter(|_| admit(0)).count() < READS_MAX / 3);
+        assert!(admit(48));
     }
 }
