@@ -1,7 +1,8 @@
 //! Encodes a shard's small envelopes as they are sent, into one run for each node and iteration.
 //!
 //! An update takes about a dozen envelopes. In a run they share an effect, a frame and a checksum.
-//! Envelopes for one node keep their order, whether or not they are in runs.
+//! Envelopes for one node keep their order, whether or not they are in runs. See
+//! `journal/leaders-path.md`.
 
 use kore_control::GroupId;
 use kore_model::NodeId;

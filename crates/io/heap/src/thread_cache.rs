@@ -148,7 +148,8 @@ mod tests {
         let theirs = std::thread::spawn(|| vec![1_u8; 700]).join().unwrap();
         let address = theirs.as_ptr().addr();
         drop(theirs);
-        assert_eq!(std::hint::black_box(vec![2_u8; 690]).as_ptr().addr(), address);
+        let ours = std::hint::black_box(vec![2_u8; 690]);
+        assert_eq!(ours.as_ptr().addr(), address);
         assert!(std::hint::black_box(vec![0_u8; 700]).iter().all(|&byte| byte == 0));
     }
 
