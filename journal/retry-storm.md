@@ -31,6 +31,14 @@ shrinks by one with each failure. Repeats for a group that is down add at most a
   The Rust client now takes its timer's lateness off an answer's time, and all four keep turns for callers that have just been told of a failure.
 - **A gateway of the generator that fell behind began every overdue update before it read any answer.** It now lets its other tasks run after 128. The wait still counts in the latency.
 
+## What a review changed
+
+- **A full stream's callers took all the turns,** and most were told `busy` in place of the stream's name. A refusal for lack of room now makes no repeat.
+- **The same bytes in another table or stream looked like a repeat.** A digest now has the table, the routing key, and an event's stream and key.
+- **A node's forwarding client had one pacer for all its callers,** so one caller's failed get delayed another's. It now paces nothing.
+
+Repeats for a busy partition still compete for turns with a healthy partition's, on one client. Reading the socket's hand-over and the direct write found no fault.
+
 ## What it gave
 
 Three nodes and the generator had 16 cores of a busy 32-core VM, with data in memory. Timeouts were 100 ms, and runs lasted 14 to 16 s. All were verified. These are all the runs that were made.

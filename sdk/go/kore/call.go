@@ -83,7 +83,7 @@ func (c *Client) do(ctx context.Context, req request) (result, error) {
 	r, err := call.run()
 	if err == nil {
 		c.repeats.noteServed(call.isRepeat, call.lastSent, timeout)
-	} else if refusal, ok := err.(*NotAttemptedError); !ok || !refusal.Invalid {
+	} else if refusal, ok := err.(*NotAttemptedError); !ok || invitesRepeat(refusal) {
 		c.repeats.noteFailure(monotonic(), req.digest())
 	}
 	return r, err

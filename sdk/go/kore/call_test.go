@@ -308,3 +308,30 @@ func TestAServedRepeatGivesItsTurnToOneThatWaits(t *testing.T) {
 		t.Error("the turn was not passed on")
 	}
 }
+
+func TestACallThatIsRefusedForLackOfRoomHasNoRepeat(t *testing.T) {
+	full := &korepb.NotAttempted_NearLimit_{NearLimit: &korepb.NotAttempted_NearLimit{FullStream: "s"}}
+	client, _ := connectScripted(t, time.Minute, refuse(&korepb.NotAttempted{Reason: full}))
+	for client.budget.spend() {
+	}
+	if err := put(t.Context(), client); !errors.Is(err, ErrNotAttempted) || client.repeats.isActive.Load() {
+		t.Errorf("%v left the failures %v", err, client.repeats.failures)
+	}
+}
+
+func TestACallForAnotherRowOrStreamWithTheSameBytesIsNoRepeat(t *testing.T) {
+	digests := map[uint64]bool{}
+	for _, batch := range []*Batch{
+		NewBatch().Put(Key{Table: "a", Name: "k"}, nil),
+		NewBatch().Put(Key{Table: "b", Name: "k"}, nil),
+		NewBatch().Put(Key{Table: "a", Name: "k", RoutingKey: "m"}, nil),
+		NewBatch().Append("a", Event{Value: []byte("1")}),
+		NewBatch().Append("b", Event{Value: []byte("1")}),
+		NewBatch().Append("a", Event{Key: []byte("k"), Value: []byte("1")}),
+	} {
+		digests[(&request{batch: batch}).digest()] = true
+	}
+	if len(digests) != 6 {
+		t.Errorf("six calls have %d digests", len(digests))
+	}
+}

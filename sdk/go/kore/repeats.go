@@ -58,17 +58,29 @@ func (r *request) digest() uint64 {
 		return 0
 	}
 	var digest uint64
-	add := func(name string) { digest = digest*31 + maphash.String(digestSeed, name) }
+	add := func(names ...string) {
+		for _, name := range names {
+			digest = digest*31 + maphash.String(digestSeed, name)
+		}
+	}
 	for _, key := range r.batch.reads {
-		add(key.Name)
+		add(key.Table, key.RoutingKey, key.Name)
 	}
 	for i := range r.batch.writes {
-		add(r.batch.writes[i].key.Name)
+		key := &r.batch.writes[i].key
+		add(key.Table, key.RoutingKey, key.Name)
 	}
 	if len(r.batch.writes) == 0 && len(r.batch.events) > 0 {
-		digest += maphash.Bytes(digestSeed, r.batch.events[0].event.Value)
+		first := &r.batch.events[0]
+		add(first.stream, string(first.event.Key))
+		digest = digest*31 + maphash.Bytes(digestSeed, first.event.Value)
 	}
 	return digest
+}
+
+// invitesRepeat is false for a lack of room, which lasts whatever the load. Its repeats would take every turn.
+func invitesRepeat(refusal *NotAttemptedError) bool {
+	return !refusal.Invalid && refusal.Reason != DiskFull && refusal.Reason != NearLimit
 }
 
 func (p *repeatPacer) noteFailure(now time.Duration, digest uint64) {

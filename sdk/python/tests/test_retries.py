@@ -111,6 +111,16 @@ def test_a_caller_that_repeats_a_refused_call_at_once_is_paced() -> None:
     asyncio.run(run())
 
 
+def test_a_call_that_is_refused_for_lack_of_room_is_sent_again_at_once() -> None:
+    async def run() -> None:
+        async with scripted(repeat(CallResponse(not_attempted={"near_limit": {}}))) as (client, _):
+            for _round in range(2):
+                errors = await asyncio.gather(*(client.commit(BATCH) for _ in range(700)), return_exceptions=True)
+                assert all(isinstance(it, kore.NotAttemptedError) and it.reason is Reason.NEAR_LIMIT for it in errors)
+
+    asyncio.run(run())
+
+
 def test_a_refused_date_does_not_use_the_budget() -> None:
     async def run() -> None:
         too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")

@@ -80,6 +80,15 @@ impl ClientBuilder {
         Client { driver: Driver::start(map, Arc::new(self.credentials)), timeout: self.timeout }
     }
 
+    /// Like [`Self::with_map`], for a node that forwards the calls of many callers. It paces no repeats,
+    /// because one caller's failures would delay another's calls.
+    #[doc(hidden)]
+    pub fn for_forwarding(self, map: Arc<ClusterMap>) -> Client {
+        let client = self.with_map(map);
+        client.driver.with(|dispatcher| dispatcher.stop_pacing_repeats());
+        client
+    }
+
     /// Returns a plain gRPC client for one node, with no routing and no retries. It connects when
     /// it is first used. The endpoint's scheme must be `http`, even with TLS.
     pub fn grpc(&self, endpoint: &Endpoint) -> Grpc {

@@ -111,7 +111,8 @@ class _Call:
             repeats.note_failure(self.request)
             raise
         except NotAttemptedError as refusal:
-            if refusal.retryable:
+            # A lack of room lasts whatever the load, so its repeats would take every turn.
+            if refusal.retryable and refusal.reason not in (Reason.DISK_FULL, Reason.NEAR_LIMIT):
                 repeats.note_failure(self.request)
             # The caller of a read or a group request needs to know why it was invalid, and nothing else.
             changes_data = self.id is not None or self.kind == "alter_cluster"

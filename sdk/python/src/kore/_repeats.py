@@ -33,7 +33,8 @@ def _digest(request: Call) -> int | None:
         return None
     batch = request.batch
     parts = [key.SerializeToString() for key in (*batch.reads, *(write.key for write in batch.writes))]
-    return hash((*parts, batch.events[0].event.value if batch.events and not batch.writes else b""))
+    events = [] if batch.writes else [(it.stream, it.event.key, it.event.value) for it in batch.events[:1]]
+    return hash((*parts, *events))
 
 
 class RepeatPacer:

@@ -217,6 +217,11 @@ impl<W> Dispatcher<W> {
         self.refreshes.request(self.router.contacts());
     }
 
+    /// Takes no later call for a repeat.
+    pub fn stop_pacing_repeats(&mut self) {
+        self.repeats.disable();
+    }
+
     /// Sends no more calls to the node until it responds to something.
     pub fn suspect(&mut self, node: NodeId) {
         self.router.suspect(node);
@@ -728,9 +733,12 @@ impl<W> Dispatcher<W> {
     }
 }
 
-/// Whether a caller that gets this response may well make the same call again.
+/// Whether the same call, made again after this response, counts as a repeat. A lack of room lasts
+/// whatever the load, so its repeats would take every turn from calls that could be served.
 fn invites_retry(response: &Response) -> bool {
+    use NotAttempted::{DiskFull, NearLimit, StreamFull};
     match response {
+        Response::NotAttempted(DiskFull | NearLimit { .. } | StreamFull { .. }) => false,
         Response::NotAttempted(reason) => reason.is_retryable(),
         Response::Unknown(_) => true,
         _ => false,

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{Instant, Request};
+use kore_model::{Append, Instant, Key, Request};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Credit is counted in prompt responses.
@@ -42,6 +42,7 @@ pub struct RequestDigest(u64);
 pub struct RepeatPacer<T> {
     /// How many failures of each request have yet to be repeated, and when the last one was.
     failures: HashMap<RequestDigest, (u32, Instant)>,
+    failures_max: usize,
     forget_at: Instant,
     credit: u32,
     next_probe: Instant,
@@ -55,12 +56,18 @@ impl RequestDigest {
     /// Only gets and batches come in the numbers that make a storm.
     pub fn of(request: &Request) -> Option<Self> {
         let add = |digest, bytes: &[u8]| xxh3_64_with_seed(bytes, digest);
+        let add_key = |digest, key: &Key| {
+            let routing_key = key.routing_key.as_deref().unwrap_or_default();
+            [key.table.as_bytes(), routing_key, &key.bytes].into_iter().fold(digest, add)
+        };
         match request {
-            Request::Get(key) => Some(Self(add(0, &key.bytes))),
+            Request::Get(key) => Some(Self(add_key(0, key))),
             Request::Batch(batch) => {
                 let append = batch.events.first().filter(|_| batch.writes.is_empty());
-                let event = append.and_then(|it| it.event.value.as_deref());
-                Some(Self(batch.keys().map(|key| &key.bytes[..]).chain(event).fold(1, add)))
+                let event = append.into_iter().flat_map(|Append { stream, event, .. }| {
+                    [Some(stream.as_bytes()), event.key.as_deref(), event.value.as_deref()]
+                });
+                Some(Self(event.flatten().fold(batch.keys().fold(1, add_key), add)))
             }
             _ => None,
         }
@@ -71,6 +78,7 @@ impl<T> Default for RepeatPacer<T> {
     fn default() -> Self {
         Self {
             failures: HashMap::new(),
+            failures_max: FAILURES_MAX,
             forget_at: Instant(0),
             credit: CREDIT_MAX,
             next_probe: Instant(0),
@@ -81,8 +89,13 @@ impl<T> Default for RepeatPacer<T> {
 }
 
 impl<T> RepeatPacer<T> {
+    /// Remembers no more failures.
+    pub fn disable(&mut self) {
+        self.failures_max = 0;
+    }
+
     pub fn note_failure(&mut self, now: Instant, request: RequestDigest) {
-        if self.failures.len() < FAILURES_MAX {
+        if self.failures.len() < self.failures_max {
             let (count, at) = self.failures.entry(request).or_default();
             (*count, *at) = (*count + 1, now);
         }

@@ -48,7 +48,7 @@ impl Forwarder {
             Some((version, client)) if *version >= map.version => client.clone(),
             stale => {
                 let builder = self.node.security.client().detour(self.detours.clone());
-                stale.insert((map.version, builder.with_map(map))).1.clone()
+                stale.insert((map.version, builder.for_forwarding(map))).1.clone()
             }
         }
     }

@@ -80,7 +80,10 @@ final class BatchCall extends Call<Receipt> {
       digest = digest * 31 + write.getKey().hashCode();
     }
     if (batch.getWritesCount() == 0 && batch.getEventsCount() > 0) {
-      digest += batch.getEvents(0).getEvent().getValue().hashCode();
+      var first = batch.getEvents(0);
+      digest = digest * 31 + first.getStream().hashCode();
+      digest = digest * 31 + first.getEvent().getKey().hashCode();
+      digest = digest * 31 + first.getEvent().getValue().hashCode();
     }
     return digest;
   }

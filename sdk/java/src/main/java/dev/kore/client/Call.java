@@ -444,7 +444,11 @@ abstract class Call<T> {
 
   /** Ends a call that has run out of time, retries or interest. */
   private void giveUp() {
-    router.repeats.noteFailure(digest());
+    // A lack of room lasts whatever the load, so its repeats would take every turn.
+    var reason = lastRefusal == null || unknown != null ? unknown : lastRefusal.reason();
+    if (reason != Reason.DISK_FULL && reason != Reason.NEAR_LIMIT) {
+      router.repeats.noteFailure(digest());
+    }
     if (unknown != null) {
       fail(new UnknownOutcomeException(router.isClosed ? Reason.CLOSED : unknown, id, ""));
     } else {

@@ -172,6 +172,18 @@ class CallTest {
   }
 
   @Test
+  void aCallThatIsRefusedForLackOfRoomUsesNoTurnWhenItIsRepeated() {
+    var refusal = NotAttempted.newBuilder().setNearLimit(NotAttempted.NearLimit.newBuilder());
+    respondWith(CallResponse.newBuilder().setNotAttempted(refusal));
+    assertEquals(
+        50, Stream.generate(client.router.budget::spend).takeWhile(isPaid -> isPaid).count());
+    for (int i = 0; i < 8; i++) {
+      assertThrows(NotAttemptedException.class, () -> client.commit(batch));
+    }
+    assertTrue(Stream.generate(client.router.repeats::takeTurn).limit(4).allMatch(it -> it));
+  }
+
+  @Test
   void aRefusalAfterALostCopyIsUnknown() {
     respondWith(INTERRUPTED, MALFORMED);
     var unknown = assertThrows(UnknownOutcomeException.class, () -> client.commit(batch));
