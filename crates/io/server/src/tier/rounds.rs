@@ -131,8 +131,11 @@ impl Tier {
 
 /// Counts the stream partition if this node leads it, so that the nodes' totals add up to the cluster's.
 fn add_to_totals(totals: &mut TierStatus, cx: &LogContext, behind_since: Option<Instant>) {
-    let (objects, bytes, absent) =
-        cx.with_objects(|list| (list.count(), list.bytes(), list.absent().next().copied()));
+    // An object stays listed if the retention is raised just after this replica has deleted its events.
+    let start = cx.events.retained_offsets(cx.log.stream, cx.log.partition).start;
+    let (objects, bytes, absent) = cx.with_objects(|list| {
+        (list.count(), list.bytes(), list.absent().find(|it| it.end > start).copied())
+    });
     if let Some(object) = absent {
         totals.failure = Some(format!("the store has lost {}", cx.log.path(&object)));
     }
