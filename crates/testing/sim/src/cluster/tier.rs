@@ -239,9 +239,11 @@ impl Cluster {
     }
 
     /// Requires that the leaders have uploaded all that they hold, that the store has every listed
-    /// object, and that it has none that could have been deleted.
+    /// object, and that it has none that could have been deleted. A lost object is excused only if
+    /// retention has deleted its first event on every replica, so that none can make it again.
     pub(crate) fn check_tier_at_rest(&self) -> Judgement {
         let (Some(store), mut listed) = (&self.store, BTreeSet::new()) else { return Ok(()) };
+        let mut needed = BTreeSet::new();
         for (host, process) in self.hosts().filter_map(|host| Some((host, self[host].process()?))) {
             let (events, now) = (&process.events, self.clocks(host).instant);
             let node = NodeConditions {
@@ -258,6 +260,18 @@ impl Cluster {
                 }
                 require!(cx.pending_bytes() == 0, "{host} has yet to upload events of {log:?}");
                 cx.with_objects(|list| listed.extend(list.from(Offset(0)).map(|it| log.path(it))));
+                let placement = process.map.placement(process.map.group_of(log.partition));
+                let start_on = |node| {
+                    let events = self[self.host_of(node)].process().map(|it| &it.events);
+                    events.map_or(Offset(0), |it| {
+                        it.retained_offsets(log.stream, log.partition).start
+                    })
+                };
+                let start = placement.into_iter().flat_map(|it| it.holders()).map(start_on).min();
+                cx.with_objects(|list| {
+                    let retained = list.from(Offset(0)).filter(|it| Some(it.first) >= start);
+                    needed.extend(retained.map(|it| log.path(it)));
+                });
                 let unlisted = store.objects.keys().filter(|it| !listed.contains(it));
                 for name in
                     unlisted.filter_map(|it| log.parse(it)).filter(|_| !self.has_lost_writes)
@@ -271,7 +285,7 @@ impl Cluster {
                 }
             }
         }
-        let absent: Vec<_> = listed.iter().filter(|it| !store.objects.contains_key(it)).collect();
+        let absent: Vec<_> = needed.iter().filter(|it| !store.objects.contains_key(it)).collect();
         require!(
             absent.is_empty() || self.has_lost_writes,
             "these are listed, but not stored: {absent:?}"
