@@ -26,6 +26,8 @@ pub(super) const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 const WINDOW: usize = 20;
 /// A node is slow at this multiple of its peers' median, and only above [`floor`].
 const FACTOR: u64 = 3;
+/// A node whose round trip is this much longer than its peers' has a queue of packets.
+const QUEUE_MICROS: u32 = 3000;
 /// A severity is a figure as a percentage of that limit. The gap between these two thresholds
 /// prevents flapping.
 const SLOW: u32 = 100;
@@ -167,14 +169,23 @@ impl SlowNodeDetector {
         // Both medians are rounded in our favour.
         let usual_work = sorted(&|it| it.work)[(reports.len() - 1) / 2];
         let is_busier = 2 * u64::from(self.report.work) > 3 * u64::from(usual_work);
+        // A node that has taken over one more group is only a little busier, but that can fill its
+        // network's queues. Its leaders would fill those of its neighbours in turn.
+        let is_a_little_busier = 5 * u64::from(self.report.work) > 6 * u64::from(usual_work);
+        let usual = |of: Bottleneck| sorted(&|it| it.figures[of as usize])[reports.len() / 2];
+        let link = self.report.figures[Bottleneck::Link as usize];
+        let has_queue = link > usual(Bottleneck::Link).saturating_add(QUEUE_MICROS);
         let judge = |bottleneck: Bottleneck| {
             let measured = self.report.figures[bottleneck as usize];
-            let usual = sorted(&|it| it.figures[bottleneck as usize])[reports.len() / 2];
+            let usual = usual(bottleneck);
             let limit = floor(bottleneck).max(FACTOR * u64::from(usual));
             let limit = match bottleneck {
                 // The busiest node's queues would only move with its leaders. Balancing load is the
                 // planner's job.
                 Bottleneck::Cpu if is_busier => return None,
+                // TCP retransmits what a queue only delays. The round trip judges such a node.
+                Bottleneck::Loss if has_queue => return None,
+                Bottleneck::Link if is_a_little_busier => 2 * limit,
                 _ if is_busier => 2 * limit,
                 _ => limit,
             };
@@ -257,6 +268,8 @@ mod tests {
     struct Nodes {
         detectors: [SlowNodeDetector; 5],
         now: Instant,
+        /// What is added to the round trips of the first node's links.
+        queue: Duration,
     }
 
     impl Nodes {
@@ -267,7 +280,13 @@ mod tests {
                 let reports = self.detectors.each_ref().map(SlowNodeDetector::report);
                 for (node, detector) in self.detectors.iter_mut().enumerate() {
                     for peer in (0..5).filter(|&peer| peer != node) {
-                        detector.hear(NodeId(peer as u32), reports[peer], Some(MS), self.now);
+                        let round_trip = MS + self.queue * u32::from(node == 0 || peer == 0);
+                        detector.hear(
+                            NodeId(peer as u32),
+                            reports[peer],
+                            Some(round_trip),
+                            self.now,
+                        );
                     }
                     let sample = unusual.get(node).copied().unwrap_or(SOUND);
                     detector.sample(sample, NodeId(node as u32), self.now);
@@ -290,6 +309,14 @@ mod tests {
         let busy = |sample| SpeedSample { work_per_second: 2000, ..sample };
         assert_eq!(Nodes::default().run(5, &[busy(STARVED)]), [0; 0]);
         assert_eq!(Nodes::default().run(2, &[busy(SLOW_DISK)]), [0]);
+    }
+
+    #[test]
+    fn a_node_whose_extra_work_queues_its_packets_keeps_its_leaders() {
+        let queued = || Nodes { queue: 35 * MS, ..Nodes::default() };
+        let busier = SpeedSample { work_per_second: 1330, loss_ppm: 7000, ..SOUND };
+        assert_eq!(queued().run(5, &[busier]), [0; 0]);
+        assert_eq!(queued().run(2, &[SOUND]), [0]);
     }
 
     #[test]
