@@ -19,7 +19,6 @@ use tokio::time::sleep;
 
 use super::tail_cache::TailCache;
 use crate::shared::load::{LoadSampler, NodeLoad};
-use crate::shared::pacing;
 
 /// The pause after a wake-up grows with the pushes and pages that it causes. Each constant is about
 /// twenty times what one costs the node. An event that follows an idle period does not wait.
@@ -140,7 +139,7 @@ impl Notifier {
             let (watchers, marks) = self.wake_all();
             if watchers > 0 {
                 let pause = pause(watchers, marks, load.packets_per_second(), load.commit_time());
-                sleep(pause.max(PAUSE_AT_FULL_LOAD.mul_f64(pacing::load_level()))).await;
+                sleep(pause.max(PAUSE_AT_FULL_LOAD.mul_f64(load.level()))).await;
             }
         }
     }

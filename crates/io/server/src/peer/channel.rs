@@ -35,6 +35,7 @@ use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers, reset_on_close};
 use crate::metrics;
 use crate::os::clock;
 use crate::shared::inbox::InboxMessage;
+use crate::shared::load::NodeLoad;
 use crate::shared::peer_connection::{PeerConnection, PeerLane};
 
 /// How long after a failed dial the next may begin.
@@ -99,8 +100,11 @@ impl Channels {
         self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
     }
 
-    pub(super) fn note_round_trip(&self, round_trip: Duration) {
-        self.budget.lock().round_trip = round_trip;
+    /// Takes the round trip from one of the node's heartbeats, and tells `load` how the budget stands.
+    pub(super) fn review_budget(&self, round_trip: Duration, load: &NodeLoad) {
+        let mut budget = self.budget.lock();
+        budget.round_trip = round_trip;
+        load.set_short_of_packets(budget.is_short(clock::instant()));
     }
 
     /// Shuts down our side of each socket that has been idle since the last call. Each side reads

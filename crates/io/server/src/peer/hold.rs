@@ -18,6 +18,8 @@ use kore_model::Instant;
 const WINDOW: Duration = Duration::from_millis(20);
 /// With fewer busy connections than this, nothing is held.
 const BUSY_MIN: u32 = 4;
+/// With this many, the node is short of packets, and saves them elsewhere too.
+const BUSY_WHEN_SHORT: u32 = 20;
 /// The gap is this long for each busy connection, so together they send at most 12,500 packets a second.
 const SPACING_MIN: Duration = Duration::from_micros(80);
 /// They also send at most this many in a round trip. A network that is short of packets queues them,
@@ -51,6 +53,10 @@ pub(super) struct Hold {
 }
 
 impl PacketBudget {
+    pub fn is_short(&self, now: Instant) -> bool {
+        window_of(now) <= self.window + 1 && self.busy_before >= BUSY_WHEN_SHORT
+    }
+
     /// Each connection calls this with its first envelope of a window.
     pub fn gap(&mut self, is_neighbour: bool, now: Instant) -> Duration {
         let window = window_of(now);

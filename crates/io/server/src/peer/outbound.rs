@@ -72,7 +72,7 @@ impl PeerOutbox {
         let index = self.route(peer, lane, envelope.is_unawaited());
         let frames = &mut self.routes[index].frames;
         if let Some(round_trip) = envelope.heartbeat_round_trip() {
-            self.peers.channels.note_round_trip(round_trip);
+            self.peers.channels.review_budget(round_trip, &self.peers.node.load);
             self.peers.rollback.put_stamp(peer, frames);
         }
         if lane.is_none() || frames.len() < ITERATION_BYTES_MAX {

@@ -46,6 +46,7 @@ pub enum FastGets {
 pub struct NodeLoad {
     fast_gets: FastGets,
     is_busy: AtomicBool,
+    is_short_of_packets: AtomicBool,
     packets_per_second: AtomicU64,
     commit_micros: AtomicU64,
 }
@@ -78,10 +79,20 @@ impl NodeLoad {
     pub fn has_spare_capacity(&self) -> bool {
         match self.fast_gets {
             // A node that shares its cores is paced long before it has used its own share of them.
-            FastGets::Auto => !self.is_busy.load(Relaxed) && pacing::load_level() < 1.0,
+            FastGets::Auto => !self.is_busy.load(Relaxed) && self.level() < 1.0,
             FastGets::On => true,
             FastGets::Off => false,
         }
+    }
+
+    /// Records whether the node is busy with so many peers that packets are its main cost.
+    pub fn set_short_of_packets(&self, is_short: bool) {
+        self.is_short_of_packets.store(is_short, Relaxed);
+    }
+
+    /// How far to trade latency for fewer packets and wake-ups, from 0 to 1.
+    pub fn level(&self) -> f64 {
+        if self.is_short_of_packets.load(Relaxed) { 1.0 } else { pacing::load_level() }
     }
 
     /// The rate of socket reads and writes that moved any bytes. It leaves out TCP's
