@@ -178,7 +178,7 @@ impl Envelope {
     /// If it is a node's heartbeat, the round trip from that node to its nearest neighbour.
     pub fn heartbeat_round_trip(&self) -> Option<Duration> {
         let PeerMessage::Heartbeat(heartbeat) = &self.body else { return None };
-        Some(Duration::from_micros(heartbeat.speed.figures[Bottleneck::Link as usize].into()))
+        Some(heartbeat.speed.round_trip())
     }
 
     /// Whether it is a Raft group's heartbeat, or the answer to one.

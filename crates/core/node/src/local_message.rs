@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, RaftGroupId};
@@ -17,7 +18,12 @@ pub struct LocalEnvelope(pub(crate) LocalMessage);
 impl LocalEnvelope {
     /// Whether the message is periodic, and can wait for the worker's next input without waking it.
     pub fn is_routine(&self) -> bool {
-        matches!(self.0, LocalMessage::Clock(_) | LocalMessage::LoadProbe { is_timed: false, .. })
+        matches!(
+            self.0,
+            LocalMessage::Clock(_)
+                | LocalMessage::RoundTrip(_)
+                | LocalMessage::LoadProbe { is_timed: false, .. }
+        )
     }
 }
 
@@ -51,6 +57,8 @@ pub(crate) enum LocalMessage {
     NearLimit(NodeId, Pressure),
     /// The nodes that are demoted for being slow, among this node and its neighbours.
     SlowNodes(Vec<NodeId>),
+    /// The round trip to the nearest neighbour has changed.
+    RoundTrip(Duration),
     /// No neighbour's heartbeats reach this node, or some do again.
     Unreachable(bool),
     /// Asks a shard for a `LoadReport`. Only a timed probe wakes the shard.

@@ -1,9 +1,10 @@
 //! The messages between system workers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataProposal};
-use kore_model::{Instant, RaftGroupId, Resource, StreamId};
+use kore_model::{Bottleneck, Instant, RaftGroupId, Resource, StreamId};
 use kore_time::ClockReport;
 use serde::{Deserialize, Serialize};
 
@@ -35,12 +36,19 @@ pub(crate) struct NodeHeartbeat {
 /// What a node says of its own speed in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SpeedReport {
-    /// One figure for each [`kore_model::Bottleneck`], in the units of [`kore_model::Slowness`].
+    /// One figure for each [`Bottleneck`], in the units of [`kore_model::Slowness`].
     pub figures: [u32; 4],
     /// The node's work per second. See [`crate::context::WorkerState::work`].
     pub work: u32,
     pub severity: u32,
     pub is_demoted: bool,
+}
+
+impl SpeedReport {
+    /// The round trip to the node's nearest neighbour.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.figures[Bottleneck::Link as usize].into())
+    }
 }
 
 /// How a node stands with its limits.

@@ -280,6 +280,7 @@ impl LeaderState {
             self.reads.refuse_doubtful(partition, self.time.read_time(partition, cx), cx);
         }
         self.reads.refuse(now, &NotAttempted::unavailable(partition.id()), cx);
+        self.vote_window.set_round_trip(cx.state.health.round_trip);
         let hot = self.hot_detector.take_due(now, cx.state.config.hot_batches_per_second);
         cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {

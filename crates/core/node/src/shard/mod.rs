@@ -505,6 +505,7 @@ impl Shard {
             | LocalMessage::MapInDoubt
             | LocalMessage::Met(..)
             | LocalMessage::SlowNodes(_)
+            | LocalMessage::RoundTrip(_)
             | LocalMessage::Unreachable(_)
             | LocalMessage::CatchingUp(_)
             | LocalMessage::Fetching(..)

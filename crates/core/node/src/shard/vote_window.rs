@@ -8,6 +8,8 @@
 //!
 //! - Only votes that arrive are counted, so a silent participant limits nothing (rule 12).
 //! - One stall limits nothing either, because its late votes all arrive in one period.
+//! - Time on the network does not make a vote late. Most packets are those of clients, so a smaller
+//!   window would not shorten its queues, and the retries of refused batches would lengthen them.
 //! - If votes stay late at the smallest window, the network or the disks are just that slow. That
 //!   wait is then taken as normal.
 
@@ -20,6 +22,10 @@ use kore_partition::rare;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A period's votes are late if their mean wait exceeds this, and twice the normal wait.
 const LATE_AFTER: Duration = Duration::from_millis(75);
+/// A vote takes two round trips, each about twice that to the nearest neighbour, and is held for up to
+/// two more. So many are allowed for, up to a time that still leaves most votes within their timeout.
+const ROUND_TRIPS: u32 = 8;
+const NETWORK_WAIT_MAX: Duration = Duration::from_millis(275);
 /// This is small because a cluster has hundreds of leaders, each with a window.
 const SIZE_MIN: usize = 2;
 /// After this many late periods in a row at the smallest window, their wait is taken as normal.
@@ -34,6 +40,7 @@ pub(super) struct VoteWindow {
     applies_until: Instant,
     /// The wait for a vote when nothing is queued. It is zero unless it has been found to be long.
     normal_wait: Duration,
+    network_wait: Duration,
     /// The late periods in a row, and how many of them had the smallest window.
     late_periods: u32,
     late_periods_at_min: u32,
@@ -46,6 +53,10 @@ pub(super) struct VoteWindow {
 impl VoteWindow {
     pub fn has_room(&self, in_flight: usize, now: Instant) -> bool {
         now >= self.applies_until || in_flight < self.size
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.network_wait = NETWORK_WAIT_MAX.min(ROUND_TRIPS * round_trip);
     }
 
     /// Counts a vote that came `wait` after its Prepare was first sent.
@@ -61,7 +72,7 @@ impl VoteWindow {
 
     fn end_period(&mut self, mean_wait: Duration, in_flight: usize, now: Instant) {
         let applies = now < self.applies_until;
-        let limit = LATE_AFTER.max(2 * self.normal_wait);
+        let limit = (LATE_AFTER + self.network_wait).max(2 * self.normal_wait);
         if mean_wait <= limit {
             // A late period after one that was nearly late is a queue that grows, and no stall. If
             // we waited for another, its votes could time out.
@@ -115,6 +126,14 @@ mod tests {
         assert!(!vote(&mut window, 0..4, SLOW));
         assert_eq!(window.size, IN_FLIGHT / 4);
         assert!(vote(&mut window, 4..16, Duration::ZERO));
+    }
+
+    #[test]
+    fn votes_that_a_slow_network_delays_do_not_shrink_the_window() {
+        let mut window = VoteWindow::default();
+        window.set_round_trip(Duration::from_millis(40));
+        assert!((0..20).all(|period| vote(&mut window, period..period + 1, SLOW)));
+        assert!(!vote(&mut window, 20..24, 2 * SLOW));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What a worker knows of which nodes are silent or slow.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kore_model::NodeId;
 
@@ -14,6 +15,8 @@ pub(crate) struct PeerHealth {
     pub slow_nodes: Vec<NodeId>,
     /// No neighbour's heartbeats reach this node, so clients may not reach it either.
     pub is_unreachable: bool,
+    /// The round trip to the nearest neighbour, in whole milliseconds.
+    pub round_trip: Duration,
 }
 
 impl PeerHealth {
@@ -23,6 +26,7 @@ impl PeerHealth {
             LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
             LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
             LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
+            LocalMessage::RoundTrip(time) => self.round_trip = *time,
             _ => {}
         }
     }

@@ -508,7 +508,8 @@ impl SystemWorker {
         }
     }
 
-    /// Gives the slow-node detector a sample, and announces any change in which nodes are demoted.
+    /// Gives the slow-node detector a sample, and announces any change in which nodes are demoted,
+    /// or in the round trip.
     fn sample_speed(&mut self, cx: &mut Context) {
         self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
         let ourselves = self.slow_node.slowness().map(|_| cx.id());
@@ -516,6 +517,11 @@ impl SystemWorker {
         if slow != cx.state.health.slow_nodes {
             cx.effects.push(Effect::SlowNodes(slow.clone()));
             announce(LocalMessage::SlowNodes(slow), cx);
+        }
+        let round_trip = self.slow_node.report().round_trip();
+        let round_trip = Duration::from_millis(round_trip.as_millis() as u64);
+        if round_trip != cx.state.health.round_trip {
+            announce(LocalMessage::RoundTrip(round_trip), cx);
         }
     }
 
