@@ -1,5 +1,7 @@
 # The whole job on forty machines, with shared Raft groups
 
+**Result.** These runs are under way.
+
 ## The question
 
 Does Tollgate's job (250,000 updates a second, 2,500 clients, 300 consumer groups and 60 million keys) run on forty machines with no failed update,
