@@ -146,6 +146,12 @@ impl Envelope {
         Self { group: GroupId::Control, body: PeerMessage::Elected { term } }
     }
 
+    /// A message between replicas, for a driver's tests.
+    #[doc(hidden)]
+    pub fn of_no_replica() -> Self {
+        Self { group: GroupId::Control, body: message::Message::NoReplica(u64::MAX).into() }
+    }
+
     #[doc(hidden)]
     pub fn elected_term(&self) -> Option<Term> {
         if let PeerMessage::Elected { term } = self.body { Some(term) } else { None }
@@ -270,6 +276,16 @@ impl Envelope {
             Some(body) => Ok(Self { group, body }),
             None => Err(Corrupt::new("an envelope is malformed")),
         }
+    }
+
+    /// Whether it passes between two replicas of a group, as entries do.
+    pub fn is_between_replicas(&self) -> bool {
+        matches!(self.body, PeerMessage::Replica(_))
+    }
+
+    /// The same, of an envelope from [`Self::take_encoded`].
+    pub fn is_encoded_between_replicas(encoded: &[u8]) -> bool {
+        encoded.get(HEADER_BYTES) == Some(&0)
     }
 
     /// Like [`Self::take`], but returns the envelope still encoded, with its group.

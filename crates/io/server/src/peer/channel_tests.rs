@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kore_control::DiskId;
+use kore_control::{DiskId, MetadataChange, MetadataProposal};
 use kore_model::{NodeId, Term};
 use kore_node::{Envelope, Epoch, Incarnation, Input, WorkerId};
 use kore_storage::MemoryDisk;
@@ -27,13 +27,27 @@ struct End {
     /// How many sockets it has been given to read.
     sockets: usize,
     received: Vec<u64>,
+    /// How many messages between replicas it has got.
+    from_replicas: usize,
     accepted_before: Vec<Epoch>,
 }
 
 async fn pair() -> [End; 2] {
+    pair_among(2).await
+}
+
+async fn pair_among(nodes: u64) -> [End; 2] {
     let listeners = [native_listener(DiskId(1)).await, native_listener(DiskId(2)).await];
     let mut map = map(&listeners[1].1);
     map.members.get_mut(&NodeId(1)).unwrap().address = listeners[0].1.clone();
+    for token in 3..=nodes {
+        let change = MetadataChange::Join {
+            disk: DiskId(token),
+            address: format!("unused:{token}"),
+            rack: String::new(),
+        };
+        map.apply(MetadataProposal { token, change }).unwrap();
+    }
     [1, 2].map(|id| {
         let peers = node_with(id, map.clone(), &MemoryDisk::new());
         open(&listeners[id as usize - 1].0, &peers);
@@ -43,6 +57,7 @@ async fn pair() -> [End; 2] {
             peers,
             sockets: 0,
             received: Vec::new(),
+            from_replicas: 0,
             accepted_before: Vec::new(),
         }
     })
@@ -70,10 +85,10 @@ impl End {
             let mut batch = InboxBatch::default();
             inbox.take(&mut batch);
             let mut bytes = &batch.envelopes[..];
-            self.received.extend(
-                std::iter::from_fn(|| Envelope::take(&mut bytes).ok()?.elected_term())
-                    .map(|it| it.0),
-            );
+            while let Ok(envelope) = Envelope::take(&mut bytes) {
+                self.received.extend(envelope.elected_term().map(|it| it.0));
+                self.from_replicas += usize::from(envelope.is_between_replicas());
+            }
             for messages in batch.messages {
                 match messages {
                     InboxMessage::Peer(connection) => {
@@ -207,4 +222,22 @@ async fn an_idle_connection_between_neighbours_carries_rounds_of_stamps() {
         echoes.iter().all(|echo| echo.is_some_and(|it| it.stamp.round > 1))
     });
     assert_eq!(ends.each_ref().map(|end| end.received.len()), [0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_wide_cluster_no_other_message_waits_behind_a_backlog_for_a_replica() {
+    const BACKLOG: usize = 600_000;
+    let (mut ends, for_replica) = (pair_among(10).await, Envelope::of_no_replica());
+    let mut encoded = Vec::new();
+    for_replica.encode(&mut encoded);
+    assert!(Envelope::is_encoded_between_replicas(&encoded));
+
+    ends[0].outbox.put(NodeId(2), &for_replica);
+    ends[0].send([1]);
+    run_until(&mut ends, |ends| ends[1].received == [1] && ends[1].from_replicas == 1);
+    (0..BACKLOG).for_each(|_| ends[0].outbox.put(NodeId(2), &for_replica));
+    ends[0].send([2]);
+    run_until(&mut ends, |ends| ends[1].received == [1, 2]);
+    assert!(ends[1].from_replicas < BACKLOG);
+    run_until(&mut ends, |ends| ends[1].from_replicas == 1 + BACKLOG);
 }

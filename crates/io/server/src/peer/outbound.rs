@@ -10,6 +10,7 @@ use kore_node::{Envelope, EnvelopeRun, WorkerId};
 use tokio::runtime::Handle;
 
 use super::channel::Channel;
+use super::lane::ShardLanes;
 use super::system::SystemConnection;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers};
 use crate::metrics;
@@ -25,8 +26,9 @@ const ITERATION_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 pub struct PeerOutbox {
     peers: Arc<Peers>,
     runtime: Handle,
-    /// The lane that this thread writes to. `None` for the system worker.
-    lane: Option<PeerLane>,
+    worker: WorkerId,
+    /// `None` for the system worker.
+    lanes: Option<ShardLanes>,
     /// Indexes of `routes`, by peer and lane.
     route_index: HashMap<(NodeId, Option<PeerLane>), usize>,
     routes: Vec<Route>,
@@ -53,11 +55,12 @@ enum Connection {
 
 impl PeerOutbox {
     pub fn new(peers: Arc<Peers>, worker: WorkerId, runtime: Handle) -> Self {
-        let lane = (worker != WorkerId::SYSTEM).then(|| PeerLane::of(worker, &peers.node));
+        let lanes = (worker != WorkerId::SYSTEM).then(|| ShardLanes::of(worker, &peers.node));
         Self {
             peers,
             runtime,
-            lane,
+            worker,
+            lanes,
             route_index: HashMap::new(),
             routes: Vec::new(),
             filled: Vec::new(),
@@ -66,8 +69,7 @@ impl PeerOutbox {
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
-        let is_bulk = envelope.snapshot_chunk_end().is_some();
-        let lane = self.lane.map(|usual| if is_bulk { PeerLane::Bulk } else { usual });
+        let lane = self.lanes.map(|lanes| lanes.for_envelope(envelope));
         let lane = lane.or_else(|| self.broadcast_lane(peer, envelope));
         let index = self.route(peer, lane, envelope.is_unawaited());
         let frames = &mut self.routes[index].frames;
@@ -82,11 +84,34 @@ impl PeerOutbox {
     }
 
     pub fn put_run(&mut self, peer: NodeId, run: &EnvelopeRun) {
-        let index = self.route(peer, self.lane, run.is_unawaited());
+        let ShardLanes { shared, replicas } = self.lanes.expect("only shards make runs");
+        metrics::local(|it| it.peer_messages_sent.add(run.count() as u64));
+        if shared == replicas {
+            return self.put_frame(peer, shared, run, |out| out.extend_from_slice(run.bytes()));
+        }
+        for lane in [shared, replicas] {
+            let takes_lane =
+                |it: &&[u8]| Envelope::is_encoded_between_replicas(it) == (lane == replicas);
+            let mut envelopes = run.encoded().map(|(_, it)| it).filter(takes_lane).peekable();
+            if envelopes.peek().is_some() {
+                self.put_frame(peer, lane, run, |out| {
+                    envelopes.for_each(|it| out.extend_from_slice(it))
+                });
+            }
+        }
+    }
+
+    fn put_frame(
+        &mut self,
+        peer: NodeId,
+        lane: PeerLane,
+        run: &EnvelopeRun,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let index = self.route(peer, Some(lane), run.is_unawaited());
         let frames = &mut self.routes[index].frames;
         if frames.len() < ITERATION_BYTES_MAX {
-            metrics::local(|it| it.peer_messages_sent.add(run.count() as u64));
-            peer_frames::put(frames, |out| out.extend_from_slice(run.bytes()));
+            peer_frames::put(frames, write);
         }
     }
 
@@ -124,6 +149,9 @@ impl PeerOutbox {
 
     /// Makes one write to each connection that has envelopes. It never blocks.
     pub fn send(&mut self) {
+        if let Some(lanes) = self.lanes.as_mut().filter(|_| !self.filled.is_empty()) {
+            *lanes = ShardLanes::of(self.worker, &self.peers.node);
+        }
         for index in self.filled.drain(..) {
             let Route { frames, is_awaited, held_until, connection } = &mut self.routes[index];
             metrics::sent(metrics::SocketKind::Peer, frames.len());

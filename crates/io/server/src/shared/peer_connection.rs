@@ -18,6 +18,8 @@ pub enum PeerLane {
     Shared(u8),
     /// The lane for snapshot chunks, so that nothing else queues behind them.
     Bulk,
+    /// On a wide cluster, the messages between replicas take this in place of the shared lane.
+    Replicas(u8),
 }
 
 /// The reading side of a connection whose handshake is done.
