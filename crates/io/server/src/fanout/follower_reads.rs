@@ -9,7 +9,8 @@
 //! - most readers of a busy partition that has many;
 //! - readers who are replaying old events.
 //!
-//! A follower sends a reader back once the reason is gone, or if the follower itself lags. Both
+//! A follower sends a reader back once the reason is gone, or if the follower itself lags. It also
+//! sends back a reader of a hot partition that is losing ground, which another may have room for. Both
 //! sides decide at a *review*, which a subscription holds every 100 ms.
 //!
 //! Every replica has the same events, so a wrong choice costs only time. A reader gets a page
@@ -48,6 +49,11 @@ const FOLLOWER_LAG_MAX: Duration = Duration::from_millis(500);
 /// that its followers need in order to catch up.
 const HOT_FOLLOWER_LAG_MAX: Duration = Duration::from_secs(3);
 
+/// A hot partition's reader is losing ground if it is more than this far behind, and that has grown by
+/// [`LOST_GROUND`] in this time.
+const GROUND_PERIOD: Duration = Duration::from_millis(700);
+const LOST_GROUND: Duration = Duration::from_millis(50);
+
 /// The recent progress of one reader in one partition.
 #[derive(Debug, Default)]
 pub struct ReaderStats {
@@ -65,6 +71,8 @@ pub struct ReaderStats {
     has_replayed: bool,
     /// At a follower, the time of the first record batch in the reader's last page.
     last_page_time: Option<Timestamp>,
+    /// At a follower, when the current [`GROUND_PERIOD`] began, and how far behind the reader then was.
+    earlier_lag: Option<(Timestamp, Duration)>,
 }
 
 /// Hands each partition's readers to its followers in turn, so that they get equal shares.
@@ -113,7 +121,7 @@ impl ReaderStats {
     }
 
     /// A follower's review: whether to send this reader back to the leader. A reader is sent back
-    /// only once it has read all that the follower has.
+    /// only once it has read all that the follower has, or if it is losing ground.
     pub fn should_return(&mut self, now: Timestamp) -> bool {
         let events_sent = std::mem::take(&mut self.events_sent);
         self.cool_reviews = match events_sent {
@@ -127,7 +135,19 @@ impl ReaderStats {
             (events_sent < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
         let lag_max = if self.is_hot() { HOT_FOLLOWER_LAG_MAX } else { FOLLOWER_LAG_MAX };
         let is_late = self.last_page_time.is_some_and(|time| time + lag_max < now);
-        self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
+        self.is_losing_ground(now)
+            || self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
+    }
+
+    fn is_losing_ground(&mut self, now: Timestamp) -> bool {
+        let Some(time) = self.last_page_time.filter(|_| self.is_hot()) else { return false };
+        let lag = now - time;
+        let (began, earlier) = *self.earlier_lag.get_or_insert((now, lag));
+        if now - began < GROUND_PERIOD {
+            return false;
+        }
+        self.earlier_lag = Some((now, lag));
+        lag > GROUND_PERIOD.max(earlier + LOST_GROUND)
     }
 
     /// Whether a reader at a follower returns to be redirected afresh, given a new random number at
@@ -209,6 +229,20 @@ mod tests {
             send(&mut at_follower, events, 0);
             assert_eq!(at_follower.should_return(NOW + 2 * FOLLOWER_LAG_MAX), returns);
             assert_eq!(at_follower.should_leave_slow_node(), returns);
+        }
+    }
+
+    #[test]
+    fn a_reader_of_a_hot_partition_leaves_a_follower_at_which_it_falls_further_behind() {
+        // In each 100 ms, it is sent the events of this many.
+        for (millis, leaves) in [(60, true), (100, false), (120, false)] {
+            let mut at_follower = ReaderStats::default();
+            let has_left = (0..30).any(|review| {
+                send(&mut at_follower, 5000, 50_000);
+                at_follower.last_page_time = Some(Timestamp(review * millis));
+                at_follower.should_return(Timestamp(2000 + review * 100))
+            });
+            assert_eq!(has_left, leaves);
         }
     }
 
