@@ -578,7 +578,9 @@ impl<W> Dispatcher<W> {
             CallStage::Sent { node, .. } => call.pending.class(node, call.pending.routed_to),
             _ => None,
         };
-        let is_last = matches!(received, Response::NotAttempted(NotAttempted::Busy { .. }))
+        call.pending.was_busy =
+            matches!(received, Response::NotAttempted(NotAttempted::Busy { .. }));
+        let is_last = call.pending.was_busy
             && class.is_some_and(|(class, _)| self.shedder.forbids_retry(class));
         let budget = if is_last { &mut RetryBudget::empty() } else { &mut self.budget };
         let mut response = call.pending.on_response(now, received, budget, &mut self.rng);
@@ -657,7 +659,8 @@ impl<W> Dispatcher<W> {
         pending.routed_to = partition;
         pending.coordinator =
             pending.batch_for_remote().zip(partition).and_then(|(batch, home)| {
-                self.hot_homes.coordinator(now, home, batch, pending.coordinator, &self.router)
+                let is_preferred = |it| (Some(it) == pending.coordinator) != pending.was_busy;
+                self.hot_homes.coordinator(now, home, batch, is_preferred, &self.router)
             });
         let target = pending.coordinator.or(partition);
         let group = target.map_or(GroupId::Control, |it| self.map().group_of(it));

@@ -43,13 +43,13 @@ impl HotHomes {
     }
 
     /// Returns the partition whose leader should coordinate the batch, if that is not its home. A
-    /// retry goes to the `earlier` coordinator again, where it can join the first attempt.
+    /// retry prefers the earlier coordinator, where it can join the first attempt, unless that was busy.
     pub fn coordinator(
         &mut self,
         now: Instant,
         home: PartitionId,
         batch: &Batch,
-        earlier: Option<PartitionId>,
+        is_preferred: impl Fn(PartitionId) -> bool,
         router: &Router,
     ) -> Option<PartitionId> {
         let (hint, catalog) = (*self.0.get(&home)?, &router.map().catalog);
@@ -67,7 +67,7 @@ impl HotHomes {
         });
         let coordinator = participants.max_by_key(|&partition| {
             let leader = router.leader(router.map().group_of(partition));
-            (Some(partition) == earlier, leader.map(|leader| router.last_heard(leader)))
+            (is_preferred(partition), leader.map(|leader| router.last_heard(leader)))
         })?;
         if now < hint.until {
             return Some(coordinator);

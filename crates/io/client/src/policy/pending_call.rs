@@ -44,6 +44,8 @@ pub struct PendingCall {
     pub has_lost_leader: bool,
     /// The partition that the latest copy went to in place of the batch's home, if any.
     pub coordinator: Option<PartitionId>,
+    /// The latest copy was refused as busy, so the next had better go to another coordinator.
+    pub was_busy: bool,
     /// The [partition](Self::partition) to which the last copy was routed.
     pub routed_to: Option<PartitionId>,
     /// A remote coordinator has responded that only the home can take this batch.
@@ -105,6 +107,7 @@ impl PendingCall {
             attempts: 0,
             has_lost_leader: false,
             coordinator: None,
+            was_busy: false,
             routed_to: None,
             must_send_to_home: false,
             confirmation: None,

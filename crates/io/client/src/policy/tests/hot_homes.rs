@@ -54,3 +54,16 @@ fn a_batch_that_is_sent_home_goes_there_at_once_and_alone() {
     assert_eq!(story.dispatcher.stats().metadata_refreshes, 0);
     assert!(story.commit_one().is_some());
 }
+
+#[test]
+fn a_batch_that_one_coordinator_refuses_as_busy_goes_to_another() {
+    let mut story = Story::new();
+    story.step(Input::HotPartitions(vec![P0]));
+    let put = |batch: Batch, key: u32| batch.put(Key::new("orders", key.to_string()), "paid");
+    story.commit(Batch { home: Some(P0), ..(0..10).fold(Batch::new(), put) });
+    let first = story.coordinator();
+    story.answer(busy(20));
+    story.wait_ms(100);
+    assert_eq!(story.sent.len(), 2);
+    assert!(story.coordinator().is_some() && story.coordinator() != first);
+}
