@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Bottleneck, Collection, CompactionProgress, NodeId, RaftGroupId, Term};
+use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Term};
 use kore_partition::codec::{Codec, Reader};
 use serde::{Deserialize, Serialize};
 
