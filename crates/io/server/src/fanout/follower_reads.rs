@@ -140,7 +140,9 @@ impl ReaderStats {
     }
 
     fn is_losing_ground(&mut self, now: Timestamp) -> bool {
-        let Some(time) = self.last_page_time.filter(|_| self.is_hot()) else { return false };
+        // A replay of a quiet partition is sent many events too, but their times say nothing of its pace.
+        let is_live = self.is_hot() && !self.has_replayed;
+        let Some(time) = self.last_page_time.filter(|_| is_live) else { return false };
         let lag = now - time;
         let (began, earlier) = *self.earlier_lag.get_or_insert((now, lag));
         if now - began < GROUND_PERIOD {
