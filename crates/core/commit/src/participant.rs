@@ -31,6 +31,12 @@ const ROTATION_PERIODS: u64 = 5;
 /// being logged. Such a vote promises nothing. With fewer, the log usefully paces the retries.
 const CROWDED_CONFLICTS: u32 = 256;
 
+/// At most this many conflicts in an inquiry period cause a search for superseded intents. After a stall
+/// there are thousands of both, and a search for each conflict would stall the leader again.
+const SEARCHES_MAX: u32 = 8;
+/// A search of fewer intents than this is cheap, and is not counted.
+const SEARCHED_INTENTS_FEW: usize = 64;
+
 /// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct ParticipantRole {
@@ -51,6 +57,8 @@ pub(crate) struct ParticipantRole {
     rotation: u64,
     /// How many votes were conflicts in the last inquiry period, and in this one.
     conflicts: [u32; 2],
+    /// How many searches count against [`SEARCHES_MAX`] in this inquiry period.
+    searches: u32,
 }
 
 /// What the leader has found that a Prepare would read.
@@ -73,6 +81,7 @@ impl ParticipantRole {
             past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
             rotation: 0,
             conflicts: [0; 2],
+            searches: 0,
         }
     }
 
@@ -162,7 +171,10 @@ impl ParticipantRole {
         self.conflicts[1] += u32::from(matches!(vote, Some(Vote::Conflict)));
         // The conflict may be with an earlier attempt of the same batch, left by a former leader of
         // its home or of its coordinator's partition. Ask about such intents now.
-        if matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote()) {
+        let has_conflict =
+            matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote());
+        if has_conflict && self.searches < SEARCHES_MAX {
+            self.searches += u32::from(cx.partition.intent_count() >= SEARCHED_INTENTS_FEW);
             let is_superseded = |other: Attempt| {
                 let has_same_coordinator = other.coordinator() == attempt.coordinator();
                 other.term < attempt.term
@@ -227,7 +239,7 @@ impl ParticipantRole {
             let message = Message::Inquire { attempt, position };
             cx.actions.push(TxnAction::Send { to: attempt.home, message, is_resend: true });
         }
-        self.conflicts = [self.conflicts[1], 0];
+        (self.conflicts, self.searches) = ([self.conflicts[1], 0], 0);
         self.past_positions.rotate_right(1);
         (self.next_inquiry, self.past_positions[0]) =
             (cx.now + INQUIRY_PERIOD, cx.partition.position());

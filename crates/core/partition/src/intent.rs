@@ -289,4 +289,8 @@ impl Partition {
     pub fn has_intent(&self, attempt: Attempt) -> bool {
         self.intents.get(attempt).is_some()
     }
+
+    pub fn intent_count(&self) -> usize {
+        self.intents.all.len()
+    }
 }
