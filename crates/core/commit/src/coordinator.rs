@@ -18,6 +18,7 @@ use kore_partition::{
 use smallvec::SmallVec;
 
 use crate::inflight::{InflightBatch, NextStep, redirect_to_home, response_to_duplicate};
+use crate::resends::ResendPacer;
 use crate::session::Session;
 use crate::{BatchPlan, TxnAction, TxnContext};
 
@@ -38,6 +39,8 @@ pub(crate) const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Inter
 /// With this many batches backing off, an attempt that would lose a conflict at home is skipped. With
 /// fewer it is quicker to let the log decide, because the lock may be about to go.
 const CROWDED_BATCHES: usize = 16;
+/// With fewer batches in flight than this, resends are too few to need pacing.
+const PACED_BATCHES: usize = 16;
 
 /// The coordinator's role in two-phase commit. `C` identifies a caller.
 #[derive(Clone, Debug, Hash)]
@@ -55,6 +58,7 @@ pub(crate) struct Coordinator<C> {
     shares: BTreeMap<PartitionId, PartitionShare>,
     /// The partitions whose votes have lately been overdue, and when that was last so.
     overdue_partitions: BTreeMap<RaftGroupId, Instant>,
+    resends: ResendPacer,
     /// The sessions with hot homes. They last for the whole term, because home relies on their
     /// serial numbers never starting again.
     sessions: BTreeMap<RaftGroupId, Session<C>>,
@@ -97,6 +101,7 @@ impl<C> Coordinator<C> {
             bytes: 0,
             shares: BTreeMap::new(),
             overdue_partitions: BTreeMap::new(),
+            resends: ResendPacer::default(),
             sessions: BTreeMap::new(),
             remote: 0,
         }
@@ -310,6 +315,7 @@ impl<C> Coordinator<C> {
         cx: &mut TxnContext<C>,
     ) {
         self.overdue_partitions.remove(&from);
+        self.resends.on_vote(from);
         let room = BYTES_MAX - self.bytes;
         if let Some(batch) = self.batch_mut(attempt) {
             let before = batch.read_bytes;
@@ -356,6 +362,7 @@ impl<C> Coordinator<C> {
         self.shed_lock_waiters(cx);
         let (now, mut steps) = (cx.now, Vec::new());
         self.overdue_partitions.retain(|_, seen| now < *seen + OVERDUE_MEMORY);
+        let has_few = self.batches.len() < PACED_BATCHES;
         for (&sequence, batch) in &mut self.batches {
             self.overdue_partitions.extend(batch.overdue(now).map(|late| (late, now)));
             if let Some(session) = self.sessions.get_mut(&batch.attempt.home) {
@@ -379,11 +386,12 @@ impl<C> Coordinator<C> {
                     Response::Unknown(UnknownOutcome::TimedOut),
                 );
             }
-            match batch.tick(cx) {
+            match batch.tick(|late| has_few || self.resends.take(late, sequence, now), cx) {
                 NextStep::Continue => {}
                 next => steps.push((sequence, next)),
             }
         }
+        self.resends.end_tick(now);
         for (sequence, next) in steps {
             self.take_step(sequence, next, cx);
         }

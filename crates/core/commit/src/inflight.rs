@@ -317,7 +317,12 @@ impl<C> InflightBatch<C> {
         NextStep::Continue
     }
 
-    pub fn tick(&mut self, cx: &mut TxnContext<C>) -> NextStep {
+    /// `may_resend` is asked before a Prepare is resent to a participant whose vote is overdue.
+    pub fn tick(
+        &mut self,
+        may_resend: impl FnOnce(RaftGroupId) -> bool,
+        cx: &mut TxnContext<C>,
+    ) -> NextStep {
         let holds_keys_elsewhere = self.suspect.is_none() && self.plan.away.len() > 1;
         match &self.stage {
             Stage::Backoff { until } if cx.now >= *until => return NextStep::Retry,
@@ -339,7 +344,10 @@ impl<C> InflightBatch<C> {
             }
             _ => {}
         }
+        let overdue = self.overdue(cx.now);
         if let Stage::Voting { resend_timer, .. } = &mut self.stage
+            && resend_timer.has_expired(cx.now)
+            && overdue.is_none_or(may_resend)
             && resend_timer.is_due(cx.now)
         {
             self.send_prepares(true, cx);

@@ -31,6 +31,7 @@ mod message;
 mod participant;
 mod plan;
 mod read_budget;
+mod resends;
 mod resolver;
 mod session;
 mod transaction_plan;

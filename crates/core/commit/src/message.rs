@@ -145,9 +145,13 @@ impl ResendTimer {
         Self { at: now + Self::GAP_MIN, gap: Self::GAP_MIN }
     }
 
+    pub fn has_expired(&self, now: Instant) -> bool {
+        now >= self.at
+    }
+
     /// Whether it is time to resend. If so, the timer is set for the next resend.
     pub fn is_due(&mut self, now: Instant) -> bool {
-        let due = now >= self.at;
+        let due = self.has_expired(now);
         if due {
             *self = Self { at: now + self.gap, gap: (self.gap * 2).min(Self::GAP_MAX) };
         }

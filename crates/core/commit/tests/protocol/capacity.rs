@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kore_commit::BatchPlan;
+use kore_commit::{BatchPlan, Message};
 use kore_model::{Batch, GeneratedId, GroupTable, Key, RaftGroupId, RequestId, Response};
 
-use crate::cluster::{Caller, Cluster, ClusterOutput, LeaderId};
+use crate::cluster::{Caller, Cluster, ClusterOutput, Envelope, LeaderId};
 use crate::notation::{self, CATALOG};
 
 const HOME: RaftGroupId = RaftGroupId(0);
@@ -249,4 +249,58 @@ fn a_flooded_partition_leaves_room_for_the_others_of_its_raft_group() {
     };
     assert!((0..10_000).filter(|&it| is_admitted(PartitionId(0), it)).count() < 10_000);
     assert!((0..100).all(|it| is_admitted(PartitionId(1), it)));
+}
+
+/// Ticks home, and returns what it has sent.
+fn tick_home(cluster: &mut Cluster) -> Vec<Envelope> {
+    cluster.now += Duration::from_millis(10);
+    cluster.tick(LeaderId::Leader(HOME));
+    take_sent(cluster)
+}
+
+fn take_sent(cluster: &mut Cluster) -> Vec<Envelope> {
+    let sent = |output| if let ClusterOutput::Sent(it) = output { Some(it) } else { None };
+    cluster.outputs.drain(..).filter_map(sent).collect()
+}
+
+#[test]
+fn a_silent_participant_is_resent_few_prepares_and_all_of_them_soon_after_it_votes() {
+    let (mut cluster, away) = (Cluster::new(), RaftGroupId(1));
+    (0..1000).for_each(|it| submit(&mut cluster, HOME, it, &format!("put a{it}@1 x, emit paid@0")));
+    (0..50).for_each(|_| drop(tick_home(&mut cluster)));
+    let in_two_seconds: usize = (0..200).map(|_| tick_home(&mut cluster).len()).sum();
+    assert!((20..100).contains(&in_two_seconds), "{in_two_seconds}");
+
+    // The last Prepares that were lost wait out their own timers, of 400 ms.
+    let mut votes = 0;
+    for _ in 0..41 {
+        for prepare in tick_home(&mut cluster) {
+            cluster.deliver(LeaderId::Leader(away), prepare);
+        }
+        while cluster.commit(away).is_some() {}
+        for vote in take_sent(&mut cluster) {
+            votes += 1;
+            cluster.deliver(LeaderId::Leader(HOME), vote);
+        }
+    }
+    assert_eq!(votes, 1000);
+}
+
+#[test]
+fn a_participant_does_not_ask_about_every_old_intent_for_each_conflict() {
+    let (mut cluster, away, batches) = (Cluster::new(), RaftGroupId(1), 200);
+    let prepare_all = |cluster: &mut Cluster, first_caller: Caller| {
+        cluster.outputs.clear();
+        for nth in 0..batches {
+            submit(cluster, HOME, first_caller + nth, &format!("put a{nth}@1 x, emit paid@0"));
+        }
+        take_sent(cluster).into_iter().for_each(|it| cluster.deliver(LeaderId::Leader(away), it));
+        while cluster.commit(away).is_some() {}
+        take_sent(cluster).iter().filter(|it| matches!(it.message, Message::Inquire { .. })).count()
+    };
+    assert_eq!(prepare_all(&mut cluster, 0), 0);
+    cluster.now += Duration::from_millis(10);
+    cluster.elect(HOME, 0);
+    let inquiries = prepare_all(&mut cluster, batches);
+    assert!((batches..=10 * batches).contains(&inquiries), "{inquiries}");
 }
