@@ -26,6 +26,9 @@ pub(super) const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 const WINDOW: usize = 20;
 /// A node is slow at this multiple of its peers' median, and only above [`floor`].
 const FACTOR: u64 = 3;
+/// So many usual round trips, of at most so many microseconds, are added to the floors.
+const FLOOR_ROUND_TRIPS: u64 = 4;
+const FLOOR_ROUND_TRIP_MAX: u32 = 10_000;
 /// A node whose round trip is this much longer than its peers' has a queue of packets.
 const QUEUE_MICROS: u32 = 3000;
 /// A severity is a figure as a percentage of that limit. The gap between these two thresholds
@@ -92,12 +95,14 @@ struct Demotion {
 struct Window(VecDeque<u32>);
 
 /// The least figure that counts as slow. Below it, moving leaders would cost clients more than it
-/// saves them.
-fn floor(bottleneck: Bottleneck) -> u64 {
+/// saves them. The floors rise with the usual round trip: commits are then slow anyway, and on a network
+/// that is full, the neighbours have no room for more leaders.
+fn floor(bottleneck: Bottleneck, round_trip: u32) -> u64 {
+    let network = FLOOR_ROUND_TRIPS * u64::from(round_trip.min(FLOOR_ROUND_TRIP_MAX));
     match bottleneck {
-        Bottleneck::Disk => 20_000,
-        Bottleneck::Link => 25_000,
-        Bottleneck::Cpu => 30_000,
+        Bottleneck::Disk => 20_000 + network,
+        Bottleneck::Link => 25_000 + network,
+        Bottleneck::Cpu => 30_000 + network,
         Bottleneck::Loss => 4_000,
     }
 }
@@ -174,11 +179,12 @@ impl SlowNodeDetector {
         let is_a_little_busier = 5 * u64::from(self.report.work) > 6 * u64::from(usual_work);
         let usual = |of: Bottleneck| sorted(&|it| it.figures[of as usize])[reports.len() / 2];
         let link = self.report.figures[Bottleneck::Link as usize];
-        let has_queue = link > usual(Bottleneck::Link).saturating_add(QUEUE_MICROS);
+        let round_trip = usual(Bottleneck::Link);
+        let has_queue = link > round_trip.saturating_add(QUEUE_MICROS);
         let judge = |bottleneck: Bottleneck| {
             let measured = self.report.figures[bottleneck as usize];
             let usual = usual(bottleneck);
-            let limit = floor(bottleneck).max(FACTOR * u64::from(usual));
+            let limit = floor(bottleneck, round_trip).max(FACTOR * u64::from(usual));
             let limit = match bottleneck {
                 // The busiest node's queues would only move with its leaders. Balancing load is the
                 // planner's job.
@@ -270,6 +276,8 @@ mod tests {
         now: Instant,
         /// What is added to the round trips of the first node's links.
         queue: Duration,
+        /// What is added to all round trips.
+        delay: Duration,
     }
 
     impl Nodes {
@@ -280,7 +288,8 @@ mod tests {
                 let reports = self.detectors.each_ref().map(SlowNodeDetector::report);
                 for (node, detector) in self.detectors.iter_mut().enumerate() {
                     for peer in (0..5).filter(|&peer| peer != node) {
-                        let round_trip = MS + self.queue * u32::from(node == 0 || peer == 0);
+                        let round_trip =
+                            MS + self.delay + self.queue * u32::from(node == 0 || peer == 0);
                         detector.hear(
                             NodeId(peer as u32),
                             reports[peer],
@@ -317,6 +326,15 @@ mod tests {
         let busier = SpeedSample { work_per_second: 1330, loss_ppm: 7000, ..SOUND };
         assert_eq!(queued().run(5, &[busier]), [0; 0]);
         assert_eq!(queued().run(2, &[SOUND]), [0]);
+    }
+
+    #[test]
+    fn on_a_slow_network_a_disk_must_be_slower_to_cost_its_node_its_leaders() {
+        let a_little_slow = [SpeedSample { sync: 30 * MS, ..SOUND }];
+        assert_eq!(Nodes::default().run(2, &a_little_slow), [0]);
+        let mut nodes = Nodes { delay: 10 * MS, ..Nodes::default() };
+        assert_eq!(nodes.run(5, &a_little_slow), [0; 0]);
+        assert_eq!(nodes.run(2, &[SLOW_DISK]), [0]);
     }
 
     #[test]
