@@ -44,9 +44,14 @@ struct Replica {
 }
 
 impl Replica {
-    /// Event `n` commits at `n` seconds.
+    /// Event `n` commits at `n` seconds, and takes about 1,000 bytes of a segment.
     fn with(offsets: impl Iterator<Item = u64>, segment_bytes: u64) -> Self {
-        let config = EventStoreConfig { segment_bytes, extent_bytes: 512, ..Default::default() };
+        let config = EventStoreConfig {
+            segment_bytes,
+            extent_bytes: 512,
+            compresses: false,
+            ..Default::default()
+        };
         let events = EventStore::open(Arc::new(MemoryDisk::default()), config).unwrap();
         events.use_tier(SETTINGS.local_limits());
         events.update_tier(PARTITION, &TierUpdate::Leading(Term(1)));
