@@ -19,3 +19,30 @@ decoded three times and written to three segments. Each event was also a part of
 
 The leader still decodes every record, to check limits, timestamps and key placement, and for the digest that tells a retry. So no bundle that a replica cannot read enters a log.
 A bundle has no form on the wire, so no client can make one. A node that does not lead forwards plain events. A transaction's records are staged as before.
+
+## What it gains
+
+Four `kafka-producer-perf-test` processes with `acks=all` wrote to 12 partitions on three nodes. All shared 16 cores, and a disk that other heavy work used. Kore was a quick build. Each case ran for 3 to 8 seconds, in
+the order of the rows, so Kafka's JIT was still warming in the first ones, though it had a warm-up of 1.2 million records. The figures are MB/s, with one for each run.
+
+| records | Kafka 4.4 | with `flush.messages=1` | Kore | p99 in ms: Kafka | Kore |
+|---|--:|--:|--:|--:|--:|
+| 1 KB | 117, 120 | 21 | 179, 204 | 1,758, 1,868 | 1,044, 977 |
+| 100 B | 108, 104 | 22 | 119, 130 | 1,169, 1,230 | 1,066, 871 |
+| 1 KB, `batch.size` 256 KiB | 298, 377 | 193 | 341, 364 | 724, 464 | 530, 897 |
+| JSON of 0.9 KB, zstd, `batch.size` 64 KiB | 595, 596 | 361 | 534, 618 | 128, 184 | 137, 165 |
+
+The JSON took 133 MiB for one replica in both systems. Kore's CPU time for it was 6.3 to 7.3 s, and Kafka's 8.4 to 8.6.
+
+Runs twice as long, made once each and at different times, were less kind. Kafka did 206, 106, 497 and 765. Kore did 218, 129, 112 and 119 before bundles, and 133, 156, 213 and 642 with them, on a machine that was then
+short of memory. So the last two rows do not show twice the rate of a Kafka that syncs, nor reliably that of one that does not.
+
+With the data in memory, to leave the disk out, one run each gave these. The later build had other changes too.
+
+| records | produce: before | after | one consumer catching up: before | after |
+|---|--:|--:|--:|--:|
+| 100 B | 111 | 118 | 301 | 225 |
+| 1 KB, `batch.size` 256 KiB | 297 | 374 | 483 | 387 |
+| JSON, zstd | 285 | 613 | 517 | 426 |
+
+**The cost is a fifth to a quarter of a consumer's rate,** because the node now decompresses what it serves. Serving the producer's bytes would win that back for compressed topics.

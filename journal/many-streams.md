@@ -18,3 +18,15 @@ retention 7.6, the shards 4.6, the purges 4.1 and compaction 1.6. Each pass visi
 
 A stream has changed if its size has, if a peer has spoken of it, or if the map is new. So a shorter retention still acts at once. An event of a quiet stream is deleted up to one round of
 turns late: a second for each 1,000 logs.
+
+## What it gains
+
+The same cluster, on a busy machine, with one run of each. The figures are percent of a core for each node.
+
+| | no stream | just after the writes | settled |
+|---|--:|--:|--:|
+| before | 3.3 | 22.2 | not measured |
+| after | 3.5 | 6.1 | 4.6 |
+
+*Settled* is two minutes that begin 160 s after the writes, once the checkpoints have made all 80,000 files. Until then the disk gauge keeps its usual pace. Windows of 15 s had shown up to 7.7,
+because one reading of that many files takes half a second.
