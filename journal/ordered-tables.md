@@ -23,3 +23,20 @@ an index is built, the page ends at the last key that every group has reached. T
 
 ## Figures
 
+They are from a quiet 32-core AMD VM, with three nodes, 512 partitions and 10 million rows that have keys of 18 bytes and routing keys. One merchant has 300,000 of them.
+Each time is that of `curl` for the last 50 rows, with a new connection. The first came after a minute of idleness. The requests were to one cluster, of `c58509fa`.
+
+| scan | ms, three requests |
+|---|--:|
+| that merchant | 1.5, 1.3, 1.9 |
+| the same, live | 1.0, 0.9, 1.0 |
+| a merchant with about 100 rows | 1.2, 1.9, 1.4 |
+| the whole table | 7.8, 13.1, 10.2 |
+| the same, live | 6.6, 4.3, 5.9 |
+
+| in one run each | plain | ordered |
+|---|--:|--:|
+| the import of those rows from CSV | 12.7 s | 16.9 s, and 16.0 in another sitting |
+| a node's growth in resident memory, for a row | 108 B | 247 B |
+
+So the order costs about 140 bytes for a key with a routing key. Its cost in the main job's rate is not measured.
