@@ -51,14 +51,15 @@ After an unplanned promotion the old cluster is fenced only when its backup reac
 
 ## Measurements
 
-Three nodes, the generator at 65,000 updates a second and the backup shared 16 cores of a busy machine, with every file in memory. A one-node standby ran on the other cores.
-Each run measured 8 s, and runs with and without the backup took turns.
+Three nodes, the generator and the backup shared 16 cores of a busy machine, with every file in memory. A one-node standby ran on the other cores, with no delay between the sites.
+Each run measured 8 s of the main job, and runs with and without the backup took turns. The second rate was run on a later build.
 
-| | without | with |
-|---|---|---|
-| p50, ms | 26, 59, 16 | 29, 29, 20 |
-| p99, ms | 83, 300, 35 | 106, 97, 77 |
-| the longest pause of a cut, ms | | 19, 19, 17 |
-| the standby's worst lag, s | | 4.3, 5.8, 4.7 |
+| updates a second | p99 without, ms | p99 with, ms | longest pause of a cut, ms | standby's worst lag, s |
+|---|---|---|---|---|
+| 65,000 | 83, 300, 35 | 106, 97, 77 | 19, 19, 17 | 4.3, 5.8, 4.7 |
+| 30,000 | 19, 16, 14 | 30, 14, 18 | 4, 11, 5 | 3.0, 3.0, 2.7 |
 
-The machine missed 20 ms with no backup, so these do not show whether a backup keeps it. Two of three pairs were worse with one. An update took about 1.4 kB of entries.
+So it is not shown that a backup keeps the job within 20 ms: four of six pairs were worse with one. An update takes about 1.4 kB of entries, which are read in a burst after each cut.
+Spreading those reads is the next thing to try.
+
+An idle one-node standby with 10.2 GB of rows, also in memory, was promoted in 2.9 s, and had committed a put 14.8 s after the command began. That was one run.
