@@ -26,6 +26,7 @@ Damage now costs a whole run, and no longer one record batch. Replicas repair ea
 ## Events that do not shrink
 
 A run is kept only if it saves 30%. After one that does not, the segment leaves 32 times as much untried. So the main job, whose values are random, tries about 3% of its bytes.
+In two profiles of the main job, zstd had 0.1% and 0.2% of the samples. The machine was overloaded in both, so no latencies were compared.
 An append that must flush by itself, on a shard's thread, packs nothing.
 
 ## What was wrong at first
