@@ -8,15 +8,17 @@
 //! - Each partition has one queue for reads and one for batches, and the queues are served
 //!   round-robin. So a hot partition delays only itself. Clients that read before they write are
 //!   throttled at the read, because only those that get past it come back with a batch.
-//! - A burst, or the backlog from a stall or a failover, is left to drain. Waiting jobs are shed
-//!   only if the congestion persists.
+//! - A burst, or the backlog from a stall or a failover, is left to drain. Jobs are shed only if
+//!   the congestion persists.
+//! - Reads are shed long before batches. Refusing a batch wastes the reads that led to it, and costs
+//!   a third of what committing it would.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::time::Duration;
 
-use kore_model::{Instant, PartitionId};
+use kore_model::{Instant, NotAttempted, PartitionId};
 use kore_partition::rare;
 
 use super::leader_state::BUSY;
@@ -32,6 +34,16 @@ const LONG_WAIT: Duration = Duration::from_millis(100);
 const OVERLOAD_AFTER: Duration = Duration::from_secs(3);
 /// Congestion that returns within this time counts as continuous.
 const CONGESTION_GAP_MAX: Duration = Duration::from_secs(1);
+/// Overload is remembered for longer, because clients stay away for a while once they are refused. If
+/// it were forgotten meanwhile, they would build up another backlog, and all be refused again.
+const OVERLOAD_GAP_MAX: Duration = Duration::from_secs(5);
+/// Under overload, a job is refused as it arrives if the first in its queue has waited this long. Its
+/// memory and its socket are then still in the CPU's cache. One that has itself waited twice as long
+/// is refused too.
+const READ_WAIT_MAX: Duration = Duration::from_millis(25);
+const BATCH_WAIT_MAX: Duration = Duration::from_millis(150);
+/// The answer under overload, which is unlikely to end sooner.
+const OVERLOADED: NotAttempted = NotAttempted::Busy { retry_after: LONG_WAIT };
 /// A log write that has waited longer than this shows that the disk has a queue. Batches then wait
 /// here, where they can still be refused.
 const SYNC_MAX: Duration = Duration::from_millis(200);
@@ -53,6 +65,12 @@ pub(super) struct AdmissionQueue {
 struct QueueKey {
     partition: PartitionId,
     is_read: bool,
+}
+
+impl QueueKey {
+    fn wait_max(self) -> Duration {
+        if self.is_read { READ_WAIT_MAX } else { BATCH_WAIT_MAX }
+    }
 }
 
 /// A client's job that has yet to start.
@@ -84,7 +102,11 @@ impl AdmissionQueue {
         // A quarter of the space is reserved for requests whose own queue is empty.
         let most = cx.state.config.queued_bytes;
         let room = if self.queues.contains_key(&key) { most / 4 * 3 } else { most };
-        if self.bytes < room {
+        if self.must_shed(key, cx.now.instant) {
+            rare!("a job was shed from the admission queue");
+            self.note_congestion(cx.now.instant);
+            cx.refuse(request.caller, OVERLOADED);
+        } else if self.bytes < room {
             rare!("a job waited in the admission queue");
             self.bytes += request.body.bytes();
             self.queues.entry(key).or_default().push_back((cx.now.instant, request));
@@ -115,32 +137,42 @@ impl AdmissionQueue {
         Some((key.partition, request))
     }
 
-    /// Refuses the requests that are past their deadlines and, under overload, those that have
-    /// waited for [`LONG_WAIT`].
+    /// Looks for congestion, and refuses the requests that have waited too long.
     pub fn tick(&mut self, cx: &mut Context) {
         assert_eq!(self.queues.is_empty(), self.bytes == 0, "the queued bytes are miscounted");
         let now = cx.now.instant;
-        let has_waited = |since: Instant| now - since > LONG_WAIT;
-        self.congestion.take_if(|congestion| now - congestion.end > CONGESTION_GAP_MAX);
-        if self.queues.values().any(|queue| has_waited(queue[0].0)) {
-            self.congestion.get_or_insert(now..now).end = now;
+        let gap_max = if self.is_overloaded() { OVERLOAD_GAP_MAX } else { CONGESTION_GAP_MAX };
+        self.congestion.take_if(|congestion| now - congestion.end > gap_max);
+        if self.queues.values().any(|queue| now - queue[0].0 > LONG_WAIT) {
+            self.note_congestion(now);
         }
-        let is_overloaded = self
-            .congestion
-            .as_ref()
-            .is_some_and(|congestion| congestion.end - congestion.start > OVERLOAD_AFTER);
-        self.queues.retain(|_, queue| {
+        let is_overloaded = self.is_overloaded();
+        self.queues.retain(|key, queue| {
             queue.retain(|&(since, ref request)| {
-                let is_shed = now >= request.deadline || (is_overloaded && has_waited(since));
-                if is_shed {
+                let is_overdue =
+                    now >= request.deadline || (is_overloaded && now - since > 2 * key.wait_max());
+                if is_overdue {
                     rare!("a job was shed from the admission queue");
                     self.bytes -= request.body.bytes();
                     cx.refuse(request.caller, BUSY);
                 }
-                !is_shed
+                !is_overdue
             });
             !queue.is_empty()
         });
+    }
+
+    fn note_congestion(&mut self, now: Instant) {
+        self.congestion.get_or_insert(now..now).end = now;
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.congestion.as_ref().is_some_and(|it| it.end - it.start > OVERLOAD_AFTER)
+    }
+
+    fn must_shed(&self, key: QueueKey, now: Instant) -> bool {
+        self.is_overloaded()
+            && self.queues.get(&key).is_some_and(|queue| now - queue[0].0 > key.wait_max())
     }
 
     fn next_queue(&self, replicas: &ReplicaTable, cx: &Context) -> Option<QueueKey> {

@@ -1,6 +1,7 @@
 //! A participant that is offered twice what it can do still does most of what it can, although its
 //! coordinators' own shards have time to spare. See `journal/overload.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kore_commit::Message;
@@ -16,28 +17,54 @@ const STEPS: usize = 3000;
 #[test]
 fn a_queue_at_the_participants_does_not_fill_with_resends() -> Judgement {
     let mut world = World::new(Shape::plain(3, 3), 0)?;
+    hold_prepares(&mut world)?;
+    let answers = overload(&mut world, 0..STEPS)?;
+    let committed = answers.iter().filter(|it| matches!(it, Response::Final(Ok(_)))).count();
+    assert!(committed >= STEPS * 2 / 3, "{committed} batches committed, of {STEPS} that could");
+    Ok(())
+}
+
+#[test]
+fn a_first_backlog_is_left_to_drain_but_not_one_that_soon_follows_an_overload() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 3), 0)?;
+    hold_prepares(&mut world)?;
+    let is_refusal = |it: &Response| matches!(it, Response::NotAttempted(_));
+    assert!(!overload(&mut world, 0..400)?.iter().any(is_refusal));
+    assert!(overload(&mut world, 400..STEPS)?.iter().any(is_refusal));
+    (0..1000).try_for_each(|_| step(&mut world))?;
+    assert!(overload(&mut world, STEPS..STEPS + 400)?.iter().any(is_refusal));
+    Ok(())
+}
+
+fn hold_prepares(world: &mut World) -> Judgement {
     world.run_for(Duration::from_secs(10))?;
     assert_eq!(world.cluster.leaders_of(HOME), [HostId(0)]);
     world.cluster.network.intercept(|packet| match packet.envelope.commit_message() {
         Some(Message::Prepare { .. }) => Delivery::Hold,
         _ => Delivery::Pass,
     });
+    Ok(())
+}
+
+/// Returns the answers that have come by the end of the last step.
+fn overload(world: &mut World, steps: Range<usize>) -> Judgement<Vec<Response>> {
     let mut operations = Vec::new();
-    for _ in 0..STEPS {
-        for _ in 0..2 {
-            let operation = world.history.begin(batch(&world, operations.len()));
+    for nth in steps {
+        for number in [2 * nth, 2 * nth + 1] {
+            let operation = world.history.begin(batch(world, number));
             world.send_copy(HostId(0), operation, CALL_TIMEOUT);
             operations.push(operation);
         }
-        let held = &mut world.cluster.network.held;
-        let taken: Vec<_> = held.drain(..held.len().min(PARTICIPANTS.len())).collect();
-        taken.into_iter().for_each(|packet| world.cluster.deliver(packet));
-        world.run_for(STEP)?;
+        step(world)?;
     }
-    let answers = operations.iter().filter_map(|&it| world.history.last_answer(it));
-    let committed = answers.filter(|it| matches!(it, Response::Final(Ok(_)))).count();
-    assert!(committed >= STEPS * 2 / 3, "{committed} batches committed, of {STEPS} that could");
-    Ok(())
+    Ok(operations.iter().filter_map(|&it| world.history.last_answer(it)).cloned().collect())
+}
+
+fn step(world: &mut World) -> Judgement {
+    let held = &mut world.cluster.network.held;
+    let taken: Vec<_> = held.drain(..held.len().min(PARTICIPANTS.len())).collect();
+    taken.into_iter().for_each(|packet| world.cluster.deliver(packet));
+    world.run_for(STEP)
 }
 
 fn batch(world: &World, nth: usize) -> Request {
