@@ -22,6 +22,10 @@ use kore_partition::rare;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A period's votes are late if their mean wait exceeds this, and twice the normal wait.
 const LATE_AFTER: Duration = Duration::from_millis(75);
+/// While the window applies, the limit is only this and the wait for the disk. So short a queue still
+/// keeps every thread busy. A longer one makes each request dearer, because its memory leaves the cache
+/// and TCP acknowledges it in a packet of its own.
+const TARGET: Duration = Duration::from_millis(20);
 /// A vote takes two round trips, each about twice that to the nearest neighbour, and is held for up to
 /// two more. So many are allowed for, up to a time that still leaves most votes within their timeout.
 const ROUND_TRIPS: u32 = 8;
@@ -48,6 +52,8 @@ pub(super) struct VoteWindow {
     period_end: Instant,
     votes: u32,
     waited: Duration,
+    /// The longest that a write to our own log has waited in this period.
+    disk_wait: Duration,
 }
 
 impl VoteWindow {
@@ -59,6 +65,10 @@ impl VoteWindow {
         self.network_wait = NETWORK_WAIT_MAX.min(ROUND_TRIPS * round_trip);
     }
 
+    pub fn note_disk_wait(&mut self, wait: Duration) {
+        self.disk_wait = self.disk_wait.max(wait);
+    }
+
     /// Counts a vote that came `wait` after its Prepare was first sent.
     pub fn on_vote(&mut self, wait: Duration, in_flight: usize, now: Instant) {
         if now >= self.period_end {
@@ -66,13 +76,15 @@ impl VoteWindow {
                 self.end_period(self.waited / self.votes, in_flight, now);
             }
             (self.period_end, self.votes, self.waited) = (now + PERIOD, 0, Duration::ZERO);
+            self.disk_wait = Duration::ZERO;
         }
         (self.votes, self.waited) = (self.votes + 1, self.waited + wait);
     }
 
     fn end_period(&mut self, mean_wait: Duration, in_flight: usize, now: Instant) {
         let applies = now < self.applies_until;
-        let limit = (LATE_AFTER + self.network_wait).max(2 * self.normal_wait);
+        let late_after = if applies { LATE_AFTER.min(TARGET + self.disk_wait) } else { LATE_AFTER };
+        let limit = (late_after + self.network_wait).max(2 * self.normal_wait);
         if mean_wait <= limit {
             // A late period after one that was nearly late is a queue that grows, and no stall. If
             // we waited for another, its votes could time out.
@@ -80,7 +92,7 @@ impl VoteWindow {
                 (u32::from(mean_wait > limit * 2 / 3), 0);
             self.normal_wait -= self.normal_wait.saturating_sub(mean_wait) / 8;
             if applies {
-                self.size += self.size.div_ceil(4);
+                self.size = resized(self.size, mean_wait, limit);
             }
             return;
         }
@@ -93,9 +105,17 @@ impl VoteWindow {
         } else if applies || self.late_periods > 1 {
             rare!("late votes shrank a leader's window");
             let in_use = if applies { self.size.min(in_flight) } else { in_flight };
-            (self.size, self.applies_until) = ((in_use / 2).max(SIZE_MIN), now + LIFTED_AFTER);
+            (self.size, self.applies_until) =
+                (resized(in_use, mean_wait, limit), now + LIFTED_AFTER);
         }
     }
+}
+
+/// The size at which votes would take `target`, or the nearest within a factor of two. It is rounded up,
+/// which favours small windows, so that leaders' shares converge.
+fn resized(size: usize, wait: Duration, target: Duration) -> usize {
+    let factor = target.div_duration_f64(wait).clamp(0.5, 2.0);
+    ((size as f64 * factor).ceil() as usize).max(SIZE_MIN)
 }
 
 #[cfg(test)]
@@ -118,6 +138,31 @@ mod tests {
         assert!(vote(&mut window, 0..10, usual));
         assert!(vote(&mut window, 10..11, SLOW));
         assert!((11..20).all(|period| vote(&mut window, period..period + 1, usual)));
+    }
+
+    #[test]
+    fn under_overload_the_window_settles_where_votes_take_the_target() {
+        let (mut window, mut in_flight) = (VoteWindow::default(), IN_FLIGHT);
+        for period in 0..300 {
+            let wait = Duration::from_micros(70) * in_flight as u32;
+            assert!(
+                period < 10 || wait.abs_diff(TARGET) < TARGET / 2,
+                "{wait:?} in period {period}"
+            );
+            let now = Instant(0) + period * PERIOD;
+            window.end_period(wait, in_flight, now);
+            in_flight = (0..IN_FLIGHT).take_while(|&it| window.has_room(it, now)).count();
+        }
+    }
+
+    #[test]
+    fn the_window_grows_back_though_a_slow_disk_keeps_votes_over_the_target() {
+        let mut window = VoteWindow::default();
+        assert!(!vote(&mut window, 0..4, SLOW));
+        assert!((4..16).any(|period| {
+            window.note_disk_wait(2 * TARGET);
+            vote(&mut window, period..period + 1, 2 * TARGET)
+        }));
     }
 
     #[test]
