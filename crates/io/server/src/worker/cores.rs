@@ -39,7 +39,7 @@ const FULL: f64 = 0.03;
 const HARMFUL_PERIODS: u32 = 4;
 /// The bounds of the wait before a choice that did harm is tried again.
 const BACKOFF_MIN: Duration = Duration::from_millis(250);
-const BACKOFF_MAX: Duration = Duration::from_secs(64);
+const BACKOFF_MAX: Duration = Duration::from_secs(128);
 
 /// One shard thread's claim to a core. Only that thread may use it.
 pub struct CorePin {
@@ -58,7 +58,7 @@ struct Claim {
     _name: Option<UnixDatagram>,
 }
 
-/// A wait that grows fourfold for as long as failures follow each other closely.
+/// A wait that grows eightfold for as long as failures follow each other closely.
 struct Backoff {
     wait: Duration,
     until: Instant,
@@ -183,7 +183,7 @@ impl Backoff {
 
     fn fail(&mut self, now: Instant) {
         let is_repeat = now - self.until < 3 * HARMFUL_PERIODS * PERIOD;
-        self.wait = (self.wait * if is_repeat { 4 } else { 0 }).clamp(BACKOFF_MIN, BACKOFF_MAX);
+        self.wait = (self.wait * if is_repeat { 8 } else { 0 }).clamp(BACKOFF_MIN, BACKOFF_MAX);
         self.until = now + self.wait;
     }
 }
