@@ -2,3 +2,67 @@
 
 **Decision.** A quiet node runs all its shards on one thread. Any other gives each shard a thread, and each busy thread a core, which the
 node's other threads keep off. There is nothing in between.
+
+**This shortens latency under load, and saves little CPU.** The goal of 26 µs an update for the loop and the kernel was missed: they still take about 45.
+
+Unless a row says otherwise, figures are single verified runs of 3 s, with three nodes and the generator on 16 cores of an AMD VM, and data in
+tmpfs. Compilers kept its other cores full. Nearly the same settings gave a p99 of 16 ms and of 58, so trust medians and the threads' own clocks more than tails.
+Cells are p50 / p99 in ms, and then the nodes' µs for an update. The probe and its switches are at `17055465`, on `keep/loop-lab`.
+
+## The problem
+
+At 70,000 updates a second the shards were 80% busy, and p99 was 76 ms. A batch spent about 18 iterations in the nodes, and a get 5. Yet the median iteration
+took only 0.2 to 0.4 ms. The shards also *waited for a core* for a tenth of their time, behind fan-out, the prefaulter, the log's preallocation and the generator's consumers.
+Each of those keeps a core for milliseconds, and the backlog then makes long iterations on every other shard.
+
+| at 70,000 a second | | each shard waits for a core | time in iterations over 1 ms |
+|---|---|--:|--:|
+| elastic threads (`f7323e55`) | 14.7 / 76; 125 | 8% | |
+| a thread for each shard, left to the scheduler | 16.4 / 44; 123 | 9% | 24% |
+| the same, with slices of 0.1 ms so that shards preempt, and Reno | 15.6 / 58; 118 | 10% | 19% |
+| **the same, with all other threads kept off the shards' cores by hand** (`--pin`) | 9.4 / 16; 120 | 1% | 2% |
+| the nodes do that themselves, but the generator's consumers roam | 11.3 / 41; 112 | 5% | 3% |
+
+With one shard a node and cores to spare, shards that were 94% busy gave 11.5 / 24. So a busy thread does little harm, and an interrupted one much.
+The benchmark now keeps its consumers to the cores that nodes leave free, as it already did with `--pin`. That is part of the gain below.
+
+On a quiet 32-core Zen 3 VM, at 120,000 a second on a disk, `f7323e55` gave 20 / 61, 26 / 54 and 27 / 51, at 155 µs. `f8ea8b28` gave 11.2 / 19, 12.2 / 33, 12.7 / 25
+and 16.6 / 129, at 141. It also has cheaper commands, a cheaper client and changes to the disk, so this change's own part is not known. At 160,000 both it and `--pin` were beyond capacity:
+37 / 349 and 41 / 362, against 48 / 127 and 40 / 140.
+
+## Options for a quiet node
+
+| six shards, 1,000 a second | |
+|---|---|
+| elastic threads | 0.9 / 2.2; 1,329 |
+| always a thread for each shard | 1.3 / 2.2; 2,448 |
+| that, but a thread runs the sleeping shard that it posted to (`fd1412a3`, on `keep/loop-handoff`) | 1.3 / 3.1; 2,487 |
+| elastic threads, later | 1.1 / 3.3; 1,529 |
+| **one thread for all shards,** just before that | 1.1 / 2.4; 1,680 |
+
+The hand-off removed only a sixth of the wake-ups, as most come from sockets and the flusher. Gathered shards keep their own buffers, so they
+do not share packets as they did.
+
+Numbers of threads in between gained nothing. At 20,000 a second, elastic threads gave 6.5 / 12.7; 253, and three fixed ones a node 6.6 / 11.7; 233. So the scaler, the pool, the count
+of neighbours and the nested epoll are gone. A node with 16 shards and a middling load was not measured, and probably uses more CPU than it did.
+
+On two cores, 6,000 a second went from 52 / 201; 239 to 21 / 39; 225. There the change is that pacing counts a wait for a core as load.
+
+## Wrong guesses
+
+- **That a thread which waits for a core is on a full machine.** Unpinned shards waited for a quarter of their time beside idle cores. A rule against pinning such threads
+  left medians of 35 to 49 ms, as they also drove the pinned ones off. A shard now always tries, and gives up only after a second of waiting on its own core.
+- **That the period matters near capacity.** With `--pin`, 250 µs and rounds of 450 gave a median of 9.7 ms at 119 µs, no rounds 10.2 at 125, and 500 µs with no rounds 14.0 at 113.
+  Unpinned, 120 µs gave 10.1 at 125. Iterations then follow each other with hardly a sleep.
+- **That BBR's pacing delays peers.** Reno gave the same median.
+- **That short slices help on eight cores.** They gave 16.5 / 33 against 19.7 / 51 at 28,000 a second, and 21 / 72 against 19.5 / 41 at 32,000.
+- **That eight cores are better off with one shard a node.** It gave 17.5 / 70 at 28,000, and fell behind at 32,000. No setting kept eight cores within 20 ms at those rates.
+
+## What is left
+
+With `--pin` at 70,000 a second, an update took the shards 13.6 µs to read and plan calls, 21.3 to respond, 11.4 for peers' sockets and wake-ups, and 52.6 in the workers.
+In an unpinned profile `send` had 24 µs, `recv` and `read` 5, timer interrupts 2.5, epoll 1.9 and sleeps 1.2. A request is already one `recv` and one `send`. No function under
+`send` had more than 1.4 µs, and on loopback it includes the receiver's TCP, so [batching the calls](lean-edges.md) would not help.
+
+Connections are now prefetched, in functions that had about 1.8 µs. That gain is below the noise, and was not measured. Each call is still copied once out of the read buffer.
+Migration and the balancing of connections stay, and were not tried without.

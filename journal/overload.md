@@ -111,11 +111,37 @@ runs, on the busy host, 897 updates failed, and in the others none. It has not b
 A threshold of 40 ms did better on loopback (92,000 against 79,000), but is too near that 37 ms. Where votes always
 take over 75 ms, each new leader holds batches back for a second or two, until it takes that wait as normal.
 
+## Short queues under overload
+
+Offered twice their capacity, shards stayed 97% busy and committed 0.6 to 0.75 of it. The nodes' counters showed why.
+
+- 31% of calls were refused, and a refusal costs as much kernel time as an answer. Two in five of them were batches, whose gets were then wasted.
+- Those that were served waited 150 to 450 ms, so their memory and their sockets had left the cache.
+- Once clients had backed off, a node forgot its overload within a second. It then let another backlog grow for three, and refused all of that.
+
+These are single runs on 16 cores of a busy VM, with one shard a node and 600 clients. That cluster keeps up with 30,000 a second (p99 24 ms), and not with 35,000.
+
+| each row adds to the last | offered | committed | mean time in a node: batch, get |
+|---|--:|--:|---|
+| reads are refused as they arrive, and batches only much later | 60,000 | 24,300 | 180 ms, 155 |
+| a window that applies aims at votes of 20 ms, and old requests are refused too | 60,000 | 18,400 | 264, 458 |
+| overload is remembered for five seconds | 60,000 | 23,900 | 42, 11 |
+| clients shed reads until one in 18 is refused; on a disk, and with a cheaper apply | 70,000 | 32,800 | 55, 18 |
+
+So the nodes' changes shortened the waits, and showed no gain in commits until clients shed more. Before all of them, with 2,500 clients, 22,400 of 65,000 were committed.
+Only the last two rows were measured long after the first backlog: for 4 s after 16, and 5 s after 13. Starting 32 jobs in an iteration, and not 128, gained nothing in three pairs of runs.
+
+The window's target grows with the wait for the node's own log. Otherwise a disk that stays slow after a stall would shrink every window to its least. That is argued, and not measured.
+
+**One rule was wanted in place of these limiters, and was not built.** A single window over all of a shard's requests would fill with batches that wait for a dead leader or a
+contended key, and hold up bystanders. A window that always aims at 20 ms would throttle wide clusters, whose held packets take that long. The bounds in bytes protect memory, which no delay shows.
+
+When the three seconds of grace end, the whole backlog is refused at once, and clients then shed too much for two seconds. Commits fell to a third in those.
+
 ## What is left
 
 - The two longest runs committed less, and terms rose in both. The count includes handovers, and
   the cause was not found: in the traced run no turn took over 58 ms, nor any sync over 85. The
   generator's threads were full and the shards were not. No run lasted a minute.
-- Those who are served under overload wait long: the median was 0.5 to 1.6 s.
 - No uneven cluster was tried. One swamped node among many hardly moves the mean wait for a vote.
 - Batches also wait in the lobby while the log is 200 ms behind. Only the simulator has tested that.

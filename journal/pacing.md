@@ -2,7 +2,7 @@
 
 **Decision.** A busy thread begins an iteration once in a period, and each iteration sends one packet to each peer. The flusher keeps
 the same period. Leaders cut entries and begin a ReadIndex once in a round of several periods. All of it is zero on a quiet node.
-Threads stay elastic.
+Threads stayed elastic, until [fixed threads](fixed-threads.md), which also changed the periods.
 
 **This is simpler, and hardly faster.** It takes 6% off the CPU with 512 groups, and about 2% with 48. No gain in capacity was shown.
 
