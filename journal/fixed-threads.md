@@ -30,6 +30,24 @@ On a quiet 32-core Zen 3 VM, at 120,000 a second on a disk, `f7323e55` gave 20 /
 and 16.6 / 129, at 141. It also has cheaper commands, a cheaper client and changes to the disk, so this change's own part is not known. At 160,000 both it and `--pin` were beyond capacity:
 37 / 349 and 41 / 362, against 48 / 127 and 40 / 140.
 
+## Settings on 32 cores
+
+These are two runs each, of 8 s after 4, at 140,000 a second on the quiet Zen 3 VM. The nodes had 22 of its cores.
+
+| | first run | second run |
+|---|---|---|
+| six shards a node, a period of 250 µs, rounds of 450 | 26.7 / 79; 127, with stolen CPU | 13.2 / 26; 122 |
+| `--pin` | 12.7 / 23; 127 | 14.5 / 27; 125 |
+| a slice of 0.1 ms for the flusher | 13.1 / 28; 126 | 16.0 / 37; 124 |
+| that, with the flusher kept off the shards' cores | 15.4 / 96; 128 | 13.4 / 27; 123 |
+| short slices for the flusher and the shards | 14.7 / 33; 127 | 14.2 / 33; 124 |
+| a period of 150 µs | 16.3 / 59; 131 | 14.2 / 32; 129 |
+| a period of 350 µs, rounds of 950 | 18.3 / 40; 122 | 17.3 / 34; 119 |
+| no migration | 14.0 / 63; 126 | 16.8 / 50; 124 |
+| **five shards** | 16.7 / 59; 112, with the generator late | 14.8 / 26; 108 |
+
+So shards now default to three cores in four, and not seven in eight, which makes those five. That saves 12% of the CPU. Its effect on capacity was not measured.
+
 ## Options for a quiet node
 
 | six shards, 1,000 a second | |
@@ -65,4 +83,4 @@ In an unpinned profile `send` had 24 µs, `recv` and `read` 5, timer interrupts 
 `send` had more than 1.4 µs, and on loopback it includes the receiver's TCP, so [batching the calls](lean-edges.md) would not help.
 
 Connections are now prefetched, in functions that had about 1.8 µs. That gain is below the noise, and was not measured. Each call is still copied once out of the read buffer.
-Migration and the balancing of connections stay, and were not tried without.
+Migration stays, as tails were worse without it. The balancing of connections was not tried without.
