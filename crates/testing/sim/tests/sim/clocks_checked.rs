@@ -171,6 +171,45 @@ fn a_get_during_an_open_round_gets_a_round_of_its_own_at_once() -> Judgement {
     Ok(())
 }
 
+/// Of five replicas, one follower answers the second round, and the others answer only the first.
+#[test]
+fn a_get_is_not_served_by_a_quorum_of_which_some_answered_an_earlier_round() -> Judgement {
+    let mut shape = Shape::plain(5, 1);
+    shape.settings.replicas = 5;
+    let mut world = World::new(shape, 0)?;
+    world.run_for(3 * SECOND)?;
+    let host = leader(&world, HOME);
+    let [ours, prompt] = [host, HostId((host.0 + 1) % 5)].map(|it| world.cluster[it].node());
+    let mut get_while = |rule: Box<dyn Fn(&Packet) -> Delivery>| {
+        world.cluster.network.intercept(move |packet| {
+            if packet.envelope.is_read_index() { rule(packet) } else { Delivery::Pass }
+        });
+        let get = world.history.begin(Request::Get(Key::new(TABLE, "key")));
+        world.send_copy(host, get, CALL_TIMEOUT);
+        world.run_for(SECOND / 5).map(|()| get)
+    };
+    let first =
+        get_while(Box::new(
+            move |packet| {
+                if Some(packet.to) == ours { Delivery::Hold } else { Delivery::Pass }
+            },
+        ))?;
+    let second = get_while(Box::new(move |&Packet { from, to, .. }| {
+        if [Some(from), Some(to)].contains(&prompt) { Delivery::Pass } else { Delivery::Drop }
+    }))?;
+
+    for answer in std::mem::take(&mut world.cluster.network.held) {
+        world.cluster.deliver(answer);
+    }
+    world.run_for(SECOND / 5)?;
+    assert_eq!(world.history.last_answer(first), Some(&Response::Row(None)));
+    assert_eq!(world.history.last_answer(second), None);
+    world.cluster.network.heal();
+    world.expect("the second get is served", |world| {
+        world.history.last_answer(second) == Some(&Response::Row(None))
+    })
+}
+
 /// Has the leader of `AWAY` take a put, which waits for a check that gets no answer.
 fn block_away(world: &mut World, key: Key) -> Judgement {
     let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), AWAY, 8));
