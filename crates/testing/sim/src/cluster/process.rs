@@ -36,6 +36,8 @@ pub struct Process {
     pub(super) epoch: Epoch,
     pub(super) rollback: RollbackDetector,
     pub map: Arc<ClusterMap>,
+    /// Its `--catch-up-rate`, which the seed chooses.
+    pub transfer_bytes_per_second: u64,
     pub is_paused: bool,
     pub is_stopping: bool,
     /// Whether a `trust-disk` has yet to succeed.
@@ -345,6 +347,7 @@ impl Cluster {
             node,
             incarnation: config.incarnation,
             map: Arc::new(map),
+            transfer_bytes_per_second: config.transfer_bytes_per_second,
             is_paused: false,
             is_stopping: false,
             is_trust_unanswered: false,

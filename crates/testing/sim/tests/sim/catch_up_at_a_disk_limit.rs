@@ -154,22 +154,35 @@ fn a_follower_passes_its_disk_limit_only_while_its_leader_needs_it() -> Judgemen
     story.world.recover_and_judge()
 }
 
-/// C is up and B hears it, but their leader does not. Then the two are a sound majority again.
+/// C is up and B hears it, but their leader does not. Then the two are a sound majority again, once C has
+/// fetched a snapshot. In some runs its catch-up rate makes that alone take over three seconds.
 #[test]
 fn deletes_commit_with_one_replica_cut_from_its_leader_and_one_at_its_disk_limit() -> Judgement {
-    let mut story = Story::with_b_behind_at_its_disk_limit()?;
-    story.world.cluster.network.cut(story.leader, story.c);
-    story.world.run_for(10 * A_MOMENT)?;
+    let (mut fast_runs, mut slow_runs) = (0, 0);
+    while fast_runs < 3 || slow_runs < 3 {
+        let mut story = Story::of(1, fast_runs + slow_runs)?.leave_b_at_its_disk_limit()?;
+        story.world.cluster.network.cut(story.leader, story.c);
+        story.world.run_for(10 * A_MOMENT)?;
 
-    let response = story.try_to_put(story.key(0))?;
-    assert!(matches!(response, Response::NotAttempted(NotAttempted::NearLimit { .. })));
-    let response = story.try_to_delete(0..ROWS)?;
-    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+        let response = story.try_to_put(story.key(0))?;
+        assert!(matches!(response, Response::NotAttempted(NotAttempted::NearLimit { .. })));
+        let response = story.try_to_delete(0..ROWS)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
 
-    story.world.cluster.network.heal();
-    story.world.run_for(10 * A_MOMENT)?;
-    story.write(3)?;
-    story.world.recover_and_judge()
+        story.world.cluster.network.heal();
+        let rate = story.world.cluster[story.c].process().unwrap().transfer_bytes_per_second;
+        let transfer = Duration::from_secs_f64((ROWS * ROW_BYTES) as f64 / rate as f64);
+        if transfer < A_MOMENT {
+            fast_runs += 1;
+            story.world.run_for(10 * A_MOMENT)?;
+        } else {
+            slow_runs += 1;
+            story.world.run_for(transfer + 7 * A_MOMENT)?;
+        }
+        story.write(3)?;
+        story.world.recover_and_judge()?;
+    }
+    Ok(())
 }
 
 /// No node has found C's node silent, as may happen to one that it has not heard since it started.

@@ -157,7 +157,11 @@ impl Story {
 
     /// B has all the rows, and has missed one write.
     pub fn with_b_behind_at_its_disk_limit() -> Judgement<Self> {
-        let mut story = Self::new()?;
+        Self::new()?.leave_b_at_its_disk_limit()
+    }
+
+    pub fn leave_b_at_its_disk_limit(self) -> Judgement<Self> {
+        let mut story = self;
         story.write(ROWS)?;
         story.world.run_for(A_MOMENT)?;
         story.world.cluster.set_near_limit(story.b, Some(Resource::Disk));
