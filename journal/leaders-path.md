@@ -35,7 +35,18 @@ In that profile the functions of `node`, `commit`, `raft` and `time` took 11.7 Â
 counts took 7.6 more, which they share with the state machine and the clients' protocol.
 
 A usual update now waits for six round trips under load, and a quarter of one for its round to begin. A hot one waits for seven: its Decide
-goes to home and back.
+goes to home and back. With messages that take ten hops, the example gave 6.2 and 7.2, counting the client's two. **So a hot update misses the target of six.**
+
+These runs of three real nodes on 16 cores have other changes of the same day too. Each was 4 s after 3, on tmpfs, and verified.
+
+| | before | after |
+|---|---|---|
+| 512 groups at 30,000 a second, alternately with `7e9ce451`: the nodes' Âµs | 276, 264, 255 | 195, 198, 217 |
+| the same: p50 / p99 in ms | 9.1 / 22, 11.6 / 102, 7.9 / 15 | 6.6 / 13, 6.8 / 14, 7.2 / 51 |
+| 500 a second, with 10 and with 20 ms added to a round trip: p50 | | 51, 101: five round trips |
+| 40,000 a second with 5 ms added, against `f7323e55`: p50 / p99 | 47 / 107 | 40 / 50; 92 / 267 on a busier machine |
+
+Other runs with a delay under load met an overloaded machine. Some failed updates, before and after, so they give no slope.
 
 ### Why a Begun is enough
 
