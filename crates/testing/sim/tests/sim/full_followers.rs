@@ -67,17 +67,22 @@ impl Story {
     }
 
     fn fill_and_empty_under_faults(&mut self) -> Judgement {
-        let wipe_at = self.rng.random_range(0..30);
+        let (wipe_at, mut wiped) = (self.rng.random_range(0..30), None);
         for round in 0..20 {
             let victim = HostId(self.rng.random_range(0..3));
-            let cluster = &mut self.world.cluster;
+            let (cluster, mut needs_trust) = (&mut self.world.cluster, false);
             match self.rng.random_range(0..5) {
                 _ if round == wipe_at => {
+                    wiped = cluster[victim].node();
                     cluster.cut_power(victim);
                     cluster.wipe_disk(victim);
                 }
                 0 => cluster.kill(victim),
-                1 => cluster.cut_power(victim),
+                1 => {
+                    // A node that reboots while a member's disk is gone serves only on an operator's word.
+                    needs_trust = wiped.is_some_and(|node| !cluster.map().is_retired(node));
+                    cluster.cut_power(victim);
+                }
                 2 => cluster.isolate(victim),
                 3 => cluster.network.cut(victim, HostId((victim.0 + 1) % 3)),
                 _ => {}
@@ -87,6 +92,9 @@ impl Story {
                 if step == 40 {
                     self.world.cluster.network.heal();
                     self.world.cluster.start(victim);
+                    if needs_trust {
+                        self.world.cluster.trust_disk(victim);
+                    }
                 }
                 let (first, puts) = (self.rng.random_range(0..ROWS), self.rng.random_bool(puts));
                 self.write_rows(first, puts)?;
