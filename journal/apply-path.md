@@ -52,3 +52,13 @@ The example's peak memory at full size was 1,836 MB before, and is 1,824.
 - Naming a bucket once for its request IDs in a checkpoint saves 16 of each ID's 61 bytes, by arithmetic. Three stories of catching up failed with it and the shorter sub-batches, and passed with those alone, on a later base. One flips a bit at a fixed place in a checkpoint, and two depend on how long a transfer takes.
   They were not traced further. It is `08332dd3`, on `keep/apply-short-ids`.
 - Keeping rows that soon expire out of a rewrite still needs several files for a checkpoint.
+
+## Against the old code
+
+A throwaway program linked the old crate and the new, and applied 3.6 million random commands to both: TTLs, leaps, doubts, woken intents, adds and request IDs, but no staged rows.
+One new replica took the old bytes. Another began from an old checkpoint, changed to the shorter form, led or followed at random, and restarted from its own checkpoints.
+Outputs, rows, records and request IDs were the same. It caught two planted edits, in 38 and 62 runs of 100.
+
+One thing differs, harmlessly: an intent that has voted against its batch is cut down to its request ID, and that is written in the new form even for an old entry.
+
+Clusters of `7e9ce451` and `f7323e55` were killed under load, and opened with every event, row and stored outcome.
