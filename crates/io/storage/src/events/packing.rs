@@ -118,12 +118,15 @@ pub fn unpack(
     (out.into(), located)
 }
 
-/// The headers of the record batches that the verified `batches` stand for.
+/// The headers of the record batches that the verified `batches` stand for. It unpacks one at a time,
+/// because an extent of 64 KiB can stand for a gigabyte.
 pub fn unpacked_headers(
     bytes: Vec<u8>,
     batches: Vec<LocatedBatch>,
 ) -> impl Iterator<Item = RecordBatch> {
-    unpack(bytes.into(), batches, Offset(0), usize::MAX).1.into_iter().map(|(_, batch)| batch)
+    let bytes = Bytes::from(bytes);
+    let unpack_one = move |it| unpack(bytes.clone(), vec![it], Offset(0), usize::MAX).1;
+    batches.into_iter().flat_map(unpack_one).map(|(_, batch)| batch)
 }
 
 /// The packed record batch that stands for the bundle's events.

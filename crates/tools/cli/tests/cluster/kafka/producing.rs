@@ -513,3 +513,28 @@ async fn a_restore_point_has_the_large_record_batches_since_its_base() {
     backup::start(&mut cluster);
     assert_eq!(crate::backup_follow::events(&cluster), 200);
 }
+
+#[tokio::test]
+async fn a_node_restarts_within_its_memory_though_a_small_segment_stands_for_far_more() {
+    let mut options = Kore::options(1);
+    options.flags.push("--memory-limit=256MiB".into());
+    let mut kore = Kore::start_with(options).await;
+    let (value, created) = (Some(vec![0; 1_000_000].into()), Some(Timestamp(LONG_AGO)));
+    let zeros = zstd(batch(&vec![Event { value, created, ..Event::default() }; 3]));
+    let mut wire = Wire::to(&kore, 0).await;
+    for n in 0..150 {
+        assert_eq!(insist(&mut wire, zeros.clone()).await, Ok(3 * n));
+    }
+    // A stream that becomes full is written to its segments.
+    kore.run("stream alter payments --quota 1").text();
+    let is_written = |it: std::fs::DirEntry| it.metadata().is_ok_and(|it| it.len() > 64 << 10);
+    crate::support::until("the events are in a file", async || {
+        std::fs::read_dir(kore.nodes.data_dir(0).join("events")).unwrap().flatten().any(is_written)
+    })
+    .await;
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let peak = kore.client.node_status(kore.nodes.address(0)).await.unwrap().peak_rss_bytes;
+    assert!(peak < 256 << 20, "{peak} bytes");
+}
