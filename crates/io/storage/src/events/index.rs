@@ -96,6 +96,15 @@ impl SparseIndex {
         true
     }
 
+    /// Joins the extents in pairs, to make room for more. They must have no gaps in the file.
+    pub fn halve(&mut self) {
+        let join = |a: Extent, b: Extent| {
+            let max_timestamp = a.max_timestamp.max(b.max_timestamp);
+            Extent { at: a.at, len: a.len + b.len, first: a.first, max_timestamp, ..b }
+        };
+        self.0 = self.0.chunks(2).filter_map(|pair| pair.iter().copied().reduce(join)).collect();
+    }
+
     /// The extents that must be read to get `max_bytes` of record batches, starting at `from`.
     pub fn covering(&self, from: Offset, max_bytes: usize) -> &[Extent] {
         let rest = &self.0[self.0.partition_point(|extent| extent.end <= from)..];

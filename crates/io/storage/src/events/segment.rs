@@ -545,6 +545,8 @@ pub struct DraftSegment {
     file_id: FileId,
     summary: SegmentSummary,
     open: Box<OpenState>,
+    /// It doubles whenever the index is full.
+    extent_bytes: usize,
 }
 
 impl DraftSegment {
@@ -552,17 +554,30 @@ impl DraftSegment {
         let salt = *directory.salt.lock();
         let summary = EventSegment::new(file_id, Timestamp(0), salt).summary;
         let open = OpenState::new(None, salt).into();
-        let draft = Self { directory: directory.clone(), file_id, summary, open };
+        let extent_bytes = directory.config.extent_bytes;
+        let draft = Self { directory: directory.clone(), file_id, summary, open, extent_bytes };
         let file = directory.disk.create(&draft.path())?;
         file.write_at(0, &encode_header(file_id, salt)).map(|()| draft)
     }
 
     /// Appends whole record batches, which must follow those that it has.
+    ///
+    /// A draft takes all the events of the segments that it replaces, which may be a thousand times
+    /// their size. So it tries every run, and compresses against the setting once it is oversized.
+    /// Otherwise it could fill the disk, or overflow the 32 bits that the index has for a position.
     pub fn append(&mut self, plain: &[u8], limits: &SegmentLimits) -> Result<()> {
         let (start, mut bytes) = (BATCHES_AT + self.summary.bytes as usize, Vec::new());
         let mut batches = &Vec::from_iter(batches_in(plain))[..];
         while let Some(run @ [_, ..]) = batches.split_off(..run_len(batches, limits.extent_bytes)) {
-            self.open.add_run(run, &mut self.summary, (start, &mut bytes), limits);
+            if self.open.index.0.len() == ENTRIES_MAX {
+                self.open.index.halve();
+                self.extent_bytes *= 2;
+            }
+            let is_oversized = self.summary.bytes / 2 > self.directory.config.segment_bytes;
+            let compresses = limits.compresses || is_oversized;
+            let limits = SegmentLimits { compresses, extent_bytes: self.extent_bytes, ..*limits };
+            self.open.packer = Packer::default();
+            self.open.add_run(run, &mut self.summary, (start, &mut bytes), &limits);
         }
         self.directory.disk.open(&self.path())?.write_at(start as u64, &bytes)
     }

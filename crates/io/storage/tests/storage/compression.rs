@@ -25,6 +25,10 @@ impl Replica {
 
     fn on(disk: MemoryDisk, compresses: bool) -> Self {
         let config = EventStoreConfig { extent_bytes: 8000, compresses, ..Default::default() };
+        Self::with_config(disk, config)
+    }
+
+    fn with_config(disk: MemoryDisk, config: EventStoreConfig) -> Self {
         Self { store: EventStore::open(Arc::new(disk.clone()), config).unwrap(), disk }
     }
 
@@ -58,6 +62,16 @@ impl Replica {
             (all, from) = ([all, page].concat(), next);
         }
         all
+    }
+
+    fn compact(&self) {
+        let compaction = Compaction { max_lag: Duration::from_millis(1), ..Compaction::default() };
+        let retention = Retention { compaction: Some(compaction), ..Retention::FOR_EVER };
+        let now = StoreTime::steady(Timestamp(10_000));
+        self.store.maintain().unwrap();
+        let mut pass =
+            self.store.plan_compaction(now, |_| Some(retention)).next().unwrap().unwrap();
+        while pass.step(now.date).unwrap().is_some() {}
     }
 
     fn size(&self) -> u64 {
@@ -127,15 +141,9 @@ fn damage_costs_one_run_and_a_plain_replica_repairs_it() {
 
 #[test]
 fn compaction_leaves_the_same_events_and_keeps_them_compressed() {
-    let compaction = Compaction { max_lag: Duration::from_millis(1), ..Compaction::default() };
-    let retention = Retention { compaction: Some(compaction), ..Retention::FOR_EVER };
-    let now = StoreTime::steady(Timestamp(10_000));
     let [plain, packed] = [false, true].map(|compresses| {
         let replica = Replica::with_payments(2000, compresses);
-        replica.store.maintain().unwrap();
-        let mut pass =
-            replica.store.plan_compaction(now, |_| Some(retention)).next().unwrap().unwrap();
-        while pass.step(now.date).unwrap().is_some() {}
+        replica.compact();
         replica.restart(compresses)
     });
     assert_eq!(kore_records::decode(packed.replay().into()).count(), 500);
@@ -203,6 +211,81 @@ proptest! {
                 prop_assert_eq!(search(&bundled), search(&plain));
             }
             bundled = bundled.restart(true);
+        }
+    }
+}
+
+#[test]
+fn compaction_does_not_inflate_bundles_because_a_few_events_do_not_shrink() {
+    let (replica, log) = (Replica::new(true), EventLogId { stream: STREAM, partition: FIRST });
+    for nth in 0..100 {
+        let value = if nth % 25 == 0 { noise(nth, 20_000) } else { vec![b'x'; 20_000].into() };
+        let event = Event { created: Some(Timestamp(7)), ..Event::new(nth.to_string(), value) };
+        let bundle = bundle_of(&[event], true);
+        replica.store.append_bundle(log, Offset(nth), Timestamp(nth), &bundle).unwrap();
+    }
+    let replica = replica.restart(true);
+    let (events, size) = (replica.replay(), replica.size());
+    replica.compact();
+    assert!(replica.size() < 2 * size, "{size} bytes became {}", replica.size());
+    assert!(kore_records::decode(replica.replay().into()).eq(kore_records::decode(events.into())));
+}
+
+#[test]
+fn with_compression_turned_off_a_rewritten_segment_stays_bounded_and_indexed() {
+    let config =
+        EventStoreConfig { extent_bytes: 1 << 10, segment_bytes: 1 << 20, ..Default::default() };
+    let replica = Replica::with_config(MemoryDisk::new(), config);
+    (0..3000).for_each(|nth| replica.append(nth, &[Event::new(nth.to_string(), vec![b'x'; 2000])]));
+    replica.store.sync(STREAM, FIRST).unwrap();
+    let replica =
+        Replica::with_config(replica.disk, EventStoreConfig { compresses: false, ..config });
+    let events = replica.replay();
+    replica.compact();
+    assert!(kore_records::decode(replica.replay().into()).eq(kore_records::decode(events.into())));
+
+    let (path, size) = replica.disk.files().into_iter().max_by_key(|it| it.1).unwrap();
+    replica.disk.flip_bit(&path, size * 8 - 1);
+    replica.read(2000, 0).unwrap();
+    assert!(replica.store.holes().is_empty(), "a read of one event went to the file's end");
+    assert!(replica.size() < 3 * config.segment_bytes, "{}", replica.size());
+}
+
+#[test]
+fn replicas_that_are_each_damaged_in_another_run_repair_each_other() {
+    let whole = Replica::with_payments(1000, false).replay();
+    let replicas = [2, 3, 4].map(|part| {
+        let replica = Replica::with_payments(1000, true);
+        let (path, size) = replica.disk.files().into_iter().next().unwrap();
+        replica.disk.flip_bit(&path, (size - replica.size() / part) * 8);
+        replica.store.scrub(10_000).for_each(|step| _ = step.unwrap());
+        assert!(!replica.store.holes().is_empty());
+        replica
+    });
+    for replica in &replicas {
+        while let Some(mut hole) = replica.store.holes().pop() {
+            let page = replicas.iter().find_map(|it| it.read(hole.offsets.start.0, 50_000));
+            replica.store.fill(&mut hole, page.unwrap().0.into()).unwrap();
+        }
+    }
+    assert!(replicas.into_iter().all(|it| it.restart(true).replay() == whole));
+}
+
+proptest! {
+    #[test]
+    fn a_trim_and_a_new_history_may_each_begin_inside_a_run(start in 0..40_u64, end in 40..80_u64) {
+        let [plain, packed] = [false, true].map(|compresses| {
+            let replica = Replica::with_payments(80, compresses);
+            replica.store.append(STREAM, FIRST, Offset(end), Timestamp(90), &[payment(900)]).unwrap();
+            replica.store.delete_before(STREAM, FIRST, Offset(start));
+            replica.store.maintain().unwrap();
+            replica.restart(compresses)
+        });
+        prop_assert_eq!(packed.store.retained_offsets(STREAM, FIRST), Offset(start)..Offset(end + 1));
+        for from in 0..92 {
+            prop_assert_eq!(packed.read(from, 3000), plain.read(from, 3000));
+            let search = |it: &Replica| it.store.offset_at(STREAM, FIRST, Timestamp(from)).unwrap();
+            prop_assert_eq!(search(&packed), search(&plain));
         }
     }
 }
