@@ -75,7 +75,6 @@ async fn deleting_two_keys_in_five_gives_disk_back() {
 #[tokio::test]
 async fn dropping_a_stream_gives_disk_back() {
     let kore = start("--disk-limit=64MiB").await;
-    kore.run("stream alter payments --quota 1TB").text();
     let append =
         |batch: Batch, n: usize| batch.append(STREAM, Event::new(n.to_string(), noise(1000)));
     committed(kore.client.commit_outcome(Batch::new().put(key("early"), "kept")).await);

@@ -119,3 +119,22 @@ async fn a_full_change_stream_refuses_puts_to_its_table_but_no_delete() {
     until("a put is refused", async || is_full(&kore, put()).await).await;
     committed(kore.client.commit_outcome(Batch::new().delete(hold)).await);
 }
+
+#[tokio::test]
+async fn a_node_that_holds_none_of_a_stream_does_not_report_it_as_full() {
+    let mut kore = Kore::start(4).await;
+    kore.settle().await;
+    kore.run("stream create narrow --partitions 1 --quota 1GB").text();
+    kore.run("stream alter payments --quota 0").text();
+    let (full, mut reports) = (kore.client.map().catalog.streams[STREAM].id, Vec::new());
+    until("every node has checked the quotas", async || {
+        reports.clear();
+        for node in 0..4 {
+            let status = kore.plain(node).await.node_status(kore_wire::pb::Unit {}).await;
+            reports.push(status.unwrap().into_inner().full_streams);
+        }
+        reports.iter().all(|it| it.contains(&full.0))
+    })
+    .await;
+    assert_eq!(reports, [[full.0]; 4]);
+}

@@ -208,7 +208,6 @@ async fn while_the_store_is_away_writes_go_on_until_the_disk_limit_and_nothing_i
     let mut options = options(&s3.url("tier"), Some(&s3));
     options.flags.push("--disk-limit=40MiB".into());
     let kore = Kore::start_uncompressed(options).await;
-    kore.run("stream alter payments --quota 1TB").text();
     write(&kore, STREAM, 0..50).await;
     until_only_in_tier(&kore).await;
     s3.set_condition(StoreCondition::Away);
