@@ -44,6 +44,7 @@ impl KafkaBackend {
             }
         }
         let size = match &request {
+            Request::Batch(kore_model::Batch { bundle: Some(it), .. }) => it.bundle.records.len(),
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
             Request::Transaction(step) => step.request.value_bytes(),
             _ => 0,
