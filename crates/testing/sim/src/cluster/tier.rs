@@ -34,6 +34,8 @@ pub(crate) struct SimStore {
     objects: BTreeMap<Path, Bytes>,
     /// Every path that has been written.
     written: BTreeSet<Path>,
+    /// The paths whose last Put it acknowledged and dropped.
+    dropped: BTreeSet<Path>,
     away_until: Time,
     /// It has no more outages, because the run is checking that the cluster recovers.
     is_healed: bool,
@@ -67,7 +69,10 @@ impl SimStore {
             Request::Put(NewObject { object, contents }) => {
                 let path = log.path(&object);
                 debug!("the store gets {path}");
-                if !(self.written.insert(path.clone()) && self.rng.percent(2)) {
+                if self.written.insert(path.clone()) && self.rng.percent(2) {
+                    self.dropped.insert(path);
+                } else {
+                    self.dropped.remove(&path);
                     let old = self.objects.insert(path.clone(), contents.clone());
                     assert!(old.is_none_or(|old| old == contents), "{path} was overwritten");
                 }
@@ -116,11 +121,12 @@ fn settings(host: HostId) -> TierSettings {
 impl Cluster {
     /// Gives every host `--tier`, those that are running too.
     pub(crate) fn add_store(&mut self, rng: SimRng) {
-        let (objects, written) = Default::default();
+        let (objects, written, dropped) = Default::default();
         self.store = Some(SimStore {
             rng,
             objects,
             written,
+            dropped,
             away_until: Time::ZERO,
             is_healed: false,
             objects_deleted: 0,
@@ -239,8 +245,9 @@ impl Cluster {
     }
 
     /// Requires that the leaders have uploaded all that they hold, that the store has every listed
-    /// object, and that it has none that could have been deleted. A lost object is excused only if
-    /// retention has deleted its first event on every replica, so that none can make it again.
+    /// object, and that it has none that could have been deleted. An object is excused only if the
+    /// store itself dropped it, and retention has deleted its first event on every replica, so that
+    /// none can make it again.
     pub(crate) fn check_tier_at_rest(&self) -> Judgement {
         let (Some(store), mut listed) = (&self.store, BTreeSet::new()) else { return Ok(()) };
         let mut needed = BTreeSet::new();
@@ -285,7 +292,13 @@ impl Cluster {
                 }
             }
         }
-        let absent: Vec<_> = needed.iter().filter(|it| !store.objects.contains_key(it)).collect();
+        let absent: Vec<_> = listed
+            .iter()
+            .filter(|it| {
+                !store.objects.contains_key(it)
+                    && (needed.contains(it) || !store.dropped.contains(it))
+            })
+            .collect();
         require!(
             absent.is_empty() || self.has_lost_writes,
             "these are listed, but not stored: {absent:?}"
