@@ -65,6 +65,9 @@ struct Args {
     /// Keep old events in an object store that has faults. Some runs take backups, or end with a recovery
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots", "transactions"])]
     tier: bool,
+    /// Log many batches as bundles, as for a Kafka producer's large record batches
+    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots", "transactions", "tier"])]
+    bundles: bool,
 }
 
 fn main() -> ExitCode {
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
     };
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
+        _ if args.bundles => (kore_sim::run_with_bundles, " --bundles"),
         _ if args.tier => (kore_sim::run_with_tier, " --tier"),
         _ if args.follow => (kore_sim::run_with_follower, " --backups --follow"),
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),

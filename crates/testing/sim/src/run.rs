@@ -43,6 +43,7 @@ enum Extra {
     Timers,
     /// The same, after a stop that is in doubt for a while.
     TimersInDoubt,
+    Bundles,
     Compaction,
     Snapshots,
     Transactions,
@@ -112,6 +113,11 @@ pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
 /// Like [`run_with_timers`], but the first timers are set while a stop is in doubt.
 pub fn run_with_timers_in_doubt(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| simulate(seed, Extra::TimersInDoubt, subscriber))
+}
+
+/// Like [`run`], but many batches go through the log as bundles.
+pub fn run_with_bundles(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::Bundles, subscriber))
 }
 
 /// Like [`run`], and with a writer of a compacted stream as well.
@@ -225,7 +231,8 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let mut scans = scans.transpose()?;
     let transactions = (extra == Extra::Transactions).then(|| Transactions::new(seed, &mut world));
     let mut transactions = transactions.transpose()?;
-    let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window);
+    let mut traffic =
+        Traffic::new(rng.fork(), shape.settings.id_window).with_bundles(extra == Extra::Bundles);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
     let mut consumers = group_rng.percent(GROUPS_PERCENT).then(|| Consumers::new(group_rng));

@@ -41,6 +41,11 @@ impl Traffic {
         }
     }
 
+    pub fn with_bundles(mut self, makes_bundles: bool) -> Self {
+        self.workload.makes_bundles = makes_bundles;
+        self
+    }
+
     /// Starts a burst now, for a fault to fall into.
     pub fn start_burst(&mut self, world: &mut World) {
         (self.next, self.left_in_burst) = (world.now(), self.burst_max.max(6));

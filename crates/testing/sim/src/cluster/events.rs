@@ -48,6 +48,12 @@ impl Cluster {
                 let stream_partition = (stream, partition);
                 Observation::Published { host, stream_partition, first, timestamp, events }
             }
+            EventsChange::PublishBundle { log, first, time: timestamp, bundle } => {
+                tracing::debug!(target: "rare", "a replica stored a bundle");
+                let events = kore_compression::events_of(&bundle).expect("it was made whole");
+                let stream_partition = (log.stream, log.partition);
+                Observation::Published { host, stream_partition, first, timestamp, events }
+            }
             EventsChange::Resume { partition, next_offsets }
             | EventsChange::Truncate { partition, next_offsets } => {
                 Observation::Resumed { host, partition, next_offsets }

@@ -35,10 +35,30 @@ impl BatchBuilder<'_> {
             let home = self.catalog.home(&self.batch).expect("the batch has a part");
             self.append(STREAM.into(), Some(StreamPartition(home.0)), None);
         }
+        // A bundle is no part of its batch's fingerprint, so it must not reuse an ID.
+        if self.workload.makes_bundles
+            && !self.workload.recent_ids.contains(&id)
+            && self.rng().percent(70)
+        {
+            self.make_bundle();
+        }
         let recent = &mut self.workload.recent_ids;
         recent.truncate(7);
         recent.insert(0, id.clone());
         self.batch.with_id(id)
+    }
+
+    /// Adds events beside the first, and gives them all the timestamps that make them a bundle.
+    fn make_bundle(&mut self) {
+        let Some(first) = self.batch.events.first().cloned() else { return };
+        for _ in 0..self.rng().within(0..4) {
+            self.append(first.stream.clone(), first.partition, first.event.key.clone());
+        }
+        for Append { event, .. } in &mut self.batch.events {
+            let padding = vec![b'.'; self.workload.rng.within(0..100)];
+            event.headers.push(Header { name: "bundled".into(), value: Some(padding.into()) });
+            event.created = Some(Timestamp(self.workload.rng.within(1..4)));
+        }
     }
 
     /// Whether the oracle needs an event to tell if the batch committed, or when: asking again may

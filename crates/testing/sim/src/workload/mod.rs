@@ -41,6 +41,7 @@ pub struct Workload {
     recent_ids: Vec<RequestId>,
     /// Tables and streams come and go in pairs. Each step creates or drops one.
     scratch_steps: u32,
+    pub makes_bundles: bool,
 }
 
 impl Workload {
@@ -57,6 +58,7 @@ impl Workload {
             next_offsets: BTreeMap::new(),
             recent_ids: Vec::new(),
             scratch_steps: 0,
+            makes_bundles: false,
         }
     }
 

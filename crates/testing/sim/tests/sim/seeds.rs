@@ -61,6 +61,16 @@ fn each_timer_that_is_set_after_a_long_stop_fires_once_or_is_cancelled() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_bundles() {
+    let run = |seed| match kore_sim::run_with_bundles(seed, None) {
+        Ok(report) => report,
+        Err(violation) => panic!("cargo xtask sim --seed {seed} --bundles --trace\n{violation}"),
+    };
+    let report = (0..30).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    assert!(report.rare_paths["a replica stored a bundle"] > report.runs / 2);
+}
+
+#[test]
 fn a_fixed_set_passes_with_a_compacted_stream() {
     let failure = |seed| {
         let violation = kore_sim::run_with_compaction(seed, None).err()?;
