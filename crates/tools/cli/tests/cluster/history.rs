@@ -140,7 +140,8 @@ async fn damaged_and_lost_segments_are_found_with_no_reader_and_repaired() {
     let size = |path: &PathBuf| fs::metadata(path).unwrap().len();
     let damaged = segments(&kore, 1).into_iter().max_by_key(size).unwrap();
     let mut bytes = fs::read(&damaged).unwrap();
-    bytes[100_000] ^= 1;
+    // In the first record batch. Compressed events are short, so a later byte may be a page's padding.
+    bytes[(44 << 10) + 80] ^= 1;
     fs::write(&damaged, bytes).unwrap();
     segments(&kore, 2).iter().for_each(|path| fs::remove_file(path).unwrap());
     (1..3).for_each(|node| kore.nodes.restart(node).unwrap());
