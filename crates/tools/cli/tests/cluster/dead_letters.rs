@@ -91,6 +91,25 @@ async fn a_failing_event_holds_up_only_its_own_partition_and_does_not_spin() {
 }
 
 #[tokio::test]
+async fn an_event_waits_while_the_dead_letter_stream_is_full_and_then_goes_there_once() {
+    let kore = Kore::with_dead_letters(1).await;
+    kore.run(&format!("stream alter {DEAD} --quota 0")).text();
+    until("it is full", async || kore.run("cluster status").stdout.contains("reached its quota"))
+        .await;
+    kore.append(0, &["junk", "ok"]).await;
+    let mut processor = kore.member().join_processor(policy(1, Duration::ZERO)).await.unwrap();
+    until("the processor is held up", async || {
+        let progress = processor.process(count).await.unwrap();
+        progress.interrupted_by.is_some_and(|why| why.contains("quota"))
+    })
+    .await;
+    assert_eq!(kore.positions().await.iter().sum::<u64>(), 0);
+    kore.run(&format!("stream alter {DEAD} --quota none")).text();
+    kore.process_up_to(&mut processor, 2).await;
+    assert_eq!((kore.count().await, kore.dead_letters().await.len()), (1, 1));
+}
+
+#[tokio::test]
 async fn failing_events_become_dead_letters_and_are_replayed_once() {
     let kore = Kore::with_dead_letters(1).await;
     kore.append(0, &["ok", "aborts", "ok", "junk", "ok"]).await;
