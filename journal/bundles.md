@@ -46,3 +46,13 @@ With the data in memory, to leave the disk out, one run each gave these. The lat
 | JSON, zstd | 285 | 613 | 517 | 426 |
 
 **The cost is a fifth to a quarter of a consumer's rate,** because the node now decompresses what it serves. Serving the producer's bytes would win that back for compressed topics.
+
+## What a review found
+
+No lost or doubled event. With each codec, on three nodes, record batches with a wrong count, a wrong codec, a cut body or 15 MiB of zeros were refused, and retries under another codec got the first offset.
+What was accepted read back the same after a kill of all nodes, a trim inside a bundle, a replaced node with a tier, and a standby's promotion. The simulator now makes bundles, with `--bundles`.
+
+The node counted a bundle as no bytes in its queues, which is mended. The sampler of hot keys does not see a bundle's keys.
+
+In one profile of a consumer that caught up on zstd JSON, zstd had about 22% of the node's samples, copies in memory 10%, and checksums 4%. A read loads and verifies as many stored bytes as it is asked
+for, though it needs a fraction of them. That and the copies are what could still be saved.

@@ -35,3 +35,14 @@ An append that must flush by itself, on a shard's thread, packs nothing.
   where under 49 KB would do. The pause now covers only runs up to twice the size of the one that failed.
 - The tier went by the size on disk to decide when an object is full, so compressed events waited for their span to end. It now also multiplies their number by the size of one.
 - A quota counts events in memory at their full size, and a full stream gets no more events to make a flush due. So a stream that becomes full is written out.
+
+## What a review found
+
+Both faults came from code that took a stored size for a bound on the events' size.
+
+- Startup unpacked a whole extent of an open segment at once. After 450 MB of zeros, a node with a limit of 256 MiB took 1 GB to start. It now unpacks one run at a time.
+- A rewrite, by compaction or a lowered retention, could be far larger than its input. With one event in 25 random, the pause after a failure turned 90 KB of bundles into 1,329 KB.
+  With compression turned off there was no bound: the index filled, and its last entry then covered the rest of the file, which each read of that part loaded whole. By argument, 4 GiB would
+  have overflowed the index. A rewrite now tries every run, joins index entries in pairs when it must, and compresses in any case beyond twice a segment's size.
+
+A trim and a new history inside a run held, and so did repair among three replicas that were each damaged in another run.

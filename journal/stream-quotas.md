@@ -1,7 +1,7 @@
 # A stream's quota
 
 **Decision. Each node compares a stream's size with its share of the quota, and lists the full streams in its pressure report. A batch's home refuses
-the batch before anything is logged. A stream with no quota is full when it takes half of a disk that is over 75% full.**
+the batch before anything is logged. A stream with no quota is full when it takes half of a disk that is over 75% full, if there is another stream.**
 
 ## The problem
 
@@ -29,8 +29,8 @@ Nobody sets a quota on the stream that will run away, so there must be a rule fo
 - *A fixed part of the disk* would stop, at an upgrade, a cluster whose one stream rightly takes more.
 - *The stream that grew most* needs a history, which a restart loses.
 - *The largest stream* is often the payments, and would be stopped for another's growth.
-- *Half of a disk that is 75% full* was chosen. Only one stream can be that, and the others keep the 10% up to the disk's own limit. Its cost: a cluster with one large
-  stream is refused at 75% and no longer at 85%, unless that stream has a quota. It does not stop a runaway beside a larger stream. The status names both from 60%.
+- *Half of a disk that is 75% full* was chosen. Only one stream can be that, and the others keep the 10% up to the disk's own limit. Its cost: one large stream beside
+  small ones is refused at 75% and no longer at 85%, unless that stream has a quota. It does not stop a runaway beside a larger stream. The status names both from 60%.
 
 ## Smaller choices
 
@@ -38,3 +38,11 @@ Nobody sets a quota on the stream that will run away, so there must be a rule fo
   be clearer, but producers drop the record at once.
 - The quota is among the stream's settings, so no stored layout changes.
 - Sizes have a call of their own. The planner polls `NodeStatus` at 200 nodes a second, and 5,000 streams would add 50 KB to each answer.
+
+## What a review found
+
+- With more nodes than replicas, a node that held none of a stream had a share of 0, and so reported it as full for ever. It refused nothing, but the status and the alert were false.
+- The default rule stopped a cluster's only stream at 75%, and so protected no other. With a tier it cut the room for an outage of the store. It now needs a second stream.
+  So one stream can still stop tables, at 85%, unless it has a quota.
+- Not mended, and only argued: compaction does not know of quotas. A full compacted stream waits for its usual pass.
+- These held: a retry of a committed record batch on a full stream, and a processor whose dead-letter stream is full.
