@@ -9,8 +9,12 @@
 //!
 //! The period follows the shards' *demand*: the time that their threads run or wait for a core. It
 //! is zero while that is small. A longer period lowers the demand, so the two reach a balance.
+//!
+//! A few clients that each wait for their answer can keep threads busy too, but leave nothing to batch:
+//! a period would only slow them. So unless cores are short, it also takes many requests in flight.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -25,14 +29,15 @@ const PERIOD_MAX: Duration = Duration::from_micros(250);
 /// A round is this much longer than a period at full load, because an update waits for only three.
 const ROUND_EXTRA: Duration = Duration::from_micros(200);
 /// The period grows by up to this much while threads wait for cores, because those waits cost more
-/// than longer sleeps. It is all added once they wait `WAIT_RATIO_MAX` as long as they run.
+/// than longer sleeps. It grows between these two ratios of their waits to the time that they run.
 const STRETCH_MAX: Duration = Duration::from_micros(500);
-const WAIT_RATIO_MAX: f64 = 0.5;
+const WAIT_RATIO: Range<f64> = 0.1..0.5;
+/// With cores to spare, the period grows between these numbers of requests in flight on the node.
+const REQUESTS: Range<f64> = 40.0..140.0;
 /// The period begins to grow at the first demand, in cores, and is longest from the second. Both
 /// grow as the root of the number of shards: a larger node has more to spare, but one hot shard must
 /// still be paced.
-const DEMAND_LIGHT: f64 = 0.35;
-const DEMAND_HEAVY: f64 = 0.65;
+const CORES: Range<f64> = 0.35..0.65;
 /// The demand is sampled this often, and each sample has this weight in the moving average.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 const SMOOTHING: f64 = 0.2;
@@ -40,49 +45,63 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// When the node becomes idle unless there is more activity, as a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
+static IN_FLIGHT: AtomicUsize = AtomicUsize::new(0);
 static PERIOD_MICROS: AtomicU64 = AtomicU64::new(0);
 /// These two hold the bits of [`demand`] and [`load_level`].
 static CORES_WANTED: AtomicU64 = AtomicU64::new(0);
 static LOAD_LEVEL: AtomicU64 = AtomicU64::new(0);
 static DEMAND: Mutex<Option<Demand>> = Mutex::new(None);
 
-/// How many cores the shards' threads have lately used, and waited for.
+/// How many cores the shards' threads have lately used and waited for, and with how many requests in flight.
 #[derive(Default)]
 struct Demand {
     running: f64,
     waiting: f64,
+    requests: f64,
     sampled: kore_model::Instant,
     unsampled: ThreadUsage,
 }
 
 impl Demand {
-    fn record(&mut self, usage: ThreadUsage, now: kore_model::Instant) {
+    fn record(&mut self, usage: ThreadUsage, requests: usize, now: kore_model::Instant) {
         self.unsampled += usage;
         let span = now - self.sampled;
         if span >= SAMPLE_PERIOD {
             let ThreadUsage { running, waiting } = std::mem::take(&mut self.unsampled);
             self.running += SMOOTHING * (running.div_duration_f64(span) - self.running);
             self.waiting += SMOOTHING * (waiting.div_duration_f64(span) - self.waiting);
+            self.requests += SMOOTHING * (requests as f64 - self.requests);
             self.sampled = now;
         }
     }
 
     fn level(&self, shards: usize) -> f64 {
         let demand = (self.running + self.waiting) / (shards as f64).sqrt();
-        ((demand - DEMAND_LIGHT) / (DEMAND_HEAVY - DEMAND_LIGHT)).clamp(0.0, 1.0)
+        ramp(demand, CORES)
     }
 
     fn period(&self, shards: usize) -> Duration {
-        let shortage = (self.waiting / self.running / WAIT_RATIO_MAX).min(1.0);
-        (PERIOD_MAX + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
+        let shortage = ramp(self.waiting / self.running.max(f64::EPSILON), WAIT_RATIO);
+        let usual = PERIOD_MAX.mul_f64(ramp(self.requests, REQUESTS).max(shortage));
+        (usual + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
     }
+}
+
+/// Rises from 0 at the start of the range to 1 at its end.
+fn ramp(value: f64, range: Range<f64>) -> f64 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
+}
+
+/// Records that a shard has this many requests in flight, in place of those that it last `reported`.
+pub fn record_requests(requests: usize, reported: &mut usize) {
+    IN_FLIGHT.fetch_add(requests.wrapping_sub(std::mem::replace(reported, requests)), Relaxed);
 }
 
 /// Records what the thread of one of the node's `shards` has done since its last call.
 pub fn record_usage(usage: ThreadUsage, shards: usize) {
     let mut demand = DEMAND.lock();
     let demand = demand.get_or_insert_default();
-    demand.record(usage, clock::instant());
+    demand.record(usage, IN_FLIGHT.load(Relaxed), clock::instant());
     CORES_WANTED.store((demand.running + demand.waiting).to_bits(), Relaxed);
     LOAD_LEVEL.store(demand.level(shards).to_bits(), Relaxed);
     PERIOD_MICROS.store(demand.period(shards).as_micros() as u64, Relaxed);
@@ -97,10 +116,8 @@ pub fn period() -> Duration {
 
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
-    match period() {
-        Duration::ZERO => Duration::ZERO,
-        period => period + ROUND_EXTRA.mul_f64(load_level()),
-    }
+    let period = period();
+    period + period.min(ROUND_EXTRA)
 }
 
 /// Sleeps for the rest of the period of the iteration that `began` then.
@@ -151,20 +168,25 @@ mod tests {
     use super::*;
 
     /// The period of a node whose shards have long used and waited for so many cores.
-    fn period_at(shards: usize, running: f64, waiting: f64) -> Duration {
+    fn period_at(shards: usize, running: f64, waiting: f64, requests: usize) -> Duration {
         let mut demand = Demand::default();
         let [running, waiting] = [running, waiting].map(|cores| SAMPLE_PERIOD.mul_f64(cores));
         for sample in 1..200 {
             let now = kore_model::Instant(0) + SAMPLE_PERIOD * sample;
-            demand.record(ThreadUsage { running, waiting }, now);
+            demand.record(ThreadUsage { running, waiting }, requests, now);
         }
         demand.period(shards)
     }
 
     #[test]
     fn a_node_is_paced_only_when_busy_and_most_when_its_threads_wait_for_cores() {
-        assert_eq!([period_at(1, 0.0, 0.0), period_at(6, 0.6, 0.0)], [Duration::ZERO; 2]);
-        assert_eq!([period_at(1, 0.7, 0.0), period_at(6, 2.0, 0.0)], [PERIOD_MAX; 2]);
-        assert!(period_at(1, 0.2, 0.4) > 2 * PERIOD_MAX);
+        assert_eq!([period_at(1, 0.0, 0.0, 500), period_at(6, 0.6, 0.0, 500)], [Duration::ZERO; 2]);
+        assert_eq!([period_at(1, 0.7, 0.0, 500), period_at(6, 2.0, 0.0, 500)], [PERIOD_MAX; 2]);
+        assert!(period_at(1, 0.2, 0.4, 8) > 2 * PERIOD_MAX);
+    }
+
+    #[test]
+    fn a_few_clients_that_keep_a_node_busy_are_not_slowed_while_it_has_cores() {
+        assert_eq!(period_at(4, 3.0, 0.1, 20), Duration::ZERO);
     }
 }

@@ -112,6 +112,10 @@ impl WorkerDriver {
         chunks.iter().for_each(|(follows_hole, chunk)| self.worker.salvage(*follows_hole, chunk));
     }
 
+    pub fn jobs_in_flight(&self) -> usize {
+        self.jobs.len()
+    }
+
     pub fn replayed_members(&self) -> Option<usize> {
         self.worker.replayed_members()
     }

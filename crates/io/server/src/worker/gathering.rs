@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 /// Shards are gathered once they have wanted less than this much of a core for `CALM`. About half of
 /// so light a load is the threads' own wake-ups.
-const GATHER_BELOW: f64 = 0.9;
+const GATHER_BELOW: f64 = 1.1;
 const CALM: Duration = Duration::from_secs(1);
 /// They are spread once their one thread has worked for this share of a `WINDOW`.
 const SPREAD_ABOVE: f64 = 0.8;

@@ -30,6 +30,7 @@ pub struct WorkerTask {
     shards: &'static [Inbox],
     round_began: Instant,
     is_mid_round: bool,
+    reported_requests: usize,
     driver: WorkerDriver,
     framed: FramedServer,
     inbound: PeerInbound,
@@ -53,6 +54,7 @@ impl WorkerTask {
             shards: peers.node.shards(),
             round_began: Instant::now(),
             is_mid_round: false,
+            reported_requests: 0,
             driver,
             framed: FramedServer::new(api, inbox),
             inbound: PeerInbound::new(peers.clone(), inbox),
@@ -178,6 +180,7 @@ impl WorkerTask {
     /// Ticks the worker and rebalances.
     fn tick(&mut self, now: Now) {
         self.driver.step(now, Input::Tick);
+        pacing::record_requests(self.driver.jobs_in_flight(), &mut self.reported_requests);
         let rebalance = self.balancer.evaluate();
         self.framed.shed_to(rebalance.connections);
         if let Some((target, _)) = rebalance.connections {
