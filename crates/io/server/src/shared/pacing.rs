@@ -47,8 +47,9 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
 static IN_FLIGHT: AtomicUsize = AtomicUsize::new(0);
 static PERIOD_MICROS: AtomicU64 = AtomicU64::new(0);
-/// These two hold the bits of [`demand`] and [`load_level`].
+/// These three hold the bits of [`demand`], [`requests_in_flight`] and [`load_level`].
 static CORES_WANTED: AtomicU64 = AtomicU64::new(0);
+static MEAN_IN_FLIGHT: AtomicU64 = AtomicU64::new(0);
 static LOAD_LEVEL: AtomicU64 = AtomicU64::new(0);
 static DEMAND: Mutex<Option<Demand>> = Mutex::new(None);
 
@@ -103,6 +104,7 @@ pub fn record_usage(usage: ThreadUsage, shards: usize) {
     let demand = demand.get_or_insert_default();
     demand.record(usage, IN_FLIGHT.load(Relaxed), clock::instant());
     CORES_WANTED.store((demand.running + demand.waiting).to_bits(), Relaxed);
+    MEAN_IN_FLIGHT.store(demand.requests.to_bits(), Relaxed);
     LOAD_LEVEL.store(demand.level(shards).to_bits(), Relaxed);
     PERIOD_MICROS.store(demand.period(shards).as_micros() as u64, Relaxed);
 }
@@ -150,6 +152,11 @@ pub fn record_activity(now: kore_model::Instant) -> bool {
 /// How many cores the shards have lately used or waited for.
 pub fn demand() -> f64 {
     f64::from_bits(CORES_WANTED.load(Relaxed))
+}
+
+/// How many requests the shards have lately had in flight, on average.
+pub fn requests_in_flight() -> f64 {
+    f64::from_bits(MEAN_IN_FLIGHT.load(Relaxed))
 }
 
 /// How busy the node is, from 0 (little to do) to 1.

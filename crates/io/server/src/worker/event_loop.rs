@@ -50,13 +50,17 @@ impl EventLoops {
         let worker = task.inbox.worker;
         let own = self.tasks[worker.0].get_or_init(|| Box::new(task.into()));
         let ticker = &mut Ticker::new(worker, self.inboxes.len() - 1, pin);
+        let mut rule = GatherRule::new(Instant::now());
         loop {
             match worker {
                 WorkerId::SYSTEM => run_until(&mut [own.lock()], ticker, |_| false),
                 FIRST_SHARD if self.may_gather => {
-                    let mut rule = GatherRule::new(Instant::now());
-                    run_until(&mut [own.lock()], ticker, |now| rule.is_met(pacing::demand(), now));
+                    run_until(&mut [own.lock()], ticker, |now| {
+                        rule.is_met(pacing::demand(), pacing::requests_in_flight(), now)
+                    });
+                    let gathered = Instant::now();
                     self.run_gathered(ticker);
+                    rule.restart(gathered..Instant::now());
                 }
                 _ => {
                     run_until(&mut [own.lock()], ticker, |_| self.gathering.is_locked_exclusive());
