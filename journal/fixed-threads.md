@@ -61,10 +61,28 @@ So shards now default to three cores in four, and not seven in eight, which make
 The hand-off removed only a sixth of the wake-ups, as most come from sockets and the flusher. Gathered shards keep their own buffers, so they
 do not share packets as they did.
 
-Numbers of threads in between gained nothing. At 20,000 a second, elastic threads gave 6.5 / 12.7; 253, and three fixed ones a node 6.6 / 11.7; 233. So the scaler, the pool, the count
+While both were paced, numbers of threads in between gained nothing. At 20,000 a second, elastic threads gave 6.5 / 12.7; 253, and three fixed ones a node 6.6 / 11.7; 233. So the scaler, the pool, the count
 of neighbours and the nested epoll are gone. A node with 16 shards and a middling load was not measured, and probably uses more CPU than it did.
 
 On two cores, 6,000 a second went from 52 / 201; 239 to 21 / 39; 225. There the change is that pacing counts a wait for a core as load.
+
+## A few clients that wait for each answer
+
+The first version went by CPU alone. Four such clients saturated the one thread, so the shards were spread. Their wake-ups then counted as load, so they were paced too.
+One run at 1,000 updates a second also stayed so after its preload, with a median of 4.9 ms. Now a node with cores to spare is paced only if it has many requests in flight,
+and is spread only if its passes are long.
+
+These are transfers a second from `kore bench transfers`, in single runs of 2 s. Each cell is against `f7323e55` in the next or the last run. The newer builds also have a cheaper commit.
+
+| clients | by CPU alone | **now** |
+|---|---|---|
+| 4, on 10,000 accounts | 1,509 against 5,154 | 6,687 against 7,095 |
+| 32 | 7,220 against 9,903 | 26,241 against 15,744 |
+| 256 | 31,825 against 23,883 | 67,496 against 42,083 |
+| 64 that compare-and-set 16 accounts | 356 against 614 | 801 against 719 |
+
+The rule for pacing alone gave 2,883 for four clients. **The price is CPU at a middling load.** The main job at 20,000 a second now gives 2.1 / 5.7; 384, where it gave 6.6 / 11.7; 233.
+At 70,000 that rule gave 9.4 / 17; 116, against 10.0 / 22; 114 without. The other sections' figures are from before it.
 
 ## Wrong guesses
 
