@@ -17,10 +17,10 @@ fn a_fixed_set_of_runs_with_backups_passes() {
     };
     let reports: Result<Vec<_>, _> = (0..208).into_par_iter().map(run).collect();
     let reports = reports.unwrap_or_else(|failure| panic!("{failure}"));
-    // A run completes 1.8 on average, with a standard deviation of 1.9. Any change draws the runs
-    // anew, so the bound is three deviations below the mean of their sum.
+    // A run completes 2.0 on average, with a standard deviation of 1.9. Any change draws the runs
+    // anew, and the bound is only 1.6 deviations below the mean of their sum.
     let completed: u64 = reports.iter().map(|report| report.backups).sum();
-    assert!(completed > 290, "only {completed} backups completed under faults");
+    assert!(completed > 377, "only {completed} backups completed under faults");
     assert_eq!(run(0).unwrap(), reports[0]);
 }
 
