@@ -148,8 +148,9 @@ impl Client {
     async fn read_page(&self, scan: Scan) -> Result<ScanPage, Error> {
         let needs_cut = scan.needs_cut();
         match self.call(Request::Scan(scan.into()), self.timeout).await {
-            // A node from before snapshots would answer with a live page.
             Response::Scanned(page) if !needs_cut || page.snapshot.is_some() => Ok(*page),
+            // A scan changes nothing, so its outcome is never unknown.
+            Response::Unknown(_) => Err(NotAttempted::Unavailable { partition: None }.into()),
             other => Err(Error::from_unexpected(other)),
         }
     }
