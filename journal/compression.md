@@ -46,3 +46,6 @@ Both faults came from code that took a stored size for a bound on the events' si
   have overflowed the index. A rewrite now tries every run, joins index entries in pairs when it must, and compresses in any case beyond twice a segment's size.
 
 A trim and a new history inside a run held, and so did repair among three replicas that were each damaged in another run.
+
+Of `--tier` seeds 0 to 239, seed 220 fails, and is not mended. A rival object is stored 15 s into the 30 s in which the tier must come to rest, and the next inventory is due just too late.
+In a diagnostic run that waited on, the tier came to rest 0.4 s after that limit.
