@@ -146,7 +146,9 @@ impl PartitionReplica {
             .is_some_and(|(since, _)| cx.now.instant - *since > HOLD_TIMEOUT)
         {
             let (_, input) = self.leadership.held.pop_front().expect("it is there");
-            input.refuse(self.refusal_of_held(cx), cx);
+            // A slow change of leader is no overload. On "busy", a client with many calls under way
+            // would spend its retry budget, and fail the rest long before their deadlines.
+            input.refuse(NotAttempted::not_leader(self.id(), None), cx);
         }
         self.leadership.state.as_mut().is_some_and(|it| it.tick(&self.applier.partition, cx))
     }

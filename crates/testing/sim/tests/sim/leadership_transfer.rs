@@ -37,6 +37,25 @@ fn no_batch_waits_for_a_timer_during_a_transfer_with_long_rounds() -> Judgement 
     no_batch_waits_for_a_timer(Shape { mid_round_percent: 90, ..Shape::plain(3, 12) })
 }
 
+#[test]
+fn none_of_a_clients_many_gets_fails_during_a_slow_leadership_transfer() -> Judgement {
+    let (mut world, others) = (World::new(Shape::plain(3, 1), 0)?, [B, HostId(2)]);
+    let get = |number: u32| Request::Get(Key::new(TABLE, number.to_string()));
+    world.run_for(LONG)?;
+    world.call(get(0), CALL_TIMEOUT)?;
+    others.into_iter().for_each(|host| world.cluster[host].sync_micros = 400_000..400_001);
+    world.cluster.begin_stopping(A);
+    world.run_for(Duration::from_millis(50))?;
+    let gets = Vec::from_iter((0..256).map(|number| world.history.begin(get(number))));
+    gets.iter().for_each(|&operation| _ = world.begin_call(0, operation, LONG));
+    world.run_for(LONG)?;
+    for operation in gets {
+        let answer = world.history.last_answer(operation);
+        assert!(matches!(answer, Some(Response::Row(_) | Response::Unconfirmed(_))), "{answer:?}");
+    }
+    Ok(())
+}
+
 fn no_batch_waits_for_a_timer(shape: Shape) -> Judgement {
     for seed in 0..20 {
         let mut world = World::new(Shape { clients: 4, ..shape }, seed)?;
