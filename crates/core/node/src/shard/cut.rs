@@ -36,6 +36,27 @@ pub(super) struct HeldCut {
     pub expires: Instant,
 }
 
+/// The last pause that a backup has asked for. Writes then run for as long as it lasted, so no
+/// sequence of requests can stop them.
+#[derive(Debug, Default)]
+pub(super) struct CutPause {
+    began: Instant,
+    ends: Instant,
+}
+
+impl CutPause {
+    /// Begins a pause if one is allowed, or ends it if `span` is zero. Returns when writes may go on.
+    /// A cut is sound without a pause, and only less likely to succeed.
+    fn ask_for(&mut self, span: Duration, now: Instant) -> Instant {
+        if span.is_zero() {
+            self.ends = self.ends.min(now);
+        } else if now >= self.ends + (self.ends - self.began) {
+            *self = Self { began: now, ends: now + span.min(PAUSE_MAX) };
+        }
+        self.ends
+    }
+}
+
 impl HeldCut {
     /// `file_bytes` counts every block that the partition has given out for its present file.
     pub fn new(id: CutId, partition: &Partition, file_bytes: usize, now: Instant) -> Self {
@@ -65,7 +86,7 @@ impl PartitionReplica {
                 CutResponse::Checkpointing(index)
             }
             CutRequest::Pause(span) if self.can_cut() && !has_foreign_map => {
-                self.set_pause(now + span.min(PAUSE_MAX));
+                self.pause_for_cut(span, now);
                 CutResponse::Paused(self.raft.log_end())
             }
             CutRequest::Pause(_) => CutResponse::Refused,
@@ -75,7 +96,7 @@ impl PartitionReplica {
             }
             CutRequest::ReadLog { from, to, first } => self.backup_log.read(from, to, first),
             CutRequest::Resume => {
-                self.set_pause(now);
+                self.pause_for_cut(Duration::ZERO, now);
                 CutResponse::Done
             }
             CutRequest::Describe { id, after } => {
@@ -139,7 +160,7 @@ impl PartitionReplica {
         if !self.can_cut() {
             return CutResponse::Refused;
         }
-        self.set_pause(cx.now.instant);
+        self.pause_for_cut(Duration::ZERO, cx.now.instant);
         if self.raft.log_end() != after {
             return CutResponse::Refused;
         }
@@ -148,9 +169,27 @@ impl PartitionReplica {
         CutResponse::Done
     }
 
+    fn pause_for_cut(&mut self, span: Duration, now: Instant) {
+        let end = self.cut_pause.ask_for(span, now);
+        self.set_pause(end.max(now));
+    }
+
     fn renew_cut(&mut self, id: CutId, now: Instant) -> Option<&HeldCut> {
         let cut = self.checkpoints.cut.as_mut().filter(|cut| cut.id == id)?;
         cut.expires = now + LEASE;
         Some(cut)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_that_keeps_asking_for_pauses_leaves_writes_half_of_the_time() {
+        let mut pause = CutPause::default();
+        let times = (0..12_000).map(|millis| Instant::default() + Duration::from_millis(millis));
+        let paused = times.filter(|&now| now < pause.ask_for(Duration::MAX, now));
+        assert_eq!(paused.count(), 6000);
     }
 }

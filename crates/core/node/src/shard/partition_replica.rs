@@ -45,6 +45,7 @@ pub(super) struct PartitionReplica {
     pub leadership: Leadership,
     pub scanner: Box<Scanner>,
     pub snapshot_steps: Box<SnapshotSteps>,
+    pub cut_pause: super::cut::CutPause,
     /// The bytes applied recently. The count is halved at each Raft tick.
     pub load: usize,
     pub raft_timer: Interval,
@@ -83,6 +84,7 @@ impl PartitionReplica {
             leadership: Leadership::default(),
             scanner: Box::default(),
             snapshot_steps: Box::default(),
+            cut_pause: Default::default(),
             load: 0,
             raft_timer: Interval::staggered(id, cx.now.instant, RAFT_TICK),
             is_ready: false,
