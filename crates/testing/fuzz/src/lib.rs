@@ -8,6 +8,7 @@
 //! `cargo xtask fuzz` runs the targets under libFuzzer, and `cargo test` runs them on their seeds.
 
 pub mod answers;
+pub mod backups;
 pub mod batches;
 pub mod files;
 mod hostile;
@@ -37,8 +38,9 @@ macro_rules! targets {
 }
 
 /// Each has a hook in `targets/`.
-pub const TARGETS: &[Target] =
-    targets![answers, batches, files, http, kafka, logins, peers, records, requests, state, text];
+pub const TARGETS: &[Target] = targets![
+    answers, backups, batches, files, http, kafka, logins, peers, records, requests, state, text
+];
 
 /// Seeds for a target that reads its bytes as choices, so that any will do.
 fn noise(count: u64, len: usize) -> Vec<Vec<u8>> {
