@@ -29,6 +29,8 @@ pub enum Error {
     NothingSoOld,
     #[error("that location has the continuous backup of another cluster, so name a new one")]
     LocationInUse,
+    #[error("another `kore backup follow` has started for that location, and goes on from here")]
+    TakenOver,
     #[error("that location has no continuous backup, or its first base is not complete yet")]
     NotFollowed,
     /// One try at a restore point has failed.

@@ -2,18 +2,24 @@
 //!
 //! A base takes far longer than replicas keep their entries, so neither task waits for the other.
 //! All that they need after a restart is in the store.
+//!
+//! A location has one follower, the last to have started. Two would store two series, and a restore
+//! would choose that of the newest base, even if its follower had stopped long ago.
 
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join;
 use kore_control::ClusterMap;
 use kore_model::{FenceChange, SeriesId, Timestamp};
+use object_store::path::Path;
 
 use super::find::BASE_SUFFIX;
-use super::point::{LogStart, Point};
+use super::point::{LogStart, Point, ROOT};
 use super::ship::Shipper;
 use crate::session::{RETRY_PAUSE, Session};
 use crate::{Error, Manifest, Options, Progress, Repository, Source, create};
@@ -36,6 +42,8 @@ struct Follower<'a, S> {
     session: Session<'a, S>,
     repository: &'a Repository,
     schedule: Schedule,
+    /// What [`claim_path`] holds until another follower starts.
+    claim: Bytes,
     /// What a base that begins now must record, once we have stored a point.
     start: Cell<Option<LogStart>>,
     /// The time of that point by our clock, and by the cluster's.
@@ -44,8 +52,8 @@ struct Follower<'a, S> {
     based: Cell<Option<(SeriesId, Timestamp)>>,
 }
 
-/// Backs the cluster up until it refuses. It fails at once if the store cannot be read, and later
-/// outlasts any outage. `options` are those of each base, but for its name.
+/// Backs the cluster up until it refuses, or another follower starts. It fails at once if the store does,
+/// and later outlasts any outage. `options` are those of each base, but for its name.
 pub async fn follow(
     source: &impl Source,
     map: Arc<ClusterMap>,
@@ -53,19 +61,16 @@ pub async fn follow(
     options: &Options,
     schedule: Schedule,
 ) -> Result<Infallible, Error> {
-    let base = unless_damaged(source, repository.newest_base().await)?;
-    let last = match repository.newest_point(Timestamp(0)..=Repository::LATEST, None).await? {
-        Some(name) => unless_damaged(source, repository.point(name).await.map(Some))?,
-        None => None,
-    };
-    let mut clusters = base.iter().map(|it| it.cluster).chain(last.iter().map(|it| it.cluster));
-    if clusters.any(|cluster| cluster != map.cluster) {
-        return Err(Error::LocationInUse);
-    }
+    // We must not take over another cluster's location. The last follower may store more until we have.
+    newest_stored(source, &map, repository).await?;
+    let claim = Bytes::from(format!("{:016x}", source.random()));
+    repository.write(&claim_path(), claim.clone()).await?;
+    let (base, last) = newest_stored(source, &map, repository).await?;
     let follower = Follower {
         session: Session::new(source, map, options),
         repository,
         schedule,
+        claim,
         start: Cell::default(),
         newest: Cell::default(),
         based: base.as_ref().and_then(|it| Some((it.log_start?.series, it.taken))).into(),
@@ -83,7 +88,8 @@ impl<S: Source> Follower<'_, S> {
         let mut shipper = Shipper::new(&self.session, self.repository, last);
         loop {
             let began = source.now();
-            let is_stored = match shipper.store_point().await {
+            let stored = self.check_claim().and_then(|()| shipper.store_point());
+            let is_stored = match stored.await {
                 Ok(point) => {
                     self.note_stored(point);
                     true
@@ -94,6 +100,11 @@ impl<S: Source> Follower<'_, S> {
             let due = began + if is_stored { wait } else { wait / 4 };
             source.sleep((due - source.now()).max(shipper.paused)).await;
         }
+    }
+
+    async fn check_claim(&self) -> Result<(), Error> {
+        let found = self.repository.read(&claim_path()).await?;
+        if found.is_some_and(|it| it != self.claim) { Err(Error::TakenOver) } else { Ok(()) }
     }
 
     fn is_restorable(&self, point: &Point) -> bool {
@@ -162,12 +173,34 @@ impl<S: Source> Follower<'_, S> {
     }
 
     fn tolerate(&self, error: Error) -> Result<(), Error> {
-        if matches!(error, Error::Refused(_)) {
+        if matches!(error, Error::Refused(_) | Error::TakenOver) {
             return Err(error);
         }
         self.session.source.report(Progress::Retrying { why: &error.to_string() });
         Ok(())
     }
+}
+
+/// The newest base and the newest point, which must be of this cluster.
+async fn newest_stored(
+    source: &impl Source,
+    map: &ClusterMap,
+    repository: &Repository,
+) -> Result<(Option<Manifest>, Option<Point>), Error> {
+    let base = unless_damaged(source, repository.newest_base().await)?;
+    let last = match repository.newest_point(Timestamp(0)..=Repository::LATEST, None).await? {
+        Some(name) => unless_damaged(source, repository.point(name).await.map(Some))?,
+        None => None,
+    };
+    let mut clusters = base.iter().map(|it| it.cluster).chain(last.iter().map(|it| it.cluster));
+    if clusters.any(|cluster| cluster != map.cluster) {
+        return Err(Error::LocationInUse);
+    }
+    Ok((base, last))
+}
+
+fn claim_path() -> Path {
+    Path::from_iter([ROOT, "follower"])
 }
 
 /// Damage to what is stored is a reason to store more, and not to stop.

@@ -242,3 +242,17 @@ async fn the_right_to_read_a_backup_is_enough_for_one_and_for_nothing_else() {
     kore.run(&format!("table drop {TABLE} --yes {flag}")).failed(4, &["admin:table"]);
     kore.run(&format!("table put {TABLE} key value {flag}")).failed(4, &["write:table"]);
 }
+
+#[tokio::test]
+async fn a_second_follower_of_a_location_ends_the_first_and_goes_on_with_its_points() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let mut first = store.follow(&kore, "");
+    store.next_point().await;
+    let _second = store.follow(&kore, "");
+    until("the first has ended", async || first.child.try_wait().unwrap().is_some()).await;
+    assert!(first.log().contains("another `kore backup follow` has started"));
+    pay(&kore, 0..10).await;
+    store.next_point().await;
+    assert_eq!(store.list("windows").len(), 1);
+    assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
+}
