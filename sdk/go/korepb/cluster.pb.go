@@ -2413,7 +2413,9 @@ type ReplicaStatus struct {
 	// The learners that it may yet make voters, even if their processes have ended.
 	PromotableLearners []uint32 `protobuf:"varint,27,rep,packed,name=promotable_learners,json=promotableLearners,proto3" json:"promotable_learners,omitempty"`
 	// It repeats the entry of its Raft group's first partition, which alone has the group's counts.
-	IsRepeat      bool `protobuf:"varint,28,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	IsRepeat bool `protobuf:"varint,28,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// The Raft group commits nothing, because a standby is taking over.
+	IsFenced      bool `protobuf:"varint,29,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2647,6 +2649,13 @@ func (x *ReplicaStatus) GetPromotableLearners() []uint32 {
 func (x *ReplicaStatus) GetIsRepeat() bool {
 	if x != nil {
 		return x.IsRepeat
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
 	}
 	return false
 }
@@ -3442,7 +3451,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\rResourceUsage\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x04R\x04used\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x17\n" +
-	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\xfc\a\n" +
+	"\ais_near\x18\x03 \x01(\bR\x06isNear\"\x99\b\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x01R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -3477,7 +3486,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x11has_keys_in_doubt\x18\x19 \x01(\bR\x0ehasKeysInDoubt\x12'\n" +
 	"\x0frefused_numbers\x18\x1a \x03(\rR\x0erefusedNumbers\x12/\n" +
 	"\x13promotable_learners\x18\x1b \x03(\rR\x12promotableLearners\x12\x1b\n" +
-	"\tis_repeat\x18\x1c \x01(\bR\bisRepeatB\f\n" +
+	"\tis_repeat\x18\x1c \x01(\bR\bisRepeat\x12\x1b\n" +
+	"\tis_fenced\x18\x1d \x01(\bR\bisFencedB\f\n" +
 	"\n" +
 	"_partitionB\t\n" +
 	"\a_leaderB\x13\n" +

@@ -523,10 +523,10 @@ impl<C> Coordinator<C> {
             NextStep::BackOff => {
                 self.backing_off.insert(self.batches[&sequence].priority, sequence);
             }
+            // An earlier copy may have committed, so home must look its ID up before it refuses the batch.
             NextStep::Retry if cx.partition.is_fenced() => {
-                let refusal =
-                    Response::NotAttempted(kore_partition::Partition::refusal_of_fenced());
-                self.take_step(sequence, NextStep::Answer(refusal), cx);
+                let resend = NotAttempted::not_leader(self.batches[&sequence].plan.home(), None);
+                self.take_step(sequence, NextStep::Answer(Response::NotAttempted(resend)), cx);
             }
             NextStep::Retry => {
                 let mut batch = self.take(sequence);

@@ -36,7 +36,8 @@ pub enum Scope {
     /// A Kafka producer's transactional ID.
     #[display("transaction")]
     Transaction,
-    /// All the data and the users, as a backup reads them. This scope has no names, and only `Read`.
+    /// All the data and the users, as a backup reads them. `Admin` can also fence the cluster. This
+    /// scope has no names.
     #[display("backup")]
     Backup,
 }
@@ -60,6 +61,7 @@ pub struct Grant {
 
 impl<'a> Permission<'a> {
     pub const BACKUP: Self = Self { right: Right::Read, scope: Scope::Backup, name: "" };
+    pub const FENCE: Self = Self { right: Right::Admin, ..Self::BACKUP };
 
     pub fn cluster(right: Right) -> Self {
         Self { right, scope: Scope::Cluster, name: "" }
@@ -219,8 +221,7 @@ impl Grant {
     fn is_well_formed(&self) -> bool {
         let prefix = self.pattern.strip_suffix('*').unwrap_or(&self.pattern);
         match self.scope {
-            Scope::Cluster => self.pattern.is_empty() && self.right != Right::Write,
-            Scope::Backup => self.pattern.is_empty() && self.right == Right::Read,
+            Scope::Cluster | Scope::Backup => self.pattern.is_empty() && self.right != Right::Write,
             _ => {
                 (1..=limits::NAME_BYTES).contains(&self.pattern.len())
                     && !prefix.contains(|c: char| c == '*' || c.is_control())

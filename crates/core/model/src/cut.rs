@@ -30,11 +30,22 @@ pub struct RestorePoint {
     pub fence: Option<FenceChange>,
 }
 
-/// Identifies one request to promote a standby. It is drawn at random.
+/// Identifies one request to promote a standby. A location's first is drawn at random, and the rest count on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PromotionId(pub u64);
 
-/// Stops a cluster's commits for a promotion, or lets them go on if that one was cancelled.
+impl PromotionId {
+    pub fn next(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+
+    /// Whether `other` is this request, or an earlier one of the same location.
+    pub fn supersedes(self, other: Self) -> bool {
+        self.0.wrapping_sub(other.0) < 1 << 20
+    }
+}
+
+/// Stops a cluster's commits for a promotion, or ends that for it and for those that it supersedes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FenceChange {
     Raise(PromotionId),

@@ -75,6 +75,7 @@ pub struct LocalReplicaStatus {
     pub intents: u64,
     pub oldest_intent: Option<Duration>,
     pub torn_batches: u64,
+    pub is_fenced: bool,
     /// The transaction records of committed batches that some other partition has yet to apply.
     pub records: u64,
     /// If it leads: the size of the batches that it is coordinating.

@@ -113,7 +113,7 @@ pub struct CheckpointLoader {
     records: SlabMap<Attempt, TxnRecord>,
     next_offsets: EndOffsets,
     reservations: Reservations,
-    fenced_for: Option<kore_model::PromotionId>,
+    fenced_for: Vec<kore_model::PromotionId>,
     delays: DeletionDelays,
     is_complete: bool,
 }
@@ -243,7 +243,7 @@ impl Partition {
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
         }
-        if let Some(promotion) = self.fenced_for {
+        for &promotion in &self.fenced_for {
             slice.push(&Item::Fenced(promotion));
         }
         if !self.delays.is_empty() {
@@ -267,7 +267,7 @@ impl CheckpointLoader {
             locks: Locks::default(),
             records: SlabMap::default(),
             reservations: Reservations::default(),
-            fenced_for: None,
+            fenced_for: Vec::new(),
             delays: DeletionDelays::default(),
             is_complete: true,
         }
@@ -311,7 +311,7 @@ impl CheckpointLoader {
                 Item::EventAging(aging) => self.partition.event_aging = aging,
                 Item::Starts(starts) => self.partition.starts = Some(starts),
                 Item::Delays(delays) => self.delays = delays,
-                Item::Fenced(promotion) => self.fenced_for = Some(promotion),
+                Item::Fenced(promotion) => self.fenced_for.push(promotion),
                 Item::End(end) => self.load_end(end),
             }
         }
@@ -350,7 +350,7 @@ impl CheckpointLoader {
         partition.records = take(&mut self.records);
         partition.reservations = take(&mut self.reservations);
         partition.delays = take(&mut self.delays);
-        partition.fenced_for = self.fenced_for.take();
+        partition.fenced_for = take(&mut self.fenced_for);
     }
 }
 

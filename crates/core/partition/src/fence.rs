@@ -2,7 +2,7 @@
 //!
 //! A batch commits only by its Decide, and a fenced state lets none commit. A restore point is in every
 //! group's log, so one that raises the fence has every batch that the cluster will ever acknowledge,
-//! whichever nodes lead or restart.
+//! whichever nodes lead or restart. Each standby has a fence of its own, which no other can lift.
 
 use kore_model::{FenceChange, Invalid, NotAttempted};
 
@@ -10,7 +10,7 @@ use crate::Partition;
 
 impl Partition {
     pub fn is_fenced(&self) -> bool {
-        self.fenced_for.is_some()
+        !self.fenced_for.is_empty()
     }
 
     pub fn refusal_of_fenced() -> NotAttempted {
@@ -19,10 +19,10 @@ impl Partition {
     }
 
     pub(crate) fn change_fence(&mut self, change: Option<FenceChange>) {
-        match change {
-            Some(FenceChange::Raise(id)) => self.fenced_for = Some(id),
-            Some(FenceChange::Lift(id)) => _ = self.fenced_for.take_if(|ours| *ours == id),
-            None => {}
+        let Some(FenceChange::Raise(id) | FenceChange::Lift(id)) = change else { return };
+        self.fenced_for.retain(|&earlier| !id.supersedes(earlier));
+        if change == Some(FenceChange::Raise(id)) {
+            self.fenced_for.push(id);
         }
     }
 }
@@ -65,7 +65,7 @@ mod tests {
     #[test]
     fn nothing_commits_from_a_fence_until_its_own_promotion_lifts_it() {
         let mut state = Partition::new(GROUP, LAYOUT, Duration::ZERO);
-        let [ours, other] = [1, 2].map(PromotionId);
+        let [ours, other] = [1, 1 << 40].map(PromotionId);
         for change in [Some(FenceChange::Raise(ours)), None, Some(FenceChange::Lift(other))] {
             state.change_fence(change);
             assert!(!commits_after_a_restart(&state));
@@ -73,5 +73,14 @@ mod tests {
         assert!(commits_after_a_restart(&state.clone().into_restored()));
         state.change_fence(Some(FenceChange::Lift(ours)));
         assert!(commits_after_a_restart(&state));
+    }
+
+    #[test]
+    fn a_fence_outlasts_the_cancelled_promotion_of_another_standby() {
+        let mut state = Partition::new(GROUP, LAYOUT, Duration::ZERO);
+        let [ours, other] = [1, 1 << 40].map(PromotionId);
+        [ours, other].into_iter().for_each(|id| state.change_fence(Some(FenceChange::Raise(id))));
+        state.change_fence(Some(FenceChange::Lift(other)));
+        assert!(!commits_after_a_restart(&state));
     }
 }

@@ -47,17 +47,13 @@ impl Partition {
 
     /// Like [`Self::into_restored`], but the state's checkpoint file stays valid.
     pub fn leave_cluster(&mut self) {
-        (self.index, self.fenced_for) = (RESTORED_INDEX, None);
+        self.index = RESTORED_INDEX;
+        self.fenced_for.clear();
         self.membership.clear();
         self.term_history.clear();
         self.epoch_starts.clear();
         self.reservations.0.clear();
         self.forget_tier();
-    }
-
-    /// Gives a restored state its old index back, so that a standby can apply the entries that follow.
-    pub fn resume_at(&mut self, index: LogIndex) {
-        self.index = index;
     }
 
     /// The table's rows that have not expired, in no order. The state must be [restored](Self::into_restored).

@@ -133,27 +133,30 @@ impl<'a> Restore<'a> {
     /// Verifies one group, and writes it for each node that holds it. This computes and blocks
     /// at length, so give each concurrent call a thread.
     pub async fn write_group(&self, group: RaftGroupId) -> Result<Verified, Error> {
-        let (mut state, verified) = self.begin_group(group).await?;
+        let mut state = self.load_group(group).await?;
+        state.leave_cluster();
+        let verified = self.begin_group(&mut state).await?;
         self.end_group(&mut state).map(|()| verified)
     }
 
-    /// Writes all but the end of the group's checkpoint.
-    pub(crate) async fn begin_group(
-        &self,
-        group: RaftGroupId,
-    ) -> Result<(Partition, Verified), Error> {
-        let (Self { repository, manifest, .. }, layout) = (self, self.map.layout());
+    /// Loads the group's state, and writes the events that are not in the base. Unless it is regrouped,
+    /// the state is exactly a replica's, fence and all, so later entries apply as in the old cluster.
+    pub(crate) async fn load_group(&self, group: RaftGroupId) -> Result<Partition, Error> {
+        let Self { repository, manifest, .. } = self;
         let store = |change| self.store_new_events(group, &self.streams, &change);
-        let mut state = match &self.regrouping {
-            Some(it) => it.build(repository, manifest, (group, layout), store).await?,
-            None => load_state(repository, manifest, group, store).await?.into_restored(),
-        };
-        let verified = Verified::of(manifest, &state);
-        for (log, copy) in manifest.streams_of(group, layout) {
-            self.write_events(log, copy, &mut state).await?;
+        match &self.regrouping {
+            Some(it) => it.build(repository, manifest, (group, self.map.layout()), store).await,
+            None => load_state(repository, manifest, group, store).await,
         }
-        self.save(&mut state, true)?;
-        Ok((state, verified))
+    }
+
+    /// Writes the base's events, and all but the end of the group's checkpoint.
+    pub(crate) async fn begin_group(&self, state: &mut Partition) -> Result<Verified, Error> {
+        let verified = Verified::of(self.manifest, state);
+        for (log, copy) in self.manifest.streams_of(state.id(), self.map.layout()) {
+            self.write_events(log, copy, state).await?;
+        }
+        self.save(state, true).map(|_| verified)
     }
 
     /// Ends the group's checkpoint, and makes it and the events durable. A file must have no earlier

@@ -73,6 +73,8 @@ pub enum Progress<'a> {
     SeriesEnded,
     /// It has stopped the cluster's commits, for a promotion.
     Fenced,
+    /// A promotion waits for that, and it lacks the right.
+    MayNotFence,
 }
 
 /// One step for one replica.

@@ -46,8 +46,8 @@ impl<'a> Standby<'a> {
 
     /// Restores one group to the first cut.
     pub async fn load(&self, group: RaftGroupId) -> Result<Verified, Error> {
-        let (mut state, verified) = self.restore.begin_group(group).await?;
-        state.resume_at(self.restore.manifest.cut_index(group));
+        let mut state = self.restore.load_group(group).await?;
+        let verified = self.restore.begin_group(&mut state).await?;
         let (file_bytes, saved) = (state.bytes(), self.restore.manifest.taken);
         self.put(WarmGroup { state, file_bytes, saved });
         Ok(verified)

@@ -104,6 +104,7 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
             let heard = replica.voters.iter().filter(|it| !status.silent_peers.contains(it));
             causes.extend(heard.filter_map(|&voter| follower_cause(voter, replica)));
             causes.extend(has_stuck_intent(replica).then_some(ProblemCause::Undecided));
+            causes.extend((replica.serving && replica.is_fenced).then_some(ProblemCause::Fenced));
             causes.extend(replica.has_keys_in_doubt.then_some(ProblemCause::KeysInDoubt));
         }
         findings.add_for(map, replica.group, causes);
@@ -404,6 +405,7 @@ impl<'a> StatusIndex<'a> {
             }
             Some(leader) if leader.serving => {
                 causes.extend(has_stuck_intent(leader).then_some(ProblemCause::Undecided));
+                causes.extend(leader.is_fenced.then_some(ProblemCause::Fenced));
                 causes.extend(leader.has_keys_in_doubt.then_some(ProblemCause::KeysInDoubt));
                 causes.extend(self.lost_drops(leader));
             }

@@ -44,6 +44,8 @@ pub enum ProblemCause {
         missing: Vec<NodeId>,
     },
     NoLeader,
+    /// A standby is taking over, so the cluster commits nothing.
+    Fenced,
     /// Old disks have lost part of some batches. The cluster works, but its data may be wrong.
     TornBatches,
     /// Every replica lacks some old events, so there may be some that none has.
@@ -345,6 +347,16 @@ impl Display for Problem {
             ProblemCause::Slow { node, slowness } => {
                 write!(f, "Node {node} is slow: {slowness}.\n  ")?;
                 write!(f, "Other nodes lead its partitions until it has been well for a while.")
+            }
+            ProblemCause::Fenced => {
+                write!(
+                    f,
+                    "A standby is taking over, so a fence stops all commits in {groups}.\n  "
+                )?;
+                write!(
+                    f,
+                    "Move the clients to it. If it has not been promoted, `kore standby cancel` lifts the fence."
+                )
             }
             ProblemCause::TornBatches => {
                 write!(f, "Batches are torn in {groups}, because disks went back in time.\n  ")?;

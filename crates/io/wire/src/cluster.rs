@@ -144,6 +144,8 @@ pub struct ReplicaStatus {
     pub intents: u64,
     pub oldest_intent: Option<Duration>,
     pub torn_batches: u64,
+    /// The group commits nothing, because a standby is taking over.
+    pub is_fenced: bool,
     /// Transaction records: committed batches that another partition has yet to apply.
     pub records: u64,
     /// The group's `Placement::moves` in the replica's copy of the map.
@@ -588,6 +590,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
             torn_batches: replica.torn_batches,
+            is_fenced: replica.is_fenced,
             txn_records: replica.records,
             moves: replica.moves,
             requests: replica.requests,
@@ -624,6 +627,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
             torn_batches: replica.torn_batches,
+            is_fenced: replica.is_fenced,
             records: replica.txn_records,
             recovery: replica.recovery.unwrap_or_default().into(),
             moves: replica.moves,

@@ -174,7 +174,11 @@ pub fn data_in(dir: &Path) -> impl Iterator<Item = OsString> {
 }
 
 pub fn require_empty(dir: &Path) -> Result<(), Failure> {
-    match data_in(dir).next() {
+    require_only(dir, &[])
+}
+
+pub fn require_only(dir: &Path, allowed: &[&str]) -> Result<(), Failure> {
+    match data_in(dir).find(|name| allowed.iter().all(|it| name != it)) {
         Some(name) => {
             let why = format!("{} is not empty: it has {}", dir.display(), name.display());
             Err(Failure::new(Kind::Failed, why)

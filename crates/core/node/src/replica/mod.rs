@@ -400,6 +400,7 @@ impl RaftGroup {
             intents: 0,
             oldest_intent: None,
             torn_batches: 0,
+            is_fenced: false,
             records: 0,
             bytes_in_flight: 0,
             moves: self.moves(cx),

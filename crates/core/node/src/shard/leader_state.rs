@@ -104,9 +104,6 @@ impl LeaderState {
         partition: &Partition,
         cx: &mut Context,
     ) {
-        if partition.is_fenced() && matches!(body, JobBody::Batch(_)) {
-            return cx.refuse(caller, Partition::refusal_of_fenced());
-        }
         match body {
             // A batch whose ID is from the future must not run, because its outcome would have to
             // be kept until then. But it may already have run while the clocks were ahead, so "not
@@ -119,28 +116,32 @@ impl LeaderState {
                     cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
                 }
             }
-            JobBody::Batch(plan) => match cx
-                .refusal_for_limits(&plan)
-                // The plan's map is from before the drop, and the name may have been made again since.
-                .or_else(|| plan.uses_dropped(partition).then_some(BUSY))
-                .or_else(|| {
-                    let stream = plan.dropped_stream_of_offsets(partition)?;
-                    Some(Invalid::UnknownStream(stream.to_string().into()).into())
-                })
-                .or_else(|| (!self.receipts.admit(&plan, partition, cx)).then_some(BUSY))
-            {
-                // A retry adds nothing, and must get its outcome. Only home looks that up.
-                Some(_) if plan.home() != partition.id() => {
-                    cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
-                }
-                Some(refusal) => match plan.refused(refusal.clone()) {
-                    Some(plan) => {
+            JobBody::Batch(plan) => {
+                match (partition.is_fenced().then(Partition::refusal_of_fenced))
+                    .or_else(|| cx.refusal_for_limits(&plan))
+                    // The plan's map is from before the drop, and the name may have been made again since.
+                    .or_else(|| plan.uses_dropped(partition).then_some(BUSY))
+                    .or_else(|| {
+                        let stream = plan.dropped_stream_of_offsets(partition)?;
+                        Some(Invalid::UnknownStream(stream.to_string().into()).into())
+                    })
+                    .or_else(|| (!self.receipts.admit(&plan, partition, cx)).then_some(BUSY))
+                {
+                    // A retry adds nothing, and must get its outcome. Only home looks that up.
+                    Some(_) if plan.home() != partition.id() => {
+                        cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
+                    }
+                    Some(refusal) => match plan.refused(refusal.clone()) {
+                        Some(plan) => {
+                            self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx)
+                        }
+                        None => cx.refuse(caller, refusal),
+                    },
+                    None => {
                         self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx)
                     }
-                    None => cx.refuse(caller, refusal),
-                },
-                None => self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx),
-            },
+                }
+            }
             JobBody::Read(_) | JobBody::UnconfirmedRead(_) if self.reads.is_full() => {
                 cx.refuse(caller, BUSY)
             }

@@ -236,6 +236,7 @@ impl PartitionReplica {
             } else {
                 0
             },
+            is_fenced: partition.is_fenced(),
             records: stats.records as u64,
             bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.leadership.requests,

@@ -9,15 +9,17 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_control::ClusterMap;
 use kore_model::{
-    CutId, CutRequest, CutResponse, LogEnd, NodeId, RaftGroupId, RestorePoint, SeriesId, Timestamp,
+    CutId, CutRequest, CutResponse, FenceChange, LogEnd, NodeId, RaftGroupId, RestorePoint,
+    SeriesId, Timestamp,
 };
 
 use super::point::{GroupLog, Metadata, Point, Slice};
 use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
-use crate::protocol::HoldEvents;
+use crate::protocol::{HoldEvents, NodeRequest};
 use crate::session::{READ_TIMEOUT, STEP_TIMEOUT, Session};
 use crate::{Error, Progress, Promotion, Repository, Source};
 
@@ -83,7 +85,7 @@ impl<'a, S: Source> Shipper<'a, S> {
     pub async fn store_point(&mut self) -> Result<&Point, Error> {
         let Self { session, repository, .. } = *self;
         self.paused = Duration::ZERO;
-        let fence = repository.promotion().await?.map(Promotion::fence);
+        let fence = self.fence().await?;
         let before = session.latest_map().await?;
         let id = CutId(session.source.random());
         let (series, stored) =
@@ -130,6 +132,21 @@ impl<'a, S: Source> Shipper<'a, S> {
         repository.put_point(&point).await?;
         self.map_version = Some(map.version);
         Ok(self.last.insert(point))
+    }
+
+    /// What the next point does to the fence. Without the right to change that, the backup still goes on.
+    async fn fence(&self) -> Result<Option<FenceChange>, Error> {
+        let Some(wanted) = self.repository.promotion().await?.map(Promotion::fence) else {
+            return Ok(None);
+        };
+        let session = self.session;
+        let nodes = BTreeSet::from_iter(session.groups().flat_map(|it| session.replicas(it)));
+        let ask = |node| session.ask(node, NodeRequest::MayFence, STEP_TIMEOUT);
+        let may_fence = try_join_all(nodes.into_iter().map(ask)).await.is_ok();
+        if !may_fence && matches!(wanted, FenceChange::Raise(_)) {
+            session.source.report(Progress::MayNotFence);
+        }
+        Ok(may_fence.then_some(wanted))
     }
 
     /// Returns a time by which the cut had not begun, and the entry before it in each group.

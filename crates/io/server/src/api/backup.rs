@@ -28,25 +28,31 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub struct BackupService {
     reads: Semaphore,
     /// The connection on which the last request came.
-    last_caller: Mutex<Option<SocketAddr>>,
+    pub last_reader: LastCaller,
+    /// The same, of the requests that need the right to fence.
+    pub last_fencer: LastCaller,
 }
+
+#[derive(Default)]
+pub struct LastCaller(Mutex<Option<SocketAddr>>);
 
 impl Default for BackupService {
     fn default() -> Self {
-        Self { reads: Semaphore::new(READS_MAX), last_caller: Mutex::default() }
+        let (last_reader, last_fencer) = Default::default();
+        Self { reads: Semaphore::new(READS_MAX), last_reader, last_fencer }
     }
 }
 
-impl BackupService {
+impl LastCaller {
     /// Whether the request must be audited. A backup makes thousands, so only the first of each run
     /// from one connection is.
-    pub fn is_new_caller(&self, from: Option<SocketAddr>) -> bool {
-        std::mem::replace(&mut *self.last_caller.lock(), from) != from || from.is_none()
+    pub fn is_new(&self, from: Option<SocketAddr>) -> bool {
+        std::mem::replace(&mut *self.0.lock(), from) != from || from.is_none()
     }
 }
 
 impl Api {
-    /// The caller must have checked that the user has `read:backup`.
+    /// The caller must have checked that the user has `read:backup`, and `admin:backup` if the request needs it.
     pub(super) async fn backup(&self, request: NodeRequest) -> NodeResponse {
         match request {
             NodeRequest::Map => match self.latest_map().await {
@@ -60,6 +66,7 @@ impl Api {
                 let run = |(partition, step)| self.run_step(partition, step);
                 NodeResponse::Steps(join_all(steps.into_iter().map(run)).await)
             }
+            NodeRequest::MayFence => NodeResponse::Steps(Vec::new()),
             NodeRequest::ReadFile(read) => {
                 let one_block =
                     move |node: &Node, from| checkpointer::read(read.group, from, 1, node);

@@ -285,13 +285,22 @@ impl Kore for GrpcService {
 
     async fn backup(&self, request: Request<pb::BackupMessage>) -> Reply<pb::BackupMessage> {
         let from = request.extensions().get::<GrpcConnection>().map(|connection| connection.from);
-        if self.0.backups.is_new_caller(from) {
+        if self.0.backups.last_reader.is_new(from) {
             self.audited_attempt(&request, Permission::BACKUP, "read for a backup", || Ok(()))
                 .await?;
         }
         let malformed = || Invalid::Malformed("this node runs another version of Kore".into());
-        let request = kore_backup::protocol::decode(&request.get_ref().body);
-        let response = self.0.backup(request.ok_or_else(|| to_status(malformed().into()))?).await;
+        let body = kore_backup::protocol::decode(&request.get_ref().body);
+        let body: kore_backup::protocol::NodeRequest =
+            body.ok_or_else(|| to_status(malformed().into()))?;
+        if body.needs_right_to_fence() {
+            let is_new = self.0.backups.last_fencer.is_new(from);
+            if is_new || !self.0.node.auth.allows(&self.principal(&request)?, Permission::FENCE) {
+                let action = "raise or lift the fence for a standby";
+                self.audited_attempt(&request, Permission::FENCE, action, || Ok(())).await?;
+            }
+        }
+        let response = self.0.backup(body).await;
         reply(pb::BackupMessage { body: kore_backup::protocol::encode(&response) })
     }
 }

@@ -91,6 +91,7 @@ fn replica_status(
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,
         torn_batches: replica.torn_batches,
+        is_fenced: replica.is_fenced,
         records: replica.records,
         moves: replica.moves,
         requests: replica.requests,

@@ -20,12 +20,12 @@ const RESTORES_MAX: usize = 3;
 /// Once the cluster is well, a point must be restorable within this time.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
-struct Follower {
-    backups: Backups,
+pub(super) struct Follower {
+    pub backups: Backups,
     schedule: Schedule,
     next_kill: Time,
     /// The cuts that it has said can be restored.
-    restorable: Vec<Timestamp>,
+    pub restorable: Vec<Timestamp>,
 }
 
 pub fn simulate(seed: u64) -> Judgement<Report> {
@@ -38,8 +38,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         base_every: Duration::from_secs(rng.pick(&[2, 5, 3600])),
         keep: Duration::from_secs(rng.pick(&[4, 3600, 3600])),
     };
-    let (backups, restorable) = (Backups::new(rng.fork()), Vec::new());
-    let mut follower = Follower { backups, schedule, next_kill: Time::ZERO, restorable };
+    let mut follower = Follower::new(rng.fork(), schedule);
     let end = world.now() + FAULT_PHASE;
     while world.now() < end {
         world.step()?;
@@ -100,9 +99,13 @@ pub(super) async fn stand_by(
 }
 
 impl Follower {
+    pub fn new(rng: SimRng, schedule: Schedule) -> Self {
+        Self { backups: Backups::new(rng), schedule, next_kill: Time::ZERO, restorable: Vec::new() }
+    }
+
     /// Some earlier cuts from which entries lead to this one, in order. From any other, a standby would
     /// begin again.
-    fn cuts_before(&self, last: &Manifest, rng: &mut SimRng) -> Vec<Manifest> {
+    pub fn cuts_before(&self, last: &Manifest, rng: &mut SimRng) -> Vec<Manifest> {
         let times = self.restorable.iter().filter(|&&it| it < last.taken && rng.percent(70));
         let cuts = times.filter_map(|&it| block_on(self.backups.repository.at(it)).ok());
         let leads_to_last = |from: &Manifest| {
@@ -113,7 +116,7 @@ impl Follower {
     }
 
     /// Follows every step of the world. With `traffic`, it sends batches while cuts are taken.
-    fn act(&mut self, world: &mut World, traffic: Option<&mut Traffic>) -> Judgement {
+    pub fn act(&mut self, world: &mut World, traffic: Option<&mut Traffic>) -> Judgement {
         let backups = &mut self.backups;
         if world.now() >= self.next_kill {
             self.next_kill = world.now() + backups.rng.millis(500..20_000);
@@ -131,7 +134,7 @@ impl Follower {
     }
 
     /// Restarts the backup of a cluster that is well, and returns its second new cut.
-    fn await_point(&mut self, world: &mut World) -> Judgement<Timestamp> {
+    pub fn await_point(&mut self, world: &mut World) -> Judgement<Timestamp> {
         let began = world.now();
         self.next_kill = began;
         loop {

@@ -3,6 +3,7 @@
 
 pub mod follow;
 mod source;
+pub mod switch;
 
 use std::sync::Arc;
 use std::time::Duration;

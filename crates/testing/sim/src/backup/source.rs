@@ -162,6 +162,7 @@ impl BackupRun {
                 Some(NodeResponse::Map(ClusterMap::clone(world.cluster.map()).into()))
             }
             (_, NodeRequest::HoldEvents(hold)) => Some(world.cluster.hold_events(host, hold)),
+            (_, NodeRequest::MayFence) => Some(NodeResponse::Steps(Vec::new())),
             (_, NodeRequest::Stored(_)) => unreachable!("no backup asks that"),
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),
             (_, NodeRequest::ReadEvents(read)) => Some(world.cluster.read_events(host, read)),

@@ -55,10 +55,15 @@ impl World {
         })
     }
 
+    /// Ends every fault, and does what the cluster then needs of an operator.
+    pub(crate) fn end_faults(&mut self) -> Judgement {
+        self.heal();
+        self.end_waits_for_an_operator()
+    }
+
     /// Ends every fault, and requires a full recovery.
     pub fn recover(&mut self) -> Judgement {
-        self.heal();
-        self.end_waits_for_an_operator()?;
+        self.end_faults()?;
         self.poll("the calls under way finish", |world| {
             world.check_deadlines()?;
             require!(world.open_calls() == 0, "some are open");

@@ -36,6 +36,18 @@ fn every_restore_point_in_a_fixed_set_of_runs_is_one_instant() {
     assert!(points > 100, "only {points} points could be restored under faults");
 }
 
+#[test]
+fn a_planned_switch_under_faults_loses_nothing_in_a_fixed_set_of_runs() {
+    let run = |seed| {
+        let replay =
+            |why| format!("cargo xtask sim --backups --switch --seed {seed} --trace\n{why}");
+        kore_sim::run_with_switch(seed, None).map(|report| report.backups).map_err(replay)
+    };
+    let switches: Result<u64, _> = (0..60).into_par_iter().map(run).sum();
+    let switches = switches.unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(switches > 5, "only {switches} switches were made under faults");
+}
+
 /// Partition 0 is on A, B and C, whose snapshots are from before the batch. Its home, partition 3,
 /// is on D, E and A.
 #[test]

@@ -351,6 +351,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         on_probation: it.on_probation,
         lacks_memory: it.lacks_memory,
         has_keys_in_doubt: it.has_keys_in_doubt,
+        is_fenced: it.is_fenced,
         refused_numbers: it.refused_numbers,
         serving: it.serving,
         silent_voters: it.silent_voters,

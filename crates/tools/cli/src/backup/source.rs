@@ -112,6 +112,10 @@ impl Source for ClientSource {
             Progress::Fenced => self
                 .line
                 .say("warning: the standby is taking over, so this cluster now refuses writes"),
+            Progress::MayNotFence => self.line.say(
+                "warning: the standby is taking over, but this cluster still takes writes, because \
+                 a fence needs the right admin:backup",
+            ),
             Progress::SeriesEnded => {
                 self.line.say(
                     "warning: entries were missed, so the next restore point needs a new base",

@@ -1,6 +1,7 @@
 //! `kore standby`: keeps a second site's disks at the latest restore point, and has it take over. See
 //! `docs/second-site.md`.
 
+mod directory;
 mod promote;
 mod run;
 

@@ -67,7 +67,12 @@ impl Promote {
         match repository.promotion().await? {
             Some(Promotion::Decided(_, cut)) => return Ok(cut.into()),
             Some(Promotion::Requested(earlier)) => id = earlier,
-            _ => repository.set_promotion(Promotion::Requested(id)).await?,
+            // The old cluster may not have heard of that cancellation.
+            Some(Promotion::Cancelled(earlier)) => {
+                id = earlier.next();
+                repository.set_promotion(Promotion::Requested(id)).await?;
+            }
+            None => repository.set_promotion(Promotion::Requested(id)).await?,
         }
         let began = Instant::now();
         loop {
@@ -86,7 +91,7 @@ impl Promote {
                 );
                 return Err(Failure::new(Kind::Failed, why)
                     .advise(
-                        "It stops as soon as `kore backup follow` reaches both it and the store.",
+                        "It stops as soon as `kore backup follow` reaches both it and the store, with the right admin:backup.",
                     )
                     .advise("Run this again, add --site-is-lost, or run `kore standby cancel`."));
             }

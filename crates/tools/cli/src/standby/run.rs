@@ -2,20 +2,19 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kore_backup::{ChosenCut, Error, Manifest, Progress, Promotion, Repository, Restore, Standby};
 use kore_objects::IfMissing;
-use kore_storage::{Disk, identity};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
+use super::directory;
 use super::promote::Kept;
 use crate::backup::{Location, Metrics, Outages, for_each_group, read_groups};
 use crate::failure::{Failure, Kind};
-use crate::new_cluster::{NewCluster, data_in, give_identities, node_disks, require_empty};
+use crate::new_cluster::{NewCluster, give_identities, node_disks};
 use crate::output::{Output, Time, note};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
@@ -59,8 +58,7 @@ enum End {
 impl Run {
     pub fn run(self, runtime: &Runtime, output: Output) -> Result<(), Failure> {
         let directories = || self.cluster.into.iter().map(|(_, dir)| dir);
-        let is_unmarked = |dir: &&std::path::PathBuf| !dir.join(identity::RESTORE_MARK).exists();
-        directories().filter(is_unmarked).try_for_each(|dir| require_empty(dir))?;
+        directories().try_for_each(|dir| directory::check(dir))?;
         let (disks, metrics) = (self.cluster.mark_directories()?, &Arc::<Metrics>::default());
         let repository = &self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         if let Some(address) = self.metrics {
@@ -70,7 +68,7 @@ impl Run {
             let first = runtime.block_on(first_cut(repository))?;
             let map = self.cluster.map(&first.for_standby(), None, false)?;
             let nodes = self.cluster.nodes_of(&map, &disks)?;
-            directories().zip(&disks).try_for_each(|(dir, disk)| empty(dir, &**disk))?;
+            directories().try_for_each(|dir| directory::empty_for(dir, map.cluster))?;
             let standby =
                 Standby::new(Restore::begin(repository, &first, &map, None, node_disks(&nodes))?);
             read_groups("restoring", &standby.groups(), |it| runtime.block_on(standby.load(it)))?;
@@ -87,6 +85,7 @@ impl Run {
             for_each_group(&standby.groups(), |group| standby.promote(group))?;
             standby.finish(&at, &map)?;
             give_identities(&at, &map, &nodes)?;
+            directories().try_for_each(|dir| directory::release(dir))?;
             output.print(&Promoted { cluster: map.cluster.to_string(), kept: cut.into() })?;
             note(self.cluster.how_to_start(&map, at.was_secured(), None));
             return Ok(());
@@ -169,16 +168,6 @@ async fn first_cut(repository: &Repository) -> Result<Manifest, Failure> {
     let manifest = manifest?;
     repository.check_listing(&manifest).await?;
     Ok(manifest)
-}
-
-/// Deletes what an unfinished restore has left. One that got as far as an identity may have served.
-fn empty(dir: &Path, disk: &dyn Disk) -> Result<(), Failure> {
-    if identity::read(disk).map_err(Error::Disk)?.is_none() {
-        for path in data_in(dir).map(|name| dir.join(name)) {
-            if path.is_dir() { std::fs::remove_dir_all(path)? } else { std::fs::remove_file(path)? }
-        }
-    }
-    require_empty(dir)
 }
 
 impl fmt::Display for Promoted {

@@ -471,7 +471,7 @@ class ResourceUsage(_message.Message):
     def __init__(self, used: _Optional[int] = ..., limit: _Optional[int] = ..., is_near: bool = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ("partition", "leader", "term", "last_index", "applied_index", "voters", "learners", "waiting_for", "keys", "request_ids", "intents", "oldest_intent_ms", "txn_records", "restoring", "bytes", "missing_events", "moves", "requests", "on_probation", "serving", "silent_voters", "lagging_voters", "recovery", "torn_batches", "lacks_memory", "has_keys_in_doubt", "refused_numbers", "promotable_learners", "is_repeat")
+    __slots__ = ("partition", "leader", "term", "last_index", "applied_index", "voters", "learners", "waiting_for", "keys", "request_ids", "intents", "oldest_intent_ms", "txn_records", "restoring", "bytes", "missing_events", "moves", "requests", "on_probation", "serving", "silent_voters", "lagging_voters", "recovery", "torn_batches", "lacks_memory", "has_keys_in_doubt", "refused_numbers", "promotable_learners", "is_repeat", "is_fenced")
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -501,6 +501,7 @@ class ReplicaStatus(_message.Message):
     REFUSED_NUMBERS_FIELD_NUMBER: _ClassVar[int]
     PROMOTABLE_LEARNERS_FIELD_NUMBER: _ClassVar[int]
     IS_REPEAT_FIELD_NUMBER: _ClassVar[int]
+    IS_FENCED_FIELD_NUMBER: _ClassVar[int]
     partition: int
     leader: int
     term: int
@@ -530,4 +531,5 @@ class ReplicaStatus(_message.Message):
     refused_numbers: _containers.RepeatedScalarFieldContainer[int]
     promotable_learners: _containers.RepeatedScalarFieldContainer[int]
     is_repeat: bool
-    def __init__(self, partition: _Optional[int] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., learners: _Optional[_Iterable[int]] = ..., waiting_for: _Optional[_Iterable[int]] = ..., keys: _Optional[int] = ..., request_ids: _Optional[int] = ..., intents: _Optional[int] = ..., oldest_intent_ms: _Optional[int] = ..., txn_records: _Optional[int] = ..., restoring: bool = ..., bytes: _Optional[int] = ..., missing_events: _Optional[int] = ..., moves: _Optional[int] = ..., requests: _Optional[int] = ..., on_probation: bool = ..., serving: bool = ..., silent_voters: _Optional[_Iterable[int]] = ..., lagging_voters: _Optional[_Iterable[int]] = ..., recovery: _Optional[_Union[_recovery_pb2.RecoveryStatus, _Mapping]] = ..., torn_batches: _Optional[int] = ..., lacks_memory: bool = ..., has_keys_in_doubt: bool = ..., refused_numbers: _Optional[_Iterable[int]] = ..., promotable_learners: _Optional[_Iterable[int]] = ..., is_repeat: bool = ...) -> None: ...
+    is_fenced: bool
+    def __init__(self, partition: _Optional[int] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., learners: _Optional[_Iterable[int]] = ..., waiting_for: _Optional[_Iterable[int]] = ..., keys: _Optional[int] = ..., request_ids: _Optional[int] = ..., intents: _Optional[int] = ..., oldest_intent_ms: _Optional[int] = ..., txn_records: _Optional[int] = ..., restoring: bool = ..., bytes: _Optional[int] = ..., missing_events: _Optional[int] = ..., moves: _Optional[int] = ..., requests: _Optional[int] = ..., on_probation: bool = ..., serving: bool = ..., silent_voters: _Optional[_Iterable[int]] = ..., lagging_voters: _Optional[_Iterable[int]] = ..., recovery: _Optional[_Union[_recovery_pb2.RecoveryStatus, _Mapping]] = ..., torn_batches: _Optional[int] = ..., lacks_memory: bool = ..., has_keys_in_doubt: bool = ..., refused_numbers: _Optional[_Iterable[int]] = ..., promotable_learners: _Optional[_Iterable[int]] = ..., is_repeat: bool = ..., is_fenced: bool = ...) -> None: ...
