@@ -162,6 +162,10 @@ impl<S: Source> Session<'_, S> {
     pub async fn find_leaders(&self) -> Try<Vec<(NodeId, LogEnd)>> {
         let probes = self.at_every_replica(self.groups(), |_| CutRequest::Pause(Duration::ZERO));
         let leaders = self.log_ends(self.run_steps(probes, STEP_TIMEOUT).await?);
+        if leaders.is_err() {
+            // The leader may be a node that has merely missed one request.
+            self.avoid_no_node();
+        }
         Ok(leaders.map_err(|group| format!("Raft group {group} has no leader")))
     }
 
@@ -257,4 +261,64 @@ pub fn has_changed_any(before: &ClusterMap, after: &ClusterMap) -> bool {
     has_created
         || before.tables.iter().any(|(name, id)| after.tables.get(name) != Some(id))
         || before.streams.iter().any(|(name, it)| after.streams.get(name) != Some(it))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::executor::block_on;
+    use kore_control::{ClusterId, ClusterMember, ClusterSettings, DiskId};
+    use kore_model::{Instant, LogIndex, Term};
+
+    use super::*;
+    use crate::protocol::{NodeRequest, NodeResponse};
+    use crate::{Options, SourceError};
+
+    /// A leader that misses its first request.
+    struct MissesOnce(Cell<bool>);
+
+    impl Source for MissesOnce {
+        async fn ask(
+            &self,
+            _: &ClusterMap,
+            _: NodeId,
+            _: NodeRequest,
+            _: Duration,
+        ) -> Result<NodeResponse, SourceError> {
+            let end = CutResponse::Paused(LogEnd { term: Term(1), index: LogIndex(1) });
+            self.0
+                .replace(true)
+                .then(|| NodeResponse::Steps(vec![end]))
+                .ok_or(SourceError::Unreachable)
+        }
+
+        async fn sleep(&self, _: Duration) {}
+
+        fn now(&self) -> Instant {
+            Instant::default()
+        }
+
+        fn wall_clock(&self) -> Timestamp {
+            Timestamp(0)
+        }
+
+        fn random(&self) -> u64 {
+            0
+        }
+
+        fn report(&self, _: Progress<'_>) {}
+    }
+
+    #[test]
+    fn a_leader_that_missed_one_request_is_found_at_the_next_try() {
+        let settings =
+            ClusterSettings { partitions: 1, nodes: 1, raft_groups: None, ..Default::default() };
+        let members = vec![ClusterMember::new(DiskId(1), "a:7420", "")];
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, members);
+        let (source, options) = (MissesOnce(Cell::new(false)), Options::new("backup"));
+        let session = Session::new(&source, map.into(), &options);
+        let is_found = || block_on(session.find_leaders()).unwrap().is_ok();
+        assert_eq!([is_found(), is_found()], [false, true]);
+    }
 }

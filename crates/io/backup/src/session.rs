@@ -246,6 +246,10 @@ impl<'a, S: Source> Session<'a, S> {
         self.source.sleep(self.clear_at.get() - now).await;
     }
 
+    pub fn avoid_no_node(&self) {
+        self.avoided_until.borrow_mut().clear();
+    }
+
     fn avoids(&self, node: NodeId) -> bool {
         self.avoided_until.borrow().get(&node).is_some_and(|&until| self.source.now() < until)
     }
