@@ -48,6 +48,15 @@ After an unplanned promotion the old cluster is fenced only when its backup reac
 - Replay stored only one kind of change, so it dropped the events of bundles when those were added. It now names every kind.
 - A standby first wrote a whole checkpoint every few seconds. In the simulator, a node that lost its disk after the promotion fetched such a file, stopped at a checkpoint
   of the old cluster's log, and never caught up. The file now has one checkpoint, which the promotion ends.
+- A standby cleared the fence when it loaded a state, as a restore does. One that started at the first fenced point then committed at home the Decides that the old cluster had refused.
+  Its state now stays a replica's until the promotion.
+- A fence named one promotion. A second that was cancelled left the first's up for good, and another standby's could replace it. There is now one for each location.
+- `read:backup` could raise a fence, or extend a pause for ever. A follower without `admin:backup` now goes on and warns, because its points matter most in a disaster.
+- Two followers could store two series, and `latest` chose that of the newest base, alive or not. The newest follower now ends the other.
+- In one of 2,000 simulated switches, a healthy cluster had one point in two minutes. The follower avoided a leader that had missed a request, and its quick retries met the next loss.
+- Nothing was found in a secured cluster with a tier, compacted streams, ordered tables, quotas, TTLs, users and names that were made again, taken through a switch, the way back and a regrouping.
+- The final point does not wait until every decided batch has its offsets. If a link between two leaders stays cut across both fenced points, the old cluster can later tell a client other offsets
+  than the standby gives that batch. That is argued: none of those switches showed it.
 
 ## Measurements
 
