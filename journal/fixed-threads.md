@@ -46,7 +46,8 @@ These are two runs each, of 8 s after 4, at 140,000 a second on the quiet Zen 3 
 | no migration | 14.0 / 63; 126 | 16.8 / 50; 124 |
 | **five shards** | 16.7 / 59; 112, with the generator late | 14.8 / 26; 108 |
 
-So shards now default to three cores in four, and not seven in eight, which makes those five. That saves 12% of the CPU. Its effect on capacity was not measured.
+Five shards save 12% of the CPU, and `0ca1a030` made them the default. That was undone, because they saturate sooner. At 150,000 a second, in three alternate runs,
+six shards had a p99 of 52, 49 and 62 ms, and five had 284, 50 and 167.
 
 ## Options for a quiet node
 

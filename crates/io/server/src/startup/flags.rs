@@ -100,7 +100,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
     /// The threads that run partitions and serve sockets [default: one for each of `--shard-cores`,
-    /// or else for three cores in four, divided among the seeds on this host, and at most 16]
+    /// or else for seven cores in eight, divided among the seeds on this host, and at most 16]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// With more than 1, each shard keeps its thread even while one would be enough for all
@@ -306,16 +306,13 @@ impl ServeArgs {
         if single_node == Some(true) && settings.nodes > 1 {
             return Err(Error::NotSingleNode { members: settings.nodes as usize });
         }
-        let all_cores = available_parallelism().map_or(1, NonZero::get);
-        let most_cores = (7 * all_cores / 8).max(1);
+        let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
         let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
         let listen = self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into());
         let nodes_here = nodes_on_host(advertise.as_ref().unwrap_or(&listen), &seeds);
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
         let cores = shards.map_or(most_cores, NonZero::get);
-        // More shards answer no sooner, and cost more. See `journal/fixed-threads.md`.
-        let for_shards = most_cores.min(all_cores - all_cores / 4);
-        let shards = shards.map_or((for_shards / nodes_here).clamp(1, SHARDS_MAX), NonZero::get);
+        let shards = shards.map_or((most_cores / nodes_here).clamp(1, SHARDS_MAX), NonZero::get);
         let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
         let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
