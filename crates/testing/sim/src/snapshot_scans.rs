@@ -250,7 +250,9 @@ impl SnapshotScans {
                     page(answer).into_iter().for_each(|it| merge.add(partition, it));
                 }
                 // A node ends a page early if its caller's time runs short.
-                if merge.requests().next().is_some() && self.rng.percent(75) {
+                let is_late = merge.requests().next().is_some() && !self.rng.percent(75);
+                merge.end_round(is_late);
+                if merge.requests().next().is_some() {
                     Stage::Merging(scan, merge)
                 } else {
                     let page = merge.finish();

@@ -2,7 +2,8 @@
 
 use futures::{StreamExt, stream};
 use kore_model::{
-    Invalid, Layout, NotAttempted, PageMerge, PartitionId, Request, Response, Scan, limits,
+    Invalid, Layout, NotAttempted, PageMerge, PartitionId, Request, Response, Scan, ScanView,
+    limits,
 };
 use tokio::time::Instant;
 
@@ -11,8 +12,8 @@ use crate::shared::inbox::RequestCost;
 
 /// The most groups that are asked at once.
 const WIDTH: usize = 48;
-/// The memory that a merge reserves. Each group is first asked for only its share of a page.
-const MERGE_BYTES: usize = 8 * limits::SCAN_BYTES;
+/// The memory that a merge reserves. It reads only the values that its page will have.
+const MERGE_BYTES: usize = 4 * limits::SCAN_BYTES;
 
 impl Api {
     /// The caller's right has been checked. The groups are asked with the node's own.
@@ -25,6 +26,11 @@ impl Api {
         limits::check_scan(&scan)?;
         if scan.partition != PartitionId(0) {
             let why = "a scan in the order of the whole table must name partition 0";
+            return Err(Invalid::Malformed(why.into()).into());
+        }
+        if scan.view == ScanView::NewPartitionSnapshot {
+            let why =
+                "a scan in the order of the whole table cannot take a snapshot of one partition";
             return Err(Invalid::Malformed(why.into()).into());
         }
         let _permit = self.reserve_task(RequestCost::of(MERGE_BYTES))?;
@@ -42,7 +48,8 @@ impl Api {
                 let Response::Scanned(page) = answer else { return Ok(answer) };
                 merge.add(partition, *page);
             }
-            if merge.requests().next().is_none() || Instant::now() >= last_round {
+            merge.end_round(Instant::now() >= last_round);
+            if merge.requests().next().is_none() {
                 return Ok(Response::Scanned(merge.finish().into()));
             }
         }
