@@ -18,7 +18,7 @@ use crate::output::{Outputs, Spares};
 use crate::request_ids::RequestIds;
 use crate::slab_map::SlabMap;
 use crate::snapshots::Snapshots;
-use crate::table::{RowRef, Table};
+use crate::table::{DroppedOrders, RowRef, Table};
 use crate::tears::TearDetector;
 use crate::time::Timeline;
 use crate::unload::LoadedSize;
@@ -63,6 +63,7 @@ pub struct Partition {
     pub(crate) former_history: Vec<u8>,
     pub(crate) changes: PendingChanges,
     pub(crate) spares: Spares,
+    pub(crate) dropped_orders: DroppedOrders,
     pub(crate) tears: TearDetector,
     pub(crate) snapshots: Snapshots,
     /// See [`Self::unload`].
@@ -114,6 +115,7 @@ impl Partition {
             former_history: Vec::new(),
             changes: PendingChanges::default(),
             spares: Spares::default(),
+            dropped_orders: DroppedOrders::default(),
             tears: TearDetector::new(layout),
             snapshots: Snapshots::default(),
             unloaded: None,
@@ -367,7 +369,11 @@ impl Partition {
         }
         drop(sub_batches);
         match collection {
-            Collection::Table(table) => drop(self.tables.remove(&table)),
+            Collection::Table(table) => {
+                if let Some(table) = self.tables.remove(&table) {
+                    self.dropped_orders.add(table);
+                }
+            }
             Collection::Stream(stream) => {
                 for log in self.partitions().map(|partition| EventLogId { stream, partition }) {
                     self.next_offsets.remove(&log);

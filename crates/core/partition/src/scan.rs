@@ -89,6 +89,11 @@ impl Partition {
         self.tables.get_mut(&table).is_none_or(|rows| rows.release_order(Self::SCAN_STEPS_MAX))
     }
 
+    /// Frees part of the dropped tables' indexes, and returns whether there was anything to free.
+    pub fn release_dropped_indexes(&mut self) -> bool {
+        self.dropped_orders.release(Self::SCAN_STEPS_MAX)
+    }
+
     /// Why the page cannot be read now, if there is a reason that takes no steps to find.
     fn obstacle(
         &self,
@@ -233,4 +238,26 @@ fn add_row(row: RowRef, stored_bytes: usize, scan: &Scan, page: &mut ScanPage) -
         value_bytes: row.value.len() as u32,
     });
     size
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kore_model::{RaftGroupId, Version};
+
+    use super::*;
+
+    #[test]
+    fn the_index_of_a_dropped_table_is_freed_in_steps() {
+        let mut partition = Partition::new(RaftGroupId(0), Layout::new(1, None), Duration::ZERO);
+        for key in (0..5 * Partition::SCAN_STEPS_MAX).map(usize::to_be_bytes) {
+            let row = RowRef { key: &key, value: &[], version: Version(1), expires: None };
+            partition.table_mut(TableId(1)).put(row);
+            partition.keep_order(TableId(1));
+        }
+        partition.drop_collection(Collection::Table(TableId(1)), &mut Vec::new());
+        let steps = (0..100).take_while(|_| partition.release_dropped_indexes()).count();
+        assert!((5..10).contains(&steps), "{steps}");
+    }
 }

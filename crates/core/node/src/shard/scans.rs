@@ -28,6 +28,8 @@ use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 
 /// What even an empty page counts for.
 const PAGE_STEPS: usize = 16;
+/// What freeing part of an index counts for. Freeing a key is much cheaper than indexing it.
+const RELEASE_STEPS: usize = Partition::SCAN_STEPS_MAX / 8;
 /// A table's ordered index is freed once it has not been scanned for this long.
 const INDEX_LIFETIME: Duration = Duration::from_secs(10);
 /// The most scans that may wait, for each partition. Each costs far more than a get, even while it waits.
@@ -214,10 +216,15 @@ impl Scanner {
         self.leases.tick(partition, cx);
         let now = cx.now.instant;
         let ordered = &cx.state.map.catalog.ordered_tables;
+        // The indexes can take more than the rows, for which alone a node makes room.
+        let has_memory = !cx.is_short_of(cx.id(), Resource::Memory);
         for &table in ordered {
-            if cx.state.scan_budget.has_room(now) {
+            if has_memory && cx.state.scan_budget.has_room(now) {
                 cx.state.scan_budget.spend(partition.keep_order(table));
             }
+        }
+        if cx.state.scan_budget.has_room(now) && partition.release_dropped_indexes() {
+            cx.state.scan_budget.spend(RELEASE_STEPS);
         }
         self.last_scans.retain(|table, _| !ordered.contains(table));
         self.last_scans.retain(|&table, &mut last| {
@@ -225,8 +232,7 @@ impl Scanner {
                 return true;
             }
             let is_gone = partition.release_scan_index(table);
-            // Freeing a key is much cheaper than indexing it.
-            cx.state.scan_budget.spend(Partition::SCAN_STEPS_MAX / 8);
+            cx.state.scan_budget.spend(RELEASE_STEPS);
             !is_gone
         });
     }

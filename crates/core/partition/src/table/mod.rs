@@ -23,6 +23,7 @@ pub(crate) use self::expiries::Expiry;
 pub(crate) use self::key_range::{KeyRange, OrderedKey, Sorting};
 use self::old_rows::OldRows;
 pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
+pub(crate) use self::order::DroppedOrders;
 use self::order::KeyOrder;
 pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;

@@ -9,10 +9,12 @@
 //!   is noted whenever it is written or moved.
 
 use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use kore_model::{Layout, unqualify};
 
+use super::Table;
 use super::key_range::{KeyRange, OrderedKey, Sorting};
 use super::store::RowStore;
 
@@ -30,6 +32,28 @@ struct Index {
     keys: BTreeSet<OrderedKey>,
     /// The pages below this number have yet to be visited.
     pages_left: usize,
+}
+
+/// The indexes of dropped tables, until they have been freed. They are no part of the replicated state.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DroppedOrders(Vec<KeyOrder>);
+
+impl Hash for DroppedOrders {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
+impl DroppedOrders {
+    /// Frees the table's rows, and keeps its indexes.
+    pub fn add(&mut self, table: Table) {
+        self.0.extend(table.order.map(|order| *order));
+    }
+
+    /// Frees up to `steps_max` keys, and returns whether there was anything to free.
+    pub fn release(&mut self, steps_max: usize) -> bool {
+        let has_work = !self.0.is_empty();
+        self.0.pop_if(|order| order.release(steps_max));
+        has_work
+    }
 }
 
 impl KeyOrder {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use kore_control::MetadataChange;
 use kore_model::{
     Batch, Expect, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId, Resource,
-    Response,
+    Response, Scan,
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -35,6 +36,37 @@ fn only_a_plain_delete_stores_an_outcome() -> Judgement {
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     }
     Ok(())
+}
+
+#[test]
+fn a_restarted_node_builds_an_ordered_index_unless_it_is_short_of_memory() -> Judgement {
+    assert!(has_index_after_a_restart(None)?);
+    assert!(!has_index_after_a_restart(Some(Resource::Memory))?);
+    Ok(())
+}
+
+/// A page has no rows while its index is incomplete.
+fn has_index_after_a_restart(short_of: Option<Resource>) -> Judgement<bool> {
+    let (mut world, host) = (World::new(Shape::plain(1, 1), 0)?, HostId(0));
+    let create = MetadataChange::CreateOrderedTable { table: "t".into(), changes: None };
+    world.alter_cluster(create, CALL_TIMEOUT)?;
+    for nth in 0..20 {
+        let put = |batch: Batch, n| batch.put(Key::new("t", format!("{nth}/{n}")), "");
+        let batch = (0..1000).fold(Batch::new().with_id(chosen(nth)), put);
+        assert!(matches!(world.call(Request::Batch(batch), CALL_TIMEOUT)?, Response::Final(Ok(_))));
+    }
+    world.cluster.kill(host);
+    world.cluster.start(host);
+    world.cluster.set_near_limit(host, short_of);
+    world.run_for(Duration::from_secs(15))?;
+    world.cluster.set_near_limit(host, None);
+    for _ in 0..10_000 {
+        let scan = Request::Scan(Scan::new("t").live().into());
+        if let Some(Response::Scanned(page)) = world.ask(host, scan, CALL_TIMEOUT)? {
+            return Ok(!page.rows.is_empty());
+        }
+    }
+    panic!("the node refuses scans");
 }
 
 /// One replica is down, and another restarts on a file system that has no byte left.
