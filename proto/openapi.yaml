@@ -137,6 +137,7 @@ paths:
                       properties:
                         name: { type: string }
                         change_stream: { type: string, description: Only if the table has one. }
+                        ordered: { type: boolean, description: Only if the table keeps its keys in order. }
         default: { $ref: "#/components/responses/NotAttempted" }
   /v1/tables/{table}/keys/{key}:
     get:

@@ -171,7 +171,9 @@ impl Verb {
                 let tables = catalog.tables.iter().map(|(name, id)| (name, *id));
                 let change_streams = tables.filter_map(with_stream).collect();
                 let tables = catalog.tables.keys().cloned().collect();
-                Ok(output.print(&Tables { tables, change_streams, size_bytes })?)
+                let ordered = catalog.tables.keys().filter(|it| catalog.is_ordered(it));
+                let ordered = ordered.cloned().collect();
+                Ok(output.print(&Tables { tables, ordered, change_streams, size_bytes })?)
             }
             Self::Get { table, keys, routing_key } => {
                 let keys: Vec<_> = keys
@@ -224,6 +226,8 @@ impl Condition {
 #[derive(Serialize)]
 struct Tables {
     tables: Vec<Name>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    ordered: Vec<Name>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     change_streams: BTreeMap<Name, Name>,
     /// They are unknown while some partition's leader does not answer.
@@ -238,9 +242,11 @@ struct Reads {
 impl fmt::Display for Tables {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let row = |(name, bytes): (&Name, &Option<u64>)| {
-            [name.to_string(), or_dash(bytes.map(ByteSize)), or_dash(self.change_streams.get(name))]
+            let ordered = if self.ordered.contains(name) { "yes" } else { "no" };
+            let changes = or_dash(self.change_streams.get(name));
+            [name.to_string(), or_dash(bytes.map(ByteSize)), ordered.into(), changes]
         };
-        columns(f, ["NAME", "SIZE", "CHANGES IN"], self.size_bytes.iter().map(row))
+        columns(f, ["NAME", "SIZE", "ORDERED", "CHANGES IN"], self.size_bytes.iter().map(row))
     }
 }
 

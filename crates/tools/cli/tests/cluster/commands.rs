@@ -19,7 +19,7 @@ async fn tables_are_made_written_read_and_dropped() {
     assert_eq!(kore.run("table create stock").text(), "created table stock\n");
     assert_eq!(
         kore.run("table list").text(),
-        "NAME    SIZE  CHANGES IN\norders  0 B   -\nstock   0 B   -\n"
+        "NAME    SIZE  ORDERED  CHANGES IN\norders  0 B   no       -\nstock   0 B   no       -\n"
     );
 
     let put = kore.run("table put stock pears 5 --if-absent --ttl 1h --json").json();

@@ -181,9 +181,15 @@ pub async fn list(
     let names = map.catalog.tables.keys();
     let readable =
         names.filter(|name| api.node.auth.allows(&principal, Permission::table(Right::Read, name)));
-    let listed = |name| match map.catalog.change_stream_of(map.catalog.tables[name]) {
-        Some(stream) => json!({ "name": name, "change_stream": stream }),
-        None => json!({ "name": name }),
+    let listed = |name| {
+        let mut table = json!({ "name": name });
+        if let Some(stream) = map.catalog.change_stream_of(map.catalog.tables[name]) {
+            table["change_stream"] = json!(stream);
+        }
+        if map.catalog.is_ordered(name) {
+            table["ordered"] = true.into();
+        }
+        table
     };
     let tables: Vec<_> = readable.map(listed).collect();
     Ok(json_response(&json!({ "tables": tables })))
