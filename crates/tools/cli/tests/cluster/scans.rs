@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use kore_client::{Error, ScanCursor};
-use kore_model::{Batch, Invalid, Key, Scan, ScanDetail, ScannedRow};
+use kore_model::{Batch, Invalid, Key, Request, Scan, ScanDetail, ScanView, ScannedRow};
 use serde_json::json;
 
 use crate::support::{Kore, TABLE, committed, key, until};
@@ -269,4 +269,38 @@ async fn every_range_comes_in_order_both_ways_from_any_table() {
     let swapped = Scan::new(TABLE).from_key("b").below_key("a").reversed();
     let refusal = kore.client.scan_page(&swapped, ScanCursor::default()).await.unwrap_err();
     assert!(refusal.to_string().contains("even in reverse"), "{refusal}");
+}
+
+#[tokio::test]
+async fn thirty_callers_at_once_get_their_merged_pages_over_http() {
+    let kore = Kore::start_with_http(1).await;
+    kore.run("table create recent --ordered").text();
+    put_all(&kore, (100..200).map(|n| Key::new("recent", n.to_string())), b"paid").await;
+    let http = kore.http(0);
+    // They wait together for their snapshot.
+    let pages = (0..30).map(|_| http.get("/v1/tables/recent/rows?reverse=true&timeout=55s"));
+    for page in futures::future::join_all(pages).await {
+        assert_eq!(page.json(200)["rows"][0]["key"], "199");
+    }
+}
+
+#[tokio::test]
+async fn listings_say_which_tables_are_ordered() {
+    let kore = Kore::start_with_http(1).await;
+    kore.run("table create recent --ordered").text();
+    assert_eq!(kore.run("table list --json").json()["ordered"], json!(["recent"]));
+    let text = kore.run("table list").text().to_owned();
+    assert!(text.lines().all(|it| it.contains("yes") == it.starts_with("recent")), "{text}");
+    assert_eq!(
+        kore.http(0).get("/v1/tables").await.json(200)["tables"],
+        json!([{"name": "orders"}, {"name": "recent", "ordered": true}])
+    );
+}
+
+#[tokio::test]
+async fn a_merged_page_refuses_to_take_a_snapshot_of_one_partition() {
+    let kore = Kore::start(1).await;
+    let scan = Scan { view: ScanView::NewPartitionSnapshot, ..Scan::new(TABLE).reversed() };
+    let response = kore.client.forward(Request::Scan(scan.into()), Duration::from_secs(55)).await;
+    assert!(format!("{response:?}").contains("a snapshot of one partition"), "{response:?}");
 }
