@@ -86,6 +86,8 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         Rpc::AlterCluster(MetadataChange::AlterUser { name: name.into(), change })
     };
     let scan = || Request::Scan(kore_model::Scan::new(TABLE).into());
+    let merged = || Request::Scan(kore_model::Scan::new(TABLE).reversed().live().into());
+    let ordered = MetadataChange::CreateOrderedTable { table: "new".into(), changes: None };
     let id = || RequestId::chosen("pay/7".into(), TEST_TIMEOUT);
     let (table, stream) = ("new".into(), TABLE.into());
     let returned = kore_model::group::HandlerCall {
@@ -103,6 +105,9 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Call(end), Some("read:stream:payments")),
         (Rpc::Call(scan()), Some("read:table:orders")),
         (Rpc::Pipeline(scan()), Some("read:table:orders")),
+        (Rpc::Call(merged()), Some("read:table:orders")),
+        (Rpc::Pipeline(merged()), Some("read:table:orders")),
+        (Rpc::AlterCluster(ordered), Some("admin:table:new")),
         (Rpc::Call(Request::Inspect(id())), None),
         (Rpc::Call(Request::Cancel(id())), None),
         (Rpc::AlterCluster(with_changes), Some("admin:table:new")),
@@ -287,6 +292,9 @@ async fn every_rpc_refuses_a_missing_wrong_or_revoked_token_and_a_missing_right(
     let refused = try_rpc(kore.grpc(0, &kore.settings(&reader)), cancel).await;
     assert_eq!(refused, Some(denied("reader", "write:table:<any>")));
     let created = client.create_table_with_changes("order", "changes", Retention::default()).await;
+    assert_eq!(refusal(created), denied("other", "admin:stream:changes"));
+    let changes = Some(("changes".into(), Retention::default()));
+    let created = client.create_ordered_table("order", changes).await;
     assert_eq!(refusal(created), denied("other", "admin:stream:changes"));
     assert_eq!(state(&kore).await, before);
 }
