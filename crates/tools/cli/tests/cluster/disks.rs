@@ -198,3 +198,39 @@ async fn a_log_whose_identity_is_lost_does_not_become_a_new_nodes() {
     let log = fs::read_to_string(kore.nodes.log_file(0)).unwrap();
     assert!(log.contains("a write-ahead log"), "{log}");
 }
+
+#[tokio::test]
+async fn reused_checkpoint_files_give_their_room_back_and_outlast_a_power_cut() {
+    let power = PowerCuts::new().unwrap();
+    let flags = vec!["--log-size=1MiB".into(), "--disk-limit=64MiB".into()];
+    let options = Options { flags, env: power.env(), timeout: TEST_TIMEOUT, ..Kore::options(1) };
+    let mut kore = Kore::start_with(options).await;
+    let (dir, mut count) = (kore.nodes.data_dir(0), 0);
+    let has = |kind: &str| {
+        let mut files = fs::read_dir(dir.join("checkpoints")).unwrap();
+        files.any(|file| file.unwrap().path().extension().is_some_and(|it| it == kind))
+    };
+    let keys: Vec<_> = (0..100).map(|it| kore.key_on(0, &it.to_string())).collect();
+    let mut overwrite_until = async |what, is_done: &dyn Fn(usize) -> bool| {
+        let first = count;
+        until(what, async || {
+            for key in &keys {
+                let put = Batch::new().put(key.clone(), value(count));
+                committed(kore.client.commit_outcome(put).await);
+            }
+            count += 1;
+            is_done(count - first)
+        })
+        .await;
+    };
+    let is_reusing = |rounds| rounds >= 8 && has("spare");
+    overwrite_until("files are reused", &is_reusing).await;
+    fs::write(dir.join("filler"), vec![1; 39 << 20]).unwrap();
+    overwrite_until("the spares are freed", &|_| !has("spare") && !has("draft")).await;
+    fs::remove_file(dir.join("filler")).unwrap();
+    overwrite_until("files are reused again", &is_reusing).await;
+    cut_power(&mut kore, &power);
+    for key in &keys {
+        assert!(kore.value(key).await.is_some_and(|row| row == value(count - 1)), "{key:?}");
+    }
+}
