@@ -129,7 +129,24 @@ impl Shared {
         {
             return Ok(Err(anyhow!(why)));
         }
-        Ok(self.check(bank, began, &rows, count))
+        let mut verdict = self.check(bank, began, &rows, count);
+        if count.is_some() && rand::random_ratio(1, 3) {
+            verdict = verdict.and(self.merge_whole_table(&scan).await.unwrap_or(Ok(())));
+        }
+        Ok(verdict)
+    }
+
+    /// Reads all of the scan's snapshot in key order. The first bank is on one partition, so a merge must ask
+    /// that partition's group for more than its share.
+    async fn merge_whole_table(&self, scan: &Scan) -> Result<Result<()>, Error> {
+        let whole = Scan { view: scan.view, ..Scan::new(scan.table.clone()) };
+        let count = self.client.count(&whole).await?.rows as usize;
+        let whole = Scan { span: kore_model::ScanSpan::Table, limit: 50, ..whole };
+        let rows: Vec<ScannedRow> = self.client.scan(whole.clone()).try_collect().await?;
+        if rows.len() != count {
+            return Ok(Err(anyhow!("{whole:?} gave {} of {count} rows", rows.len())));
+        }
+        Ok(kore_bank::check_order(&whole, &rows).map_err(|why| anyhow!(why)))
     }
 
     fn check(
