@@ -81,3 +81,10 @@ So record the steal time with any run. A full run at 140,000 on a slower VM coll
   Masking the checksum with a salt for each file would close that. It may be worth it on a file system with a journal, which can gather the steps of a deletion into one discard.
 - **Never rewriting rows that will expire** needs a second file for each group, and a generation for each row.
 - Checkpoints half as often would save about 90 B an update, by our sums, because nearly every row outlives the log. The job's values are random, so compression would save little.
+
+## Later checks
+
+- **A stall in seconds 57 to 64 of one full run** matched nothing that Kore begins then. By our sums, at 120,000 a second the first deletion comes at about 49 s, the log's scrub at about 52, and the first rewrite at about 120.
+  Retention by age was a wrong guess. In later runs, stalls came at other times, when the device's time for a write rose from 0.2 ms to between 0.7 and 4.6 at an unchanged 560 MB/s.
+- A node on tmpfs kept every row through rewrites, backups and kills. So did one whose exchanges of names all failed with `EINVAL`, which reuses no checkpoint file.
+- A copy of a data directory by hard links changes with the original. That is not new: the log's segments were always overwritten in place.

@@ -21,6 +21,20 @@ These were argued, and only the chosen ones were built.
 A merge first asks each group for twice its share of the page, and asks again only where a group's last key is not yet past the page's end. If the caller's time runs short, as it can while
 an index is built, the page ends at the last key that every group has reached. The simulator ends pages so at random.
 
+**It asks for keys first, and then reads the rows from the groups that have them.** At first it asked for rows. With large values every group then sent a full page, and all but one page was thrown away.
+The price is a second round trip, unless the values are empty or not wanted. The figures below for the whole table are from before that.
+
+## What went wrong
+
+| what | before | after |
+|---|---|---|
+| An HTTP scan reserved memory for 16 pages, which left none for its own merge. | 24 callers had 240 of 480 requests refused. | None is refused. 60 callers have a quarter refused. |
+| A node makes room only for rows, and then built their indexes. It now stops near its memory limit. | Restarted with a limit of 400 MiB, it took 536. | 343 MiB |
+| A drop freed the indexes at once. The table had 3 million rows, and these are single runs on a busy machine. | The slowest get took 111 ms. | 51 ms |
+
+Random ranges and counts, by the CLI and HTTP, matched a model on 48 and 512 groups, and after a failover and a restart. On 48 they did so after a rejoin, and a restore into 7 groups.
+The fault suite at first missed a merge that asks no group twice, because each bank's keys were spread evenly. It now merges the whole table too, half of which is on one partition.
+
 ## Figures
 
 They are from a quiet 32-core AMD VM, with three nodes, 512 partitions and 10 million rows that have keys of 18 bytes and routing keys. One merchant has 300,000 of them.
