@@ -55,8 +55,8 @@ After an unplanned promotion the old cluster is fenced only when its backup reac
 - Two followers could store two series, and `latest` chose that of the newest base, alive or not. The newest follower now ends the other.
 - In one of 2,000 simulated switches, a healthy cluster had one point in two minutes. The follower avoided a leader that had missed a request, and its quick retries met the next loss.
 - Nothing was found in a secured cluster with a tier, compacted streams, ordered tables, quotas, TTLs, users and names that were made again, taken through a switch, the way back and a regrouping.
-- The final point does not wait until every decided batch has its offsets. If a link between two leaders stays cut across both fenced points, the old cluster can later tell a client other offsets
-  than the standby gives that batch. That is argued: none of those switches showed it.
+- If Resolves were lost across both fenced points, the standby could give a batch other offsets than its client was later told. The final point now waits until every batch has its offsets.
+- A fenced cluster still expired rows, so a timer fired at both sites.
 
 ## Measurements
 

@@ -4,7 +4,7 @@
 //! group's log, so one that raises the fence has every batch that the cluster will ever acknowledge,
 //! whichever nodes lead or restart. Each standby has a fence of its own, which no other can lift.
 
-use kore_model::{FenceChange, Invalid, NotAttempted};
+use kore_model::{FenceChange, Invalid, NotAttempted, RestorePoint};
 
 use crate::Partition;
 
@@ -16,6 +16,13 @@ impl Partition {
     pub fn refusal_of_fenced() -> NotAttempted {
         let why = "this cluster commits nothing more, because its standby is taking over: use that";
         Invalid::Malformed(why.into()).into()
+    }
+
+    /// Whether the point must wait, because a standby could take over at it. That standby would give
+    /// the events of a batch that still awaits its offsets other ones than its client is told here.
+    pub fn delays_point(&self, point: RestorePoint) -> bool {
+        matches!(point.fence, Some(FenceChange::Raise(id)) if self.fenced_for.contains(&id))
+            && self.records.sorted().any(|(_, record)| record.is_awaiting_offsets())
     }
 
     pub(crate) fn change_fence(&mut self, change: Option<FenceChange>) {

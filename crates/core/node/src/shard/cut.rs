@@ -91,6 +91,10 @@ impl PartitionReplica {
             }
             CutRequest::Pause(_) => CutResponse::Refused,
             CutRequest::Cut { id, after } => self.append_cut(&PartitionCommand::Cut(id), after, cx),
+            CutRequest::Mark { point, .. } if self.applier.partition.delays_point(point) => {
+                self.pause_for_cut(Duration::ZERO, now);
+                CutResponse::Refused
+            }
             CutRequest::Mark { point, after } => {
                 self.append_cut(&PartitionCommand::RestorePoint(point), after, cx)
             }

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use kore_backup::{ChosenCut, Promotion, Schedule};
+use kore_commit::Message;
 use kore_model::PromotionId;
 
 use super::follow::Follower;
 use super::{FAULT_PHASE, draw_world};
-use crate::Report;
 use crate::nemesis::Nemesis;
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
 use crate::traffic::Traffic;
+use crate::{Delivery, Report};
 
 const PROMOTION: PromotionId = PromotionId(1);
 
@@ -34,6 +35,8 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
 
     let (end, after_points) = (world.now() + FAULT_PHASE, rng.within(1..6));
     let (mut chosen, mut seen) = (None::<ChosenCut>, 0);
+    // The last batches to commit then get their offsets only after the faults.
+    let strands_batches = seed % 4 == 3;
     while world.now() < end {
         world.step()?;
         traffic.act(&mut world)?;
@@ -43,6 +46,12 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         if std::mem::replace(&mut seen, points) < points && points >= after_points {
             store(Promotion::Requested(PROMOTION));
             chosen = chosen.or_else(final_cut);
+            if strands_batches {
+                world.cluster.network.intercept(|packet| match packet.envelope.commit_message() {
+                    Some(Message::Resolve { .. }) => Delivery::Drop,
+                    _ => Delivery::Pass,
+                });
+            }
         }
     }
     let backups = u64::from(chosen.is_some());
