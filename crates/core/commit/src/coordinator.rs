@@ -525,8 +525,12 @@ impl<C> Coordinator<C> {
             }
             // An earlier copy may have committed, so home must look its ID up before it refuses the batch.
             NextStep::Retry if cx.partition.is_fenced() => {
-                let resend = NotAttempted::not_leader(self.batches[&sequence].plan.home(), None);
-                self.take_step(sequence, NextStep::Answer(Response::NotAttempted(resend)), cx);
+                let plan = &self.batches[&sequence].plan;
+                let why = match plan.id {
+                    Some(_) => NotAttempted::not_leader(plan.home(), None),
+                    None => kore_partition::Partition::refusal_of_fenced(),
+                };
+                self.take_step(sequence, NextStep::Answer(Response::NotAttempted(why)), cx);
             }
             NextStep::Retry => {
                 let mut batch = self.take(sequence);

@@ -6,6 +6,7 @@
 //!   ever. So a row outlives its TTL only until the batches that had already voted are resolved.
 //! - A put or a delete that comes after the TTL does not depend on the row, so it does not keep it.
 //! - No reader is shown such a row meanwhile. It waits until the row is gone.
+//! - A fenced group expires no row, because its standby fires the same timers.
 //!
 //! See `journal/busy-keys.md`.
 
@@ -39,7 +40,7 @@ impl Partition {
 
     /// The tables with rows that a sweep would delete.
     fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
-        self.tables.iter().filter_map(move |(&table, rows)| {
+        self.tables.iter().filter(|_| !self.is_fenced()).filter_map(move |(&table, rows)| {
             let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
             rows.can_expire(now, delays_of(table, &self.delays), may_go).then_some(table)
         })
@@ -92,7 +93,7 @@ impl Partition {
                 return Err(EvalError::InDoubt);
             }
             let mut holders = self.locks.queue(LockTarget::row(key)).iter();
-            if holders.any(|(holder, _)| self.pending_vote(*holder).is_some()) {
+            if self.is_fenced() || holders.any(|(holder, _)| self.pending_vote(*holder).is_some()) {
                 rare!("a batch conflicted with an expiry");
                 return Err(EvalError::Conflict);
             }
@@ -144,7 +145,7 @@ pub(crate) fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
 mod tests {
     use std::time::Duration;
 
-    use kore_model::{Layout, RaftGroupId, Term, Version};
+    use kore_model::{FenceChange, Layout, PromotionId, RaftGroupId, Term, Version};
 
     use super::*;
     use crate::{Attempt, Priority, SessionId, SubBatch, SubBatchHeader, Vote};
@@ -181,6 +182,21 @@ mod tests {
             partition.sweep(&mut Outputs::new());
             assert_eq!(partition.stats().keys, rows_left);
         }
+    }
+
+    #[test]
+    fn a_fenced_group_keeps_an_expired_row_through_a_sweep_and_a_read() {
+        let (mut partition, promotion) = (with_rows(&[1]), PromotionId(1));
+        partition.change_fence(Some(FenceChange::Raise(promotion)));
+        partition.time_bounds.earliest = EXPIRES;
+        partition.sweep(&mut Outputs::new());
+        let read = BatchPart::Read(KeyRef { table: TableId(0), bytes: &[0; 8] });
+        let read = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, read)]);
+        assert!(partition.expire_for(&read.open()).is_err());
+        assert_eq!((partition.stats().keys, partition.has_expired(EXPIRES)), (1, false));
+
+        partition.change_fence(Some(FenceChange::Lift(promotion)));
+        assert!(partition.has_expired(EXPIRES));
     }
 
     #[test]
