@@ -26,6 +26,8 @@ const IDLE_RATE: f64 = 5000.0;
 const GAP_URGENT: f64 = 0.8;
 const GAP_START: f64 = 0.3;
 const GAP_STOP: f64 = 0.1;
+/// A chain costs several transfers, so it must gain more than one does.
+const GAP_CHAIN: f64 = 0.2;
 /// The cost of holding a replica of a partition, as a fraction of the extra cost of leading it. It
 /// is an estimate. It matters only for a hot partition, whose followers apply its log and serve its
 /// readers.
@@ -137,7 +139,7 @@ impl LeaderBalancer {
                 weighed.push((group, leader, weight));
             }
         }
-        let gap = gap * total / loads.len() as f64;
+        let [gap, chain_gap] = [gap, gap.max(GAP_CHAIN)].map(|it| it * total / loads.len() as f64);
 
         // Move the lightest first, so that a hot partition stays where it is and the others leave
         // its node.
@@ -168,7 +170,7 @@ impl LeaderBalancer {
         {
             search.led.entry(leader).or_default().push((group, weight));
         }
-        let links = search.chains(gap).take(CHAINS_MAX).flatten();
+        let links = search.chains(chain_gap).take(CHAINS_MAX).flatten();
         links.filter_map(|(group, target)| prefer(target, group, view)).collect()
     }
 }
