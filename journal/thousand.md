@@ -135,3 +135,9 @@ mistakes in repair that are described above, and one had ended without a verdict
   when a pair has one message in several seconds.
 - A client is still sent the whole map when it refreshes, and each node writes the whole map to its log.
 - `accept-clocks` still goes from neighbour to neighbour.
+
+## A thousand real processes
+
+**The question.** Do 1,000 processes with 4,096 partitions form within two minutes, idle under 3% of a core each, and take verified load through a network
+partition, a rack's power cut and the loss of the control leader? Under a light load 250 of them fill 16 cores, so one machine cannot say. Twenty
+eight-core machines are the fewest with room to spare.
