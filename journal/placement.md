@@ -83,3 +83,17 @@ One run of each, on a machine whose 32 cores were oversubscribed, so the loads a
 - `kore bench orders --local 3 --partitions 64 --rate 500 --fault rolling-restart`: 25,032 updates
   verified and none failed; the slowest took 142 ms. At 512 partitions and 3,000 a second, the busy
   machine was failing updates before the first stop, so that run says nothing.
+
+## Few, large groups
+
+A node now leads about three groups, so one more is a third more load. Three rules changed. The figures are from the planner alone, on made-up loads.
+
+| | before | after | the rule |
+|---|---|---|---|
+| most groups led, beside a hot one among 40 nodes | 5 | 4 | If no single transfer helps, leaders move in a *chain*, in which each node takes one and passes one on. |
+| fewest held and led, after 3 nodes grow to 40 one by one | 1 and 0 | 2 and 1 | Chains again, and nodes with under eight replicas may differ by only one. That copies a tenth more. |
+| groups of 800 MB that leave one node at once, when 37 join together | nearly all | 3 at most | Balancing waits while a group's nodes have 2 GiB to send. Repair does not wait. |
+
+On [forty machines](runs/forty-machines-again.md) the planner moved some leader nearly every second for a minute, so a chain must now close a gap of a fifth of the mean, and not a tenth. That was not measured by itself.
+
+Three processes with a million records grew to forty in 7 s, on one machine, under 5,000 updates a second. Each then held 32 to 43 partitions and led 10 to 22. None failed, the run was verified, and the slowest took 842 ms.

@@ -141,3 +141,17 @@ mistakes in repair that are described above, and one had ended without a verdict
 **The question.** Do 1,000 processes with 4,096 partitions form within two minutes, idle under 3% of a core each, and take verified load through a network
 partition, a rack's power cut and the loss of the control leader? Under a light load 250 of them fill 16 cores, so one machine cannot say. Twenty
 eight-core machines are the fewest with room to spare.
+
+**They form, serve and heal, but idle at 3.4%.** These are single runs, with one shard for each node, a log of 32 or 64 MiB, and three Raft groups for each node. All three loads were verified.
+
+| | 250 on 16 cores | 1,000 on twenty VMs, each a rack |
+|---|---|---|
+| healthy after | 3 s | 14 s |
+| an idle node's CPU: median, most | 2.5%, 11% | 2.6 to 4.5% by machine, 23% |
+| the load | 500 updates a second | 1,000, with a p50 of about 25 ms |
+| three racks cut off for 15 s | | 120 of 130,000 failed, some of them earlier, while nodes first met |
+| the control leader's rack is killed, or loses power | none failed; writes paused for 2.4 s | 1 of 45,000 failed; writes paused for 5 s |
+| healthy again, with `--replace-after` | within 36 s, with 15 s | within 65 s, with 40 s |
+
+A rack of the 1,000 also lost power between the two loads, and was replaced within 68 s. An idle node wakes about 330 times a second, and half of that is the system worker. Under the light load each
+node took 6% of a core, mostly (we believe) because any request puts it on its quick timers. On 16 cores that compilers were also using, 250 nodes of `f7323e55` took 178 s to form.

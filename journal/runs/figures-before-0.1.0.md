@@ -116,7 +116,7 @@ missed the limit on latency, with p99s of 20.2 and 134.
 
 These are single runs on VMs whose packets pass through a tunnel, which uses one thread on each. That thread, and
 CPU that the hosts took, set the limits here, so expect other figures on other machines.
-[The journal](forty-machines.md) explains them, and [capacity.md](../../docs/limits.md#sizing) says how to size a cluster.
+[The journal](forty-machines.md) explains them, and [capacity.md](../../docs/capacity.md) says how to size a cluster.
 No run had a wrong answer. Times are in ms, and the round trip is of bare TCP under the same load.
 
 ### Tollgate's job
