@@ -57,7 +57,7 @@ These are single runs, with default pacing.
 |--:|--:|--:|--:|--:|--:|
 | 16 | 20,000 | 19,836 | 19 / 41 | 599 | |
 | 16 | 40,000 | 28,191 | 133 / failed | 373 | |
-| 32, shared | 50,000 | 35,400, 41,200 and 47,700 | 87 to 1,581 / over 1,400 | 265 to 331 | 3.5 to 4.2 for each offered |
+| 32, shared | 50,000 | 20,400, 35,400, 41,200 and 47,700 | 87 to 4,653 / over 1,400 | 265 to 520 | 3.5 to 4.5 for each offered |
 
-Other work took many of the 32 cores in those three runs, so they show only the packets. One run on nearly quiet cores, with a fixed period of 750 µs and before the generator had its cores, committed 49,589
+Other work took many of the 32 cores in those four runs, so they say little. One run on nearly quiet cores, with a fixed period of 750 µs and before the generator had its cores, committed 49,589
 at 33 / 482 ms, with 6.3 packets between nodes. One more at 20,000, beside a full test run on the same 16 cores, fell to 3,300 a second. Its generator was starved too.
