@@ -133,6 +133,9 @@ Only the last two rows were measured long after the first backlog: for 4 s after
 
 The window's target grows with the wait for the node's own log. Otherwise a disk that stays slow after a stall would shrink every window to its least. That is argued, and not measured.
 
+Rounding the window up at first kept it from ever reaching its least, where alone a wait is taken as normal. With votes that always took 21 ms, one overload left a busy group with 20 batches
+in flight for good. A late period now shrinks it by at least one. A unit test found that, and the table above is from before it.
+
 **One rule was wanted in place of these limiters, and was not built.** A single window over all of a shard's requests would fill with batches that wait for a dead leader or a
 contended key, and hold up bystanders. A window that always aims at 20 ms would throttle wide clusters, whose held packets take that long. The bounds in bytes protect memory, which no delay shows.
 

@@ -105,8 +105,9 @@ impl VoteWindow {
         } else if applies || self.late_periods > 1 {
             rare!("late votes shrank a leader's window");
             let in_use = if applies { self.size.min(in_flight) } else { in_flight };
-            (self.size, self.applies_until) =
-                (resized(in_use, mean_wait, limit), now + LIFTED_AFTER);
+            // It must shrink despite the rounding, as only the smallest window shows a wait to be normal.
+            let size = resized(in_use, mean_wait, limit).min(in_use.saturating_sub(1));
+            (self.size, self.applies_until) = (size.max(SIZE_MIN), now + LIFTED_AFTER);
         }
     }
 }
@@ -152,6 +153,19 @@ mod tests {
             let now = Instant(0) + period * PERIOD;
             window.end_period(wait, in_flight, now);
             in_flight = (0..IN_FLIGHT).take_while(|&it| window.has_room(it, now)).count();
+        }
+    }
+
+    #[test]
+    fn a_full_window_is_lifted_if_votes_are_just_as_late_however_small_it_gets() {
+        for wait in (21..75).map(Duration::from_millis) {
+            let mut window = VoteWindow::default();
+            assert!(!vote(&mut window, 0..4, SLOW));
+            let is_lifted = (4..300).map(|period| Instant(0) + period * PERIOD).any(|now| {
+                window.on_vote(wait, window.size, now);
+                window.has_room(IN_FLIGHT, now)
+            });
+            assert!(is_lifted, "with votes that take {wait:?}, it stays at {}", window.size);
         }
     }
 
