@@ -91,6 +91,7 @@ At 70,000 that rule gave 9.4 / 17; 116, against 10.0 / 22; 114 without. The othe
   left medians of 35 to 49 ms, as they also drove the pinned ones off. A shard now always tries, and gives up only after a second of waiting on its own core.
 - **That the period matters near capacity.** With `--pin`, 250 µs and rounds of 450 gave a median of 9.7 ms at 119 µs, no rounds 10.2 at 125, and 500 µs with no rounds 14.0 at 113.
   Unpinned, 120 µs gave 10.1 at 125. Iterations then follow each other with hardly a sleep.
+- **That confining threads by name reaches all that are new.** A shard starts the readers of old log entries, which kept its one core. Each runtime's threads now begin on the node's cores.
 - **That BBR's pacing delays peers.** Reno gave the same median.
 - **That short slices help on eight cores.** They gave 16.5 / 33 against 19.7 / 51 at 28,000 a second, and 21 / 72 against 19.5 / 41 at 32,000.
 - **That eight cores are better off with one shard a node.** It gave 17.5 / 70 at 28,000, and fell behind at 32,000. No setting kept eight cores within 20 ms at those rates.

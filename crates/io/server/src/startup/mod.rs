@@ -31,7 +31,6 @@ use kore_node::{DiskState, Incarnation, NodeConfig, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, RealDisk, Wal, WalConfig, WalHealth,
 };
-use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -45,7 +44,7 @@ use crate::error::halt_on_panic;
 use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
-use crate::os::threads::Runtimes;
+use crate::os::threads::{Runtimes, runtime};
 use crate::os::{clock, generation, machine, machine_id, sockets};
 use crate::peer::forwarder::Forwarder;
 use crate::peer::{Fence, Peers, packet_loss, probe};
@@ -68,8 +67,6 @@ const JOBS_PER_ITERATION: usize = 128;
 const QUEUED_BYTES_MIN: usize = 2 << 20;
 /// A little over a second of the hottest partition that we expect.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
-/// The blocking threads of each runtime, which read the disk. Further reads queue.
-const READERS_MAX: usize = 16;
 /// The runtimes for gRPC, Kafka, HTTP and TLS each get one thread for this many cores. Fewer
 /// threads batch more, and so cost less.
 const CORES_PER_CLIENTS_THREAD: usize = 4;
@@ -355,16 +352,6 @@ async fn is_taking_over(node: &Node, api: &Api) -> bool {
     tokio::time::sleep(TAKE_OVER_POLL).await;
     let replicas = api.status().await.conditions();
     !node.view.map().has_taken_over(node.id, &replicas)
-}
-
-fn runtime(name: &str, threads: usize, on_park: fn()) -> Result<Runtime, Error> {
-    let mut builder = Builder::new_multi_thread();
-    builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
-    builder.on_thread_park(move || {
-        kore_heap::purge_if_asked();
-        on_park();
-    });
-    builder.enable_all().build().map_err(Error::Thread)
 }
 
 fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskState) -> NodeConfig {
