@@ -36,6 +36,37 @@ fn a_first_backlog_is_left_to_drain_but_not_one_that_soon_follows_an_overload() 
     Ok(())
 }
 
+#[test]
+fn under_overload_a_short_queue_sheds_some_reads_and_no_batch() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 3), 0)?;
+    hold_prepares(&mut world)?;
+    overload(&mut world, 0..STEPS)?;
+    (0..100).try_for_each(|_| step(&mut world))?;
+
+    let batches = (0..100).map(|nth| batch(&world, 2 * STEPS + nth)).collect();
+    let reads = vec![Request::Get(key_in(&world, HOME, 0)); 100];
+    let mut operations = Vec::new();
+    for requests in [batches, reads] {
+        for request in requests {
+            let operation = world.history.begin(request);
+            world.send_copy(HostId(0), operation, CALL_TIMEOUT);
+            operations.push(operation);
+        }
+        step(&mut world)?;
+    }
+    (0..500).try_for_each(|_| step(&mut world))?;
+
+    let count = |is_counted: fn(&Response) -> bool| {
+        let answers = operations.iter().filter_map(|&it| world.history.last_answer(it));
+        answers.filter(|it| is_counted(it)).count()
+    };
+    assert_eq!(count(|it| matches!(it, Response::Final(Ok(_)))), 100);
+    let served = count(|it| matches!(it, Response::Row(_)));
+    assert!((1..100).contains(&served), "{served} reads were served");
+    assert_eq!(count(|it| matches!(it, Response::NotAttempted(_))), 100 - served);
+    Ok(())
+}
+
 fn hold_prepares(world: &mut World) -> Judgement {
     world.run_for(Duration::from_secs(10))?;
     assert_eq!(world.cluster.leaders_of(HOME), [HostId(0)]);
@@ -70,12 +101,16 @@ fn step(world: &mut World) -> Judgement {
 fn batch(world: &World, nth: usize) -> Request {
     let catalog = &world.cluster.map().catalog;
     let batch = PARTICIPANTS.into_iter().fold(Batch::new(), |batch, partition| {
-        let mut keys = (0..).map(|n| Key::new(TABLE, format!("{nth}/{n}")));
-        let key = keys.find(|key| catalog.partition_of_row(key).0 == partition);
-        batch.put(key.expect("some key fits"), vec![7])
+        batch.put(key_in(world, PartitionId(partition), nth), vec![7])
     });
     let mut names = (0..).map(|n| format!("{nth}/{n}"));
     let name = names.find(|name| catalog.partition_of_key(name.as_bytes()) == HOME);
     let id = RequestId::chosen(name.expect("some name fits").into(), FOR_EVER);
     Request::Batch(Batch { home: Some(HOME), ..batch.with_id(id) })
+}
+
+fn key_in(world: &World, partition: PartitionId, nth: usize) -> Key {
+    let catalog = &world.cluster.map().catalog;
+    let mut keys = (0..).map(|n| Key::new(TABLE, format!("{nth}/{n}")));
+    keys.find(|key| catalog.partition_of_row(key) == partition).expect("some key fits")
 }
