@@ -125,11 +125,13 @@ impl<S: Source> Session<'_, S> {
     }
 
     async fn try_cut(&self, pause: &mut Duration) -> Try<Cut> {
-        let before = self.latest_map().await?;
+        self.latest_map().await?;
         let leaders = match self.find_leaders().await? {
             Ok(leaders) => leaders,
             Err(why) => return Ok(Err(why)),
         };
+        // That may have waited for a silent node, and a name that changed meanwhile spoils no cut.
+        let before = self.latest_map().await?;
         let id = CutId(self.source.random());
         let (began, taken) = (self.source.now(), self.source.wall_clock());
         let append = |after| CutRequest::Cut { id, after };
