@@ -20,7 +20,7 @@
 - `deletes_commit_with_one_replica_cut_from_its_leader_and_one_at_its_disk_limit` fails with the world's seed 5: new data is still refused 3 s after the heal. Since traced: that seed gives the follower 100 KiB a second for a snapshot of 330 KB, so the test was wrong.
 - `no_escrow_transfer_runs_out_of_time` fails if the simulator does not delay the messages that no client awaits.
 - `cargo xtask sim --transactions --seed 1258` left a batch stuck at "too old", on an earlier build. `312ef5d0` is a guess at the cause.
-- `a_fixed_set_of_runs_with_backups_passes` needs over 290 backups, and assumes a mean of 360. Redraws now give 263 to 310, so any change can fail it.
+- `a_fixed_set_of_runs_with_backups_passes` needs over 290 backups, and assumes a mean of 360. Redraws now give 263 to 310, so any change can fail it. It now runs 208 seeds at the same rate, which is 377, and has failed once, with 361. Reading the map after the search for leaders then took 508 runs from 984 backups to 1,017, which is within the noise.
 
 ## Code that was kept and not merged
 
