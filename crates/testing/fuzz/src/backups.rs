@@ -1,4 +1,4 @@
-//! Any bytes, as the JSON of a continuous backup: a line for the metadata, and one for each of [`PATHS`].
+//! Any bytes, as the JSON of a continuous backup: a line for the metadata, and one for each other object.
 
 use std::sync::Arc;
 
