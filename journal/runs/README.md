@@ -28,3 +28,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [timing-of-shared-groups](timing-of-shared-groups.md) | What do shared Raft groups and the leaner path gain? | An update costs a quarter less CPU. That is far from the goal. | Measurements. |
 | [ci-after-shared-groups](ci-after-shared-groups.md) | What failed when that work was merged? | Two faults of the product, and some failures with no known cause. | A record. |
 | [forty-machines-again](forty-machines-again.md) | Does the whole job run on forty machines through its three failures? | Nearly: 471 of 43.7 million updates failed, and p99 was 1 s. The runs found seven faults. | Measurements. |
+| [promises-with-a-standby](promises-with-a-standby.md) | Do the promises hold with the new apply path, reused files, bundles and a standby? | No run lost or doubled a batch. A restore point with bundles could not be restored, and a fenced cluster fired timers. | Both are fixed. |
