@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kore_model::{
     EndOffsets, EventLogId, Layout, LogIndex, Offset, RaftGroupId, Reservations, StreamId, TableId,
-    Term,
+    Term, Timestamp,
 };
 use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ use crate::codec::Codec;
 use crate::event_ages::EventAging;
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
-use crate::request_ids::RequestIdDelta;
+use crate::request_ids::{BucketKey, RequestIdDelta, StoredOutcome};
 use crate::slab_map::SlabMap;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::time::Timeline;
@@ -64,7 +64,12 @@ pub(crate) enum Item<'a> {
     EpochStarts(Vec<EpochStart>),
     /// The next offsets of all partitions but the first, whose own are in the [`CheckpointEnd`].
     NextOffsets(EndOffsets),
+    /// A [`RequestIdDelta::Outcome`] whose other fields are those of the last one.
+    NextOutcome(StoredOutcome),
 }
+
+/// The `key`, `until` and `is_chosen` of a [`RequestIdDelta::Outcome`].
+type OutcomeFields = (BucketKey, Timestamp, bool);
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
 #[doc(hidden)]
@@ -113,10 +118,22 @@ pub struct CheckpointLoader {
     next_offsets: EndOffsets,
     reservations: Reservations,
     delays: DeletionDelays,
+    last_outcome: Option<OutcomeFields>,
     is_complete: bool,
 }
 
 impl<'a> Item<'a> {
+    fn of_request_ids(change: RequestIdDelta, last: &mut Option<OutcomeFields>) -> Self {
+        match change {
+            RequestIdDelta::Outcome { key, until, is_chosen, stored }
+                if last.replace((key, until, is_chosen)) == *last =>
+            {
+                Self::NextOutcome(stored)
+            }
+            change => Self::RequestId(change),
+        }
+    }
+
     fn of_table(id: TableId, change: TableDelta<'a>) -> Self {
         match change {
             TableDelta::Expired(last) => Self::Expired(id, last),
@@ -168,8 +185,9 @@ impl Partition {
             }
         }
         if has_room {
+            let last = &mut None;
             self.request_ids.save(|change| {
-                has_room = push(Item::RequestId(change));
+                has_room = push(Item::of_request_ids(change, last));
                 has_room
             });
         }
@@ -186,7 +204,8 @@ impl Partition {
         for (&id, table) in &self.tables {
             table.unsaved().for_each(|change| _ = slice.push(&Item::of_table(id, change)));
         }
-        self.request_ids.unsaved().for_each(|change| _ = slice.push(&Item::RequestId(change)));
+        let last = &mut None;
+        self.request_ids.unsaved().for_each(|it| _ = slice.push(&Item::of_request_ids(it, last)));
         self.push_end(&mut slice);
         slice.blocks
     }
@@ -257,6 +276,7 @@ impl CheckpointLoader {
             records: SlabMap::default(),
             reservations: Reservations::default(),
             delays: DeletionDelays::default(),
+            last_outcome: None,
             is_complete: true,
         }
     }
@@ -272,7 +292,22 @@ impl CheckpointLoader {
                 Item::Row(table, row) => state.table_mut(table).load(row),
                 Item::Tombstone(table, key) => state.table_mut(table).load_tombstone(key),
                 Item::Expired(table, last) => state.table_mut(table).load_expired(last),
-                Item::RequestId(change) => self.partition.request_ids.load(change),
+                Item::RequestId(change) => {
+                    if let RequestIdDelta::Outcome { key, until, is_chosen, .. } = change {
+                        self.last_outcome = Some((key, until, is_chosen));
+                    }
+                    state.request_ids.load(change)
+                }
+                Item::NextOutcome(stored) => {
+                    let (key, until, is_chosen) =
+                        self.last_outcome.ok_or(postcard::Error::DeserializeBadEncoding)?;
+                    state.request_ids.load(RequestIdDelta::Outcome {
+                        key,
+                        until,
+                        is_chosen,
+                        stored,
+                    })
+                }
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(postcard::Error::DeserializeBadEncoding);
                 }

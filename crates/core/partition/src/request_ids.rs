@@ -20,6 +20,7 @@ use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::codec::{Codec, Reader};
 use crate::hash_index::HashIndex;
 use crate::prefetch::prefetch_bytes;
 use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
@@ -120,6 +121,21 @@ pub(crate) enum RequestIdDelta {
 impl RequestIdDelta {
     pub fn digest_mut(&mut self) -> Option<&mut Digest> {
         if let Self::Outcome { stored, .. } = self { Some(&mut stored.digest) } else { None }
+    }
+}
+
+impl Codec<'_> for StoredOutcome {
+    fn read(from: &mut Reader) -> Option<Self> {
+        Some(Self {
+            digest: from.read()?,
+            fingerprint: from.read()?,
+            outcome: from.read::<&[u8]>()?.into(),
+        })
+    }
+
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        ((self.digest, self.fingerprint), &self.outcome[..]).write(out);
     }
 }
 
@@ -337,11 +353,10 @@ impl RequestIds {
         first: usize,
     ) -> impl Iterator<Item = (StoredOutcome, bool)> {
         self.buckets[&key].outcomes[first..].iter().zip(first as u32..).map(move |(stored, at)| {
-            let place =
-                self.chosen.find(self.chosen.hash(u128::from_ne_bytes(stored.digest)), |it| {
-                    it == OutcomePlace(key, at)
-                });
-            (stored.clone(), place.is_some())
+            let hash = self.chosen.hash(u128::from_ne_bytes(stored.digest));
+            let place = self.chosen.find(hash, |it| it == OutcomePlace(key, at));
+            let outcome = PackedOutcome::from_slice(&stored.outcome);
+            (StoredOutcome { outcome, ..*stored }, place.is_some())
         })
     }
 

@@ -61,7 +61,7 @@ crate::codec_enums! {
     enum ExpectRef<'a> { 0 => Absent {}, 1 => Present {}, 2 => Version { 0: version } }
     enum FinalOutcome { 0 => Ok { 0: receipt } }
     enum IdLifetime { 0 => Generated { created } }
-    enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key } }
+    enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key }, 20 => NextOutcome { 0: it } }
     enum PartResult { 1 => Write { 0: written }, 2 => Event { 0: offset } }
     impl[S: Codec<'a> + Serialize + Deserialize<'a>] enum PartitionCommand<S> {
         0 => Prepare { attempt, priority, sub_batch },

@@ -39,6 +39,7 @@ proptest! {
         compare::<(Vote, Ack)>(&rest);
         compare::<(RowRef, Duration)>(&rest);
         compare::<Item>(&rest);
+        compare::<Item>(&[&[20][..], &[16; 17], &[8; 9], &rest].concat());
         compare::<FinalOutcome>(&rest);
         compare::<SubBatchHeader>(&[&[1][..], &[16; 17], &[8; 9], &rest].concat());
     }
