@@ -61,9 +61,9 @@ pub(crate) struct Lock {
     pub mode: LockMode,
 }
 
-/// A [`Lock`] as it is encoded in a sub-batch: 8 bytes of target, 1 of mode and 8 of the
-/// mode's number.
-pub(crate) type PackedLock = [u8; 17];
+/// A [`Lock`] is encoded as 8 bytes of target, 1 of mode and 8 of the mode's number. If the mode has this
+/// bit, the number is 0 and is left out.
+const NO_NUMBER: u8 = 0x80;
 
 /// The queue of holders and waiters for each target that is locked.
 #[derive(Clone, Debug, Default, Hash)]
@@ -182,7 +182,7 @@ impl Lock {
         locks.extend(floor.into_iter().chain(ceiling).map(|mode| Self { target, mode }));
     }
 
-    pub fn pack(self) -> PackedLock {
+    pub fn pack(self, out: &mut Vec<u8>) {
         let (mode, number) = match self.mode {
             LockMode::Read => (0, 0),
             LockMode::Add(delta) => (1, delta),
@@ -192,25 +192,35 @@ impl Lock {
             LockMode::Ceiling(ceiling) => (5, ceiling),
             LockMode::HeldAdd(delta) => (6, delta),
         };
-        let mut packed = [mode; _];
-        packed[..8].copy_from_slice(&self.target.0.to_le_bytes());
-        packed[9..].copy_from_slice(&number.to_le_bytes());
-        packed
+        out.extend_from_slice(&self.target.0.to_le_bytes());
+        if number == 0 {
+            out.push(mode | NO_NUMBER);
+        } else {
+            out.push(mode);
+            out.extend_from_slice(&number.to_le_bytes());
+        }
     }
 
-    #[inline]
-    pub fn unpack(packed: &PackedLock) -> Self {
-        let word = |at: usize| *packed[at..].first_chunk().expect("it is within the lock");
-        let mode = match packed[8] {
+    /// Takes a lock from the start of the bytes.
+    #[inline(always)]
+    pub fn unpack(packed: &mut &[u8]) -> Option<Self> {
+        let (&[target @ .., mode], mut rest) = packed.split_first_chunk::<9>()?;
+        let mut number = &[0; 8];
+        if mode & NO_NUMBER == 0 {
+            (number, rest) = rest.split_first_chunk()?;
+        }
+        *packed = rest;
+        let number = i64::from_le_bytes(*number);
+        let mode = match mode & !NO_NUMBER {
             0 => LockMode::Read,
-            1 => LockMode::Add(i64::from_le_bytes(word(9))),
+            1 => LockMode::Add(number),
             2 => LockMode::Update,
-            4 => LockMode::Floor(i64::from_le_bytes(word(9))),
-            5 => LockMode::Ceiling(i64::from_le_bytes(word(9))),
-            6 => LockMode::HeldAdd(i64::from_le_bytes(word(9))),
+            4 => LockMode::Floor(number),
+            5 => LockMode::Ceiling(number),
+            6 => LockMode::HeldAdd(number),
             _ => LockMode::Replace,
         };
-        Self { target: LockTarget(u64::from_le_bytes(word(0))), mode }
+        Some(Self { target: LockTarget(u64::from_le_bytes(target)), mode })
     }
 }
 

@@ -86,7 +86,7 @@ impl Partition {
             self.request_ids.prefetch(id);
         }
         // Each row has a lock, so the parts after that many rows are mostly about the same ones.
-        let mut left = sub_batch.locks().len().checked_sub(sub_batch.id.iter().len() + 1);
+        let mut left = sub_batch.lock_count.checked_sub(sub_batch.id.iter().len() + 1);
         sub_batch.try_for_each_part(
             #[inline(always)]
             |_, part| {

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Each [`BatchPart`] has its number among the batch's parts of that kind. Conditions come first,
-//! then reads, writes, events and offset commits.
+//! then reads, writes, events and offset commits. A write to the key of the last condition does not repeat that.
 //!
 //! See `journal/cost-of-a-command.md`.
 
@@ -19,9 +19,12 @@ use bytes::Bytes;
 use kore_model::{Catalog, CopyDate, RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::BatchPart;
 use crate::codec::{Codec, Reader};
-use crate::locks::{AddLocking, Lock, PackedLock};
+use crate::locks::{AddLocking, Lock};
+use crate::{BatchPart, KeyRef};
+
+/// Stands for the variant and the key of a [`BatchPart::Write`] to the key of the last [`BatchPart::Expect`].
+const WRITE_TO_EXPECTED: u8 = 0x7f;
 
 /// An encoded sub-batch. The bytes are always valid: they were either encoded in this process, or
 /// checked when they were deserialized.
@@ -68,7 +71,8 @@ pub enum IdLifetime {
 pub(crate) struct SubBatchRef<'a> {
     pub id: Option<RequestIdPart>,
     pub read_bytes_max: usize,
-    locks: &'a [PackedLock],
+    pub lock_count: usize,
+    locks: &'a [u8],
     parts: &'a [u8],
     bytes: &'a [u8],
     /// The buffer that `bytes` is a slice of.
@@ -76,14 +80,39 @@ pub(crate) struct SubBatchRef<'a> {
 }
 
 /// Decodes a sub-batch's parts, each with its number.
-pub(crate) struct Parts<'a>(Reader<'a>);
+pub(crate) struct Parts<'a> {
+    rest: Reader<'a>,
+    expected: Option<KeyRef<'a>>,
+}
+
+impl<'a> Parts<'a> {
+    #[inline(always)]
+    fn read_then<R>(&mut self, mut then: impl FnMut(u32, BatchPart<'a>) -> R) -> Option<R> {
+        let number = self.rest.read()?;
+        if let [WRITE_TO_EXPECTED, change @ ..] = self.rest.0 {
+            self.rest.0 = change;
+            return Some(then(number, BatchPart::Write(self.expected?, self.rest.read()?)));
+        }
+        BatchPart::read_then(
+            &mut self.rest,
+            #[inline(always)]
+            |part| {
+                if let BatchPart::Expect(key, _) = part {
+                    self.expected = Some(key);
+                }
+                then(number, part)
+            },
+        )
+    }
+}
 
 impl<'a> Iterator for Parts<'a> {
     type Item = (u32, BatchPart<'a>);
 
     #[inline(never)]
     fn next(&mut self) -> Option<Self::Item> {
-        if self.0.0.is_empty() { None } else { self.0.read() }
+        self.rest.0.first()?;
+        self.read_then(|number, part| (number, part))
     }
 }
 
@@ -138,9 +167,20 @@ impl SubBatchHeader {
         let start = out.len();
         let locks = Lock::all(self.id, parts.clone().into_iter().map(|(_, part)| part), adds);
         (*self, locks.len()).write(out);
-        locks.iter().for_each(|lock| out.extend_from_slice(&lock.pack()));
-        for part in parts {
-            part.write(out);
+        locks.iter().for_each(|lock| lock.pack(out));
+        let mut expected = None;
+        for (number, part) in parts {
+            number.write(out);
+            match part {
+                BatchPart::Write(key, change) if expected == Some(key) => {
+                    out.push(WRITE_TO_EXPECTED);
+                    change.write(out);
+                }
+                _ => part.write(out),
+            }
+            if let BatchPart::Expect(key, _) = part {
+                expected = Some(key);
+            }
         }
         start..out.len()
     }
@@ -243,25 +283,28 @@ impl<'a> SubBatchRef<'a> {
     #[inline(always)]
     pub fn open(bytes: &'a [u8], buffer: &'a Bytes) -> Option<Self> {
         let mut rest = Reader(bytes);
-        let (header, locks): (SubBatchHeader, usize) = rest.read()?;
-        let locks = rest.0.as_chunks().0.get(..locks)?;
+        let (header, lock_count): (SubBatchHeader, usize) = rest.read()?;
+        let mut parts = rest.0;
+        for _ in 0..lock_count {
+            Lock::unpack(&mut parts)?;
+        }
+        let locks = &rest.0[..rest.0.len() - parts.len()];
         let (id, read_bytes_max) = (header.id, header.read_bytes_max());
-        Some(Self {
-            id,
-            read_bytes_max,
-            locks,
-            parts: &rest.0[size_of_val(locks)..],
-            bytes,
-            buffer,
-        })
+        Some(Self { id, read_bytes_max, lock_count, locks, parts, bytes, buffer })
     }
 
-    pub fn locks(&self) -> impl ExactSizeIterator<Item = Lock> + use<'a> {
-        self.locks.iter().map(Lock::unpack)
+    #[inline]
+    pub fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
+        let mut packed = self.locks;
+        std::iter::from_fn(
+            #[inline(always)]
+            move || Lock::unpack(&mut packed),
+        )
     }
 
+    #[inline]
     pub fn parts(&self) -> Parts<'a> {
-        Parts(Reader(self.parts))
+        Parts { rest: Reader(self.parts), expected: None }
     }
 
     /// Like [`Self::parts`], but several times as fast if `visit` is inlined, because each kind of part
@@ -283,13 +326,11 @@ impl<'a> SubBatchRef<'a> {
         &self,
         mut visit: impl FnMut(u32, &BatchPart<'a>) -> Option<()>,
     ) -> Option<()> {
-        let mut rest = Reader(self.parts);
-        while !rest.0.is_empty() {
-            let number = rest.read()?;
-            BatchPart::read_then(
-                &mut rest,
+        let mut parts = self.parts();
+        while !parts.rest.0.is_empty() {
+            parts.read_then(
                 #[inline(always)]
-                |part| visit(number, &part),
+                |number, part| visit(number, &part),
             )??;
         }
         Some(())
@@ -312,5 +353,34 @@ mod tests {
             |sub_batch: &SubBatch| postcard::from_bytes(&postcard::to_stdvec(sub_batch).unwrap());
         assert_eq!(arrive(&valid), Ok(valid.clone()));
         assert!(arrive(&SubBatch([&valid.0[..], &[0, 99]].concat().into())).is_err());
+    }
+
+    #[test]
+    fn a_sub_batch_with_whole_locks_and_repeated_keys_reads_as_a_new_one_does() {
+        let key = |table| KeyRef { table: kore_model::TableId(table), bytes: b"order" };
+        let parts = [
+            (0, BatchPart::Expect(key(1), crate::part::ExpectRef::Absent)),
+            (0, BatchPart::Write(key(2), crate::ChangeRef::Delete)),
+            (1, BatchPart::Write(key(1), crate::ChangeRef::Put { value: b"paid", ttl: None })),
+        ];
+        let new = SubBatch::new(SubBatchHeader::default(), &parts);
+        let mut old = vec![0, 0, 2];
+        for lock in new.open().locks.chunks(9) {
+            old.extend([&lock[..8], &[3], &[0; 8]].concat());
+        }
+        parts.iter().for_each(|part| crate::encode(part, &mut old));
+        let old = SubBatch::checked(old.into()).unwrap();
+
+        assert_eq!(old.len() - new.len(), 2 * 8 + 7);
+        assert!(old.open().locks().eq(new.open().locks()));
+        for sub_batch in [old, new] {
+            let read = Vec::from_iter(sub_batch.open().parts());
+            assert_eq!(format!("{read:?}"), format!("{parts:?}"));
+        }
+    }
+
+    #[test]
+    fn a_write_that_refers_to_no_condition_is_malformed() {
+        assert_eq!(SubBatch::checked(vec![0, 0, 0, 0, WRITE_TO_EXPECTED, 1].into()), None);
     }
 }

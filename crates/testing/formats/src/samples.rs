@@ -20,6 +20,7 @@ pub fn entries() -> Vec<String> {
     let key = |bytes| KeyRef { table: TableId(1), bytes };
     let bounded = Add { delta: 1, floor: Some(-2), ceiling: Some(3) };
     let parts = [
+        (0, BatchPart::Expect(key(b"b"), (&kore_model::Expect::Present).into())),
         (0, BatchPart::Read(key(b"a"))),
         (1, BatchPart::Write(key(b"b"), ChangeRef::Delete)),
         (2, BatchPart::Write(key(b"c"), ChangeRef::Add(Add::unbounded(-4)))),
