@@ -86,6 +86,66 @@ fn an_unbounded_add_against_an_escrow_add() {
 }
 
 #[test]
+fn a_withdrawal_that_needs_a_deposit_with_its_event_away() {
+    Scenario::new(2, 1)
+        .send(0, 0, "add balance@0 1, emit deposited@1")
+        .send(1, 1, "escrow balance@0 -1 floor 0, emit spent@1")
+        .check();
+}
+
+#[test]
+fn a_deposit_that_needs_the_room_that_a_withdrawal_makes_on_a_participant() {
+    Scenario::new(3, 0)
+        .send(0, 0, "escrow balance@1 -1 floor -1, emit audited@1, emit spent@2")
+        .send(2, 2, "escrow balance@1 1 ceiling 0, emit deposited@2")
+        .check();
+}
+
+#[test]
+fn an_unbounded_add_against_an_escrow_add_with_its_event_away() {
+    Scenario::new(2, 1)
+        .with_a_bound_in_doubt()
+        .send(0, 0, "escrow balance@0 -1 floor -1, emit paid@1")
+        .send(1, 1, "add balance@0 -1, emit charged@1")
+        .check();
+}
+
+#[test]
+fn escrow_adds_at_home_with_two_events_and_a_change_stream() {
+    Scenario::new(2, 0)
+        .in_free_order()
+        .send(0, 0, "escrow watched@0 -1 floor -3, emit paid-ann@0, emit audited-ann@1")
+        .send(0, 0, "escrow watched@0 -2 floor -3, emit paid-bob@0, emit audited-bob@1")
+        .check();
+}
+
+#[test]
+fn a_withdrawal_that_needs_either_of_two_deposits() {
+    Scenario::new(2, 0)
+        .in_free_order()
+        .send(0, 0, "add watched@0 1, emit deposited-ann@1")
+        .send(0, 0, "add watched@0 2, emit deposited-bob@0")
+        .send(0, 0, "escrow watched@0 -1 floor 0, emit spent@1")
+        .check();
+}
+
+#[test]
+fn a_change_stream_of_adds_whose_order_another_key_shows() {
+    Scenario::new(2, 0)
+        .send(0, 0, "put order@0 paid, add watched@1 1")
+        .send(0, 0, "read order@0, add watched@1 -2")
+        .check();
+}
+
+#[test]
+fn a_change_stream_of_one_add_at_home_and_one_away() {
+    Scenario::new(2, 0)
+        .send(0, 0, "put order@0 paid, add watched@1 1")
+        .send(1, 1, "read order@0, add watched@1 -2, emit charged@0")
+        .check();
+}
+
+#[test]
 fn an_audit_of_shared_adds() {
     Scenario::new(3, 0)
         .send(0, 0, "add ann@0 -1, add bob@1 1")
