@@ -61,7 +61,7 @@ pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};
 pub use local_read::{LocalRead, ReadTime};
-pub use locks::AddLocking;
+pub use locks::{AddLocking, Role};
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
 pub use part::{BatchPart, ChangeRef, KeyRef, RowKey};
 pub use partition::{Partition, PartitionStats};

@@ -25,6 +25,7 @@ mod fast_gets;
 mod full_followers;
 mod groups;
 mod health;
+mod hot_balance;
 mod identity;
 mod lagging;
 mod large_cluster;
