@@ -94,6 +94,10 @@ pub struct Orders {
     #[arg(long, value_name = "TIMES", default_value_t = 1, conflicts_with = "find_capacity")]
     #[arg(value_parser = value_parser!(u32).range(1..=100))]
     burst: u32,
+    /// Give each call only this long, and repeat one that fails at once, for up to 5 s
+    #[arg(long, value_name = "TIMEOUT", value_parser = parse_duration)]
+    #[arg(num_args = 0..=1, default_missing_value = "100ms")]
+    impatient: Option<Duration>,
     /// Also add to the merchant's balance in each batch
     #[arg(long)]
     hot_balance: bool,
@@ -175,6 +179,7 @@ impl Orders {
             hot_share: f64::from(self.hot_share) / 100.0,
             hot_moves: self.hot_moves,
             burst: self.burst,
+            impatient: self.impatient,
             hot_balance: self.hot_balance,
             event_bytes: self.event_bytes,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),

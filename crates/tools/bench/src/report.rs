@@ -43,6 +43,10 @@ pub struct Report {
     pub(crate) write_pause_ms: Option<Millis>,
     pub(crate) bystander_consumer_pause_ms: Option<Millis>,
     pub(crate) recovery_s: Option<f64>,
+    /// From the first of two kills until a majority was current again, and from then until p99 was
+    /// back within its limit.
+    pub(crate) majority_current_s: Option<f64>,
+    pub(crate) recovery_after_majority_s: Option<f64>,
     pub(crate) attempts_per_commit_after_fault: Option<f64>,
     pub(crate) catch_up_s: Option<f64>,
     #[serde(flatten)]
@@ -89,6 +93,7 @@ pub struct Setting {
     pub hot_share: Option<f64>,
     pub hot_moves_s: Option<f64>,
     pub burst: u32,
+    pub impatient_ms: Option<Millis>,
     pub hot_balance: bool,
     pub event_bytes: usize,
     pub fault: Option<Fault>,
@@ -166,13 +171,20 @@ impl Report {
     fn write_fault(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [writes, bystanders] =
             [self.write_pause_ms, self.bystander_consumer_pause_ms].map(or_dash);
-        let recovery = self.recovery_s.map_or("never".into(), |span| format!("in {span} s"));
+        let [recovery, after_majority] = [self.recovery_s, self.recovery_after_majority_s]
+            .map(|it| it.map_or("never".into(), |span| format!("in {span} s")));
         let attempts = or_dash(self.attempts_per_commit_after_fault);
         writeln!(
             f,
             "fault       writes paused {writes}; bystanders' events took up to {bystanders}"
         )?;
         writeln!(f, "            p99 recovered {recovery}; {attempts} attempts per commit")?;
+        if let Some(current) = self.majority_current_s {
+            writeln!(
+                f,
+                "            a majority was current after {current} s; p99 then recovered {after_majority}"
+            )?;
+        }
         if self.setting.fault.is_some_and(Fault::has_catch_up) {
             let took = self.catch_up_s.map_or("longer than the run".into(), |s| format!("{s} s"));
             writeln!(f, "            catching up took {took}")?;

@@ -32,6 +32,8 @@ const READ_BACK_GAP: Duration = Duration::from_millis(10);
 pub struct Gateway {
     pub shared: Arc<Shared>,
     pub clients: Vec<Client>,
+    /// The same clients, with the timeout of the calls that are timed.
+    pub timed_clients: Vec<Client>,
     pub tally: Mutex<Tally>,
     number: usize,
     /// Update tasks, which count themselves.
@@ -41,7 +43,8 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(shared: Arc<Shared>, number: usize, clients: Vec<Client>) -> Self {
         let tally = Mutex::new(Tally::new(shared.measured.clone()));
-        Self { shared, clients, tally, number, in_flight: AtomicU64::new(0) }
+        let timed_clients = clients.iter().map(|client| shared.caller.handle(client)).collect();
+        Self { shared, clients, timed_clients, tally, number, in_flight: AtomicU64::new(0) }
     }
 
     /// Returns once the arrivals are over, and all that they started has ended.

@@ -3,6 +3,7 @@
 //! See `journal/load-generator.md`.
 
 pub mod audit;
+mod caller;
 mod clock;
 mod consumer;
 mod executor;

@@ -9,6 +9,7 @@ use hashbrown::HashSet;
 use kore_model::{Catalog, Instant, NodeId, Offset, PartitionId};
 use parking_lot::Mutex;
 
+use super::caller::Caller;
 use super::clock::Clock;
 use super::plant::Saboteur;
 use crate::Error;
@@ -25,6 +26,7 @@ pub struct Shared {
     pub merchants: Merchants,
     pub group_layout: GroupLayout,
     pub burst: u32,
+    pub caller: Caller,
     pub payloads: Payloads,
     pub verifier: Verifier,
     pub saboteur: Saboteur,
@@ -67,6 +69,7 @@ impl Shared {
                 Merchants::skewed(plan.hot_share, plan.hot_moves)
             },
             burst: plan.burst,
+            caller: plan.impatient.map_or(Caller::Patient, Caller::Impatient),
             verifier: Verifier::new(starts, group_layout, plan.replay).sharing(team.share),
             group_layout,
             saboteur: Saboteur::new(plan.plant),

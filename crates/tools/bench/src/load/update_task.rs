@@ -16,6 +16,7 @@ use kore_model::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::caller::is_open;
 use super::gateway::Gateway;
 use super::{Shared, audit};
 use crate::job::{Order, RESENT, Update};
@@ -61,13 +62,13 @@ impl UpdateTask {
 
     pub async fn update(mut self, order: Order, intended: Instant) {
         let client = self.any_client();
-        let Gateway { shared, clients, tally, .. } = &*self.gateway;
+        let Gateway { shared, timed_clients, tally, .. } = &*self.gateway;
         tally.lock().started(intended, shared.clock.now());
         let update = shared.payloads.update(&order, intended, &mut self.rng);
         let partitions = update.label.partitions;
         shared.pauses.iter().for_each(|pauses| pauses.began(partitions, intended));
 
-        let answer = read_and_commit(shared, &clients[client], &order, &update).await;
+        let answer = read_and_commit(shared, &timed_clients[client], &order, &update).await;
 
         let (committed, now) =
             (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
@@ -215,8 +216,15 @@ async fn read_and_commit<'a>(
     order: &Order,
     update: &'a Update,
 ) -> Result<(Sent<'a>, Outcome), Unread> {
+    let repeats = || shared.caller.repeats(update.label.intended, shared.clock.now());
     let (expect, at) = {
-        let found = client.get(update.status_key()).await.map_err(|_| Unread::NoAnswer)?;
+        let found = loop {
+            match client.get(update.status_key()).await {
+                Ok(found) => break found,
+                Err(error) if error.is_retryable() && repeats() => {}
+                Err(_) => return Err(Unread::NoAnswer),
+            }
+        };
         let at = shared.clock.now();
         if !shared.verifier.read(update.status_key_bytes(), order.status, found.as_ref(), at) {
             return Err(Unread::WrongAnswer);
@@ -230,8 +238,15 @@ async fn read_and_commit<'a>(
         id = client.generate_id(&batch);
         commit(shared, client, batch.with_id(id.clone()))
     };
-    let outcome = outcome.await;
-    Ok((Sent { update, expect, id, at }, outcome))
+    let (mut outcome, sent) = (outcome.await, Sent { update, expect, id, at });
+    while is_open(&outcome) && repeats() {
+        match commit(shared, client, sent.batch()).await {
+            // A refusal of this call says nothing of an earlier one.
+            Outcome::NotAttempted(_) if matches!(outcome, Outcome::Unknown(_)) => {}
+            later => outcome = later,
+        }
+    }
+    Ok((sent, outcome))
 }
 
 fn commit(shared: &Shared, client: &Client, batch: Batch) -> impl Future<Output = Outcome> {

@@ -50,6 +50,8 @@ pub enum Fault {
     RejoinKillReceiver,
     /// SIGTERM and start each node in turn, once the one before has caught up
     RollingRestart,
+    /// kill -9 the hot leader for 3 s; 4 s after its return, kill its successor for good
+    KillTwoHotLeaders,
 }
 
 impl Fault {
@@ -74,6 +76,8 @@ pub struct Strike {
     /// Of the slowest node that was started again, if all caught up before the run ended.
     pub catch_up: Option<Duration>,
     pub rejoin: Option<Rejoin>,
+    /// When a majority was current again, after a fault that may leave none.
+    pub majority_at: Option<Instant>,
 }
 
 /// Thaws a node when it is dropped, even if the run is cut short.
@@ -105,7 +109,12 @@ impl Run<'_> {
         pauses.iter().for_each(|pauses| _ = pauses.take_longest());
         let (before, at) = (self.load.attempts(), clock.now());
         let (mut catch_up, mut rejoin) = (None, fault.is_rejoin().then(Rejoin::default));
+        let mut majority_at = None;
         let harm_each = async {
+            if fault == Fault::KillTwoHotLeaders {
+                majority_at = Some(self.kill_two(&victims[0], testbed, meter).await?);
+                return Ok(());
+            }
             let mut slowest = None;
             for address in &victims {
                 slowest = slowest.max(self.inject_fault(fault, address, testbed, meter).await?);
@@ -124,11 +133,11 @@ impl Run<'_> {
         let (injected, attempts_per_commit) =
             tokio::join!(timeout(measured.end - at, harm_each), count_attempts);
         injected.unwrap_or(Ok(()))?;
-        Ok(Strike { at, attempts_per_commit, catch_up, rejoin })
+        Ok(Strike { at, attempts_per_commit, catch_up, rejoin, majority_at })
     }
 
     /// Returns its address, and tells the consumers which partitions it leads.
-    async fn single_out_hot_leader(&self) -> Result<String, Error> {
+    pub(super) async fn single_out_hot_leader(&self) -> Result<String, Error> {
         let Shared { payloads, struck, .. } = &*self.load.shared;
         let status = self.client.status().await;
         let leaders = status.leaders();
@@ -156,7 +165,7 @@ impl Run<'_> {
             meter.close(address).await;
         }
         let (done, ()) = match fault {
-            Fault::KillHotLeader => ("Killed", cluster.lock().kill(node)),
+            Fault::KillHotLeader | Fault::KillTwoHotLeaders => ("Killed", cluster.lock().kill(node)),
             Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
             Fault::IsolateHotLeader => ("Cut off", network::isolate(node, cluster.lock().nodes())?),
             Fault::SlowDisk => {
@@ -203,7 +212,7 @@ impl Run<'_> {
         }
     }
 
-    async fn wait_until_caught_up(&self, address: &str) {
+    pub(super) async fn wait_until_caught_up(&self, address: &str) {
         let mut earlier = self.client.status().await;
         loop {
             sleep(POLL).await;

@@ -64,6 +64,10 @@ impl Run<'_> {
             write_pause_ms: strike.and(pauses.as_ref()).map(|pauses| pauses.take_longest().into()),
             bystander_consumer_pause_ms: tally.slowest_bystander.map(Millis::from),
             recovery_s: strike.and_then(|strike| tally.timeline.recovery(strike.at)).map(seconds),
+            majority_current_s: strike.and_then(|it| Some(it.majority_at? - it.at)).map(seconds),
+            recovery_after_majority_s: strike
+                .and_then(|strike| tally.timeline.recovery(strike.majority_at?))
+                .map(seconds),
             attempts_per_commit_after_fault: strike
                 .and_then(|strike| strike.attempts_per_commit)
                 .map(|ratio| round(ratio, 4)),
@@ -115,6 +119,7 @@ impl Run<'_> {
             hot_share: (!plan.uniform).then_some(plan.hot_share),
             hot_moves_s: plan.hot_moves.map(|span| span.as_secs_f64()),
             burst: plan.burst,
+            impatient_ms: plan.impatient.map(Millis::from),
             hot_balance: plan.hot_balance,
             event_bytes: plan.event_bytes,
             fault: plan.fault,

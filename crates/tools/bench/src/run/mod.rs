@@ -11,6 +11,7 @@ mod readings;
 mod rejoin;
 pub mod sampler;
 mod testbed;
+mod two_kills;
 
 use std::pin::pin;
 

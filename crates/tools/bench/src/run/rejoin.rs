@@ -78,7 +78,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn kill(
+    pub(super) async fn kill(
         &self,
         address: &str,
         testbed: &Testbed,
