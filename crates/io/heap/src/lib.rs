@@ -11,6 +11,7 @@
 //!
 //! See `journal/waiting-for-memory.md`.
 
+mod block_cache;
 mod page_policy;
 
 use std::fs::read_to_string;
@@ -20,10 +21,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
-pub use mimalloc::MiMalloc as Allocator;
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
+pub use self::block_cache::{Allocator, BlockCache};
 use self::page_policy::{BLOCK_BYTES, PagePolicy};
 pub use self::page_policy::{purge, purge_all_threads, purge_if_asked};
 

@@ -45,6 +45,7 @@ impl PagePolicy {
 
 /// Returns free memory to the kernel now.
 pub fn purge() {
+    crate::block_cache::release();
     // SAFETY: it may be called at any time, from any thread.
     unsafe { mi_collect(true) }
 }

@@ -71,6 +71,7 @@ impl EventLoop {
     }
 
     pub fn run(mut self, first: Box<WorkerTask>) {
+        let _blocks = kore_heap::BlockCache::for_this_thread();
         self.attach_task(first);
         loop {
             self.wait();

@@ -77,6 +77,7 @@ impl Executor {
         let cores = cores.to_vec();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             keep_to(&cores);
+            let _blocks = kore_heap::BlockCache::for_this_thread();
             _ = runtime.block_on(stopped);
         })?;
         Ok(Self { runtime: handle, running: Some((stop, thread)) })
