@@ -12,6 +12,7 @@
 //! See `journal/waiting-for-memory.md`.
 
 mod page_policy;
+mod thread_cache;
 
 use std::fs::read_to_string;
 use std::hint::black_box;
@@ -20,12 +21,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
-pub use mimalloc::MiMalloc as Allocator;
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::page_policy::{BLOCK_BYTES, PagePolicy};
 pub use self::page_policy::{purge, purge_all_threads, purge_if_asked};
+pub use self::thread_cache::Allocator;
 
 /// Under a lower memory limit the prefaulter does not start, because its reserve would be too large
 /// a part of it.
