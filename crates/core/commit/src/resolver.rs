@@ -21,6 +21,8 @@ use crate::{Message, TxnAction, TxnContext};
 
 /// Resolved records are deleted together this often, rather than by one command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
+/// This many are deleted sooner, so that a busy group's records do not crowd the processor's cache.
+const FORGET_RUN: usize = 16;
 /// Home looks this often for remote coordinators' records, and takes over those that it sees twice
 /// in a row. No intent waits that long, because it sends an Inquire. A shorter period would double
 /// home's work whenever the cluster is slow.
@@ -106,7 +108,7 @@ impl Resolver {
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
         let now = cx.now;
         self.resend(|round| round.resend_timer.is_due(now), true, cx);
-        if now >= self.next_forget {
+        if now >= self.next_forget || self.finished.len() >= FORGET_RUN {
             self.forget(cx);
         }
         if now >= self.next_takeover {
