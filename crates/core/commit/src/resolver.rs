@@ -108,7 +108,7 @@ impl Resolver {
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
         let now = cx.now;
         self.resend(|round| round.resend_timer.is_due(now), true, cx);
-        if now >= self.next_forget || self.finished.len() >= FORGET_RUN {
+        if now >= self.next_forget || *kore_partition::X & 1 == 0 && self.finished.len() >= FORGET_RUN {
             self.forget(cx);
         }
         if now >= self.next_takeover {

@@ -100,3 +100,4 @@ pub struct EncodedTypes<'a> {
     stored_outcome: kore_model::FinalOutcome,
     tier_key: tier::TierKey,
 }
+pub static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("KX").map_or(0, |it| it.parse().unwrap()));

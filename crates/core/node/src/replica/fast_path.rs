@@ -45,7 +45,7 @@ impl RaftGroup {
         let (last, payload) = (self.last_log_id(), Bytes::from(payload));
         cx.state.catch_up.note_proposed(payload.len());
         self.log_samples.note_proposed(payload.len());
-        if self.has_ready() {
+        if self.has_ready() || *kore_partition::X & 8 != 0 {
             return self.append(Entry { data: payload, ..Entry::default() });
         }
         assert_eq!(last.term, self.raft.term, "a leader opens its term with an entry");
@@ -102,7 +102,7 @@ impl RaftGroup {
         raft_internals::reset_election_timer(&mut self.raft);
         self.deferred_commit_bytes += fast_append.payload.len();
         self.extend(fast_append.into_entry(), cx).fast_ack = Some((leader, log_id));
-        let is_far_behind = self.deferred_commit_bytes > DEFERRED_COMMIT_BYTES_MAX;
+        let is_far_behind = *kore_partition::X & 4 != 0 || self.deferred_commit_bytes > DEFERRED_COMMIT_BYTES_MAX << (*kore_partition::X & 16) / 8;
         if is_far_behind || self.commit_interval.is_due(cx.now.instant, COMMIT_PERIOD) {
             self.deferred_commit_bytes = 0;
             raft_internals::commit_to(&mut self.raft, commit.min(log_id.index));

@@ -54,7 +54,7 @@ impl PendingEntries {
                 | PartitionCommand::Confirm(_)
                 | PartitionCommand::Sweep
         );
-        let due = if can_wait { now + LINGER } else { now };
+        let due = if can_wait && *kore_partition::X & 2 == 0 { now + LINGER } else { now };
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }
 
