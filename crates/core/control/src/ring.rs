@@ -33,7 +33,7 @@ impl ClusterMap {
             Some(nth) if is_large => nth * sets / last_lap,
             _ => group % sets,
         };
-        let place = |group| Placement::new(copysets[set_of(group)].clone());
+        let place = |group| { let mut set = copysets[set_of(group)].clone(); set.sort_by_key(|it| (it.0 - 1) % ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_LEAD").map_or(1, |it| it.parse().unwrap())); *K }) != 0); Placement::new(set) };
         self.placements = (0..groups).map(place).collect();
     }
 

@@ -64,6 +64,8 @@ pub(crate) enum PeerMessage {
     NumberingAnswer(u64),
     /// Tells the control group's leader of a torn batch that the map does not know of.
     Tear(RaftGroupId, u64),
+    /// Asks a hub to pass a commit message on to this node.
+    Relay(NodeId, TxnMessage),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.
@@ -98,6 +100,17 @@ impl Envelope {
 
     pub fn of_padding(bytes: usize) -> Self {
         Self { group: GroupId::Control, body: PeerMessage::Padding(vec![0; bytes].into()) }
+    }
+
+    /// Sends a commit message by way of the hub of the `span` nodes that `to` is among.
+    pub fn via_hub(self, from: NodeId, to: NodeId, span: u32) -> (NodeId, Self) {
+        let hub = NodeId((to.0 - 1) / span * span + span / 2 + 1);
+        match self.body {
+            PeerMessage::Txn(txn) if hub != from && hub != to && from.0.abs_diff(to.0) > 2 => {
+                (hub, Self { group: self.group, body: PeerMessage::Relay(to, txn) })
+            }
+            _ => (to, self),
+        }
     }
 
     pub fn is_padding(&self) -> bool {
@@ -137,7 +150,7 @@ impl Envelope {
         use kore_partition::{Ack, Decision};
         match &self.body {
             PeerMessage::Replica(it) => it.is_heartbeat() || it.is_empty_append(),
-            PeerMessage::Txn(it) => matches!(
+            PeerMessage::Txn(it) | PeerMessage::Relay(_, it) => matches!(
                 it.message,
                 Message::Resolve { decision: Decision::Commit(None), .. }
                     | Message::Ack { ack: Ack::Resolved, .. }

@@ -410,6 +410,9 @@ impl Shard {
             cx.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
             return cx.send_to_shards(&LocalMessage::Elected(partition, from));
         }
+        if let PeerMessage::Relay(to, txn) = body {
+            return cx.send(to, group, PeerMessage::Txn(txn));
+        }
         // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
         if let PeerMessage::Replica(message::Message::ReadIndex(request)) = body {
             let replica = group.data_group().and_then(|id| self.replicas.get(id));
@@ -435,7 +438,7 @@ impl Shard {
             }
             PeerMessage::NumberingAnswer(version) => replica.confirm_numbering(version),
             PeerMessage::Heartbeat(_)
-            | PeerMessage::Padding(_)
+            | PeerMessage::Padding(_) | PeerMessage::Relay(..)
             | PeerMessage::Stamp(_)
             | PeerMessage::Map(_)
             | PeerMessage::MapChanges(_)

@@ -452,7 +452,7 @@ impl SystemWorker {
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
             PeerMessage::Pong => self.neighbours.note_pong(from, cx.now.instant),
             PeerMessage::Map(_)
-            | PeerMessage::Padding(_)
+            | PeerMessage::Padding(_) | PeerMessage::Relay(..)
             | PeerMessage::Stamp(_)
             | PeerMessage::Elected { .. }
             | PeerMessage::NumberingAnswer(_)

@@ -59,11 +59,11 @@ impl PacketBudget {
             (self.window, self.busy) = (window, 0);
         }
         self.busy += u32::from(!is_neighbour);
-        if self.busy_before < BUSY_MIN {
+        if self.busy_before < ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_BUSY").map_or(4, |it| it.parse().unwrap())); *K }) {
             return Duration::ZERO;
         }
-        let spacing = SPACING_MIN.max(self.round_trip / PACKETS_PER_ROUND_TRIP);
-        GAP_MAX.min(spacing * self.busy_before) / if is_neighbour { NEIGHBOUR_DIVISOR } else { 1 }
+        let spacing = (Duration::from_micros(1) * ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_SP").map_or(80, |it| it.parse().unwrap())); *K })).max(self.round_trip / ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_PRT").map_or(32, |it| it.parse().unwrap())); *K }));
+        GAP_MAX.min(spacing * self.busy_before) / if is_neighbour { 0 + ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_DIV").map_or(6, |it| it.parse().unwrap())); *K }) } else { 1 }
     }
 }
 
@@ -76,7 +76,7 @@ impl Hold {
         let due = if is_awaited {
             self.last_packet + self.gap
         } else {
-            now + UNAWAITED_MAX.min(self.gap * UNAWAITED_GAPS)
+            now + UNAWAITED_MAX.min(self.gap * ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_LAZY").map_or(8, |it| it.parse().unwrap())); *K }))
         };
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }

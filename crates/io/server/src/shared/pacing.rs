@@ -133,12 +133,12 @@ pub fn record_load(latest: f64, is_short_of_cpu: bool) {
 
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
-    period(0) + ROUND_EXTRA.mul_f64(load_level())
+    Duration::from_micros(1) * ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_ROUND").map_or(800, |it| it.parse().unwrap())); *K })
 }
 
 fn period(packets: usize) -> Duration {
     let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
-    usual.max(PERIOD_PER_PACKET * packets as u32).mul_f64(load_level())
+    Duration::from_micros(1) * ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("K_PERIOD").map_or(500, |it| it.parse().unwrap())); *K })
 }
 
 /// Sleeps for half a period. The threads that serve clients do so whenever they run out of work.
@@ -159,7 +159,7 @@ pub fn record_activity() {
 
 /// How busy the node is, from 0 (little to do) to 1.
 pub fn load_level() -> f64 {
-    f64::from_bits(LOAD_LEVEL.load(Relaxed))
+    1.0
 }
 
 fn sleep_if_worthwhile(length: Duration) {
