@@ -26,16 +26,17 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// A thread claims a core once it wants this share of one, and gives it up below `QUIET`.
 const BUSY: f64 = 0.35;
 const QUIET: f64 = 0.2;
-/// A thread that waits for this share of its time is left to the scheduler, which alone can share out
-/// a full machine.
-const CONTENDED: f64 = 0.22;
+/// A pinned thread that keeps waiting for this share of its time is left to the scheduler, which alone
+/// can share out a full machine. An unpinned one may wait as long beside idle cores, so that says nothing.
+const CONTENDED: f64 = 0.15;
 /// One core in this many is never claimed.
 const UNCLAIMED_RATIO: usize = 8;
 /// Other threads are confined to the unclaimed cores once those are idle for this share of their
-/// time, and are released once that has been under `FULL` for so long that it is no mere burst.
+/// time, and are released if that stays under `FULL`.
 const ROOMY: f64 = 0.15;
 const FULL: f64 = 0.03;
-const FULL_PERIODS_MAX: u32 = 4;
+/// Harm counts once it has lasted this many periods. Giving way to a burst would harm the next shard.
+const HARMFUL_PERIODS: u32 = 4;
 /// The bounds of the wait before a choice that did harm is tried again.
 const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(64);
@@ -45,6 +46,7 @@ pub struct CorePin {
     /// The cores that the process may use.
     cores: Vec<usize>,
     claim: Option<Claim>,
+    contended_periods: u32,
     backoff: Backoff,
     reviewed: Instant,
     usage: ThreadUsage,
@@ -65,7 +67,8 @@ struct Backoff {
 impl CorePin {
     pub fn new(cores: Vec<usize>) -> Self {
         let (reviewed, usage) = (Instant::now(), ThreadUsage::default());
-        Self { cores, claim: None, backoff: Backoff::new(reviewed), reviewed, usage }
+        let backoff = Backoff::new(reviewed);
+        Self { cores, claim: None, contended_periods: 0, backoff, reviewed, usage }
     }
 
     /// Takes the thread's usage since the last call, and pins or unpins it.
@@ -96,14 +99,15 @@ impl CorePin {
         let span = now - std::mem::replace(&mut self.reviewed, now);
         let ThreadUsage { running, waiting } = std::mem::take(&mut self.usage);
         let wanted = (running + waiting).div_duration_f64(span);
-        let is_contended = waiting.div_duration_f64(span) > CONTENDED;
+        let is_contended = self.claim.is_some() && waiting.div_duration_f64(span) > CONTENDED;
+        self.contended_periods = if is_contended { self.contended_periods + 1 } else { 0 };
         match self.claim {
             Some(_) if wanted < QUIET => self.claim = None,
-            Some(_) if is_contended => {
+            Some(_) if self.contended_periods >= HARMFUL_PERIODS => {
                 self.claim = None;
                 self.backoff.fail(now);
             }
-            None if wanted > BUSY && !is_contended && now >= self.backoff.until => {
+            None if wanted > BUSY && now >= self.backoff.until => {
                 let claimable = self.cores.len() - self.cores.len().div_ceil(UNCLAIMED_RATIO);
                 let mut cores = self.cores[..claimable].to_vec();
                 cores.shuffle(&mut rand::rng());
@@ -131,7 +135,7 @@ pub fn keep_others_off(cores: &[usize]) {
         let (was_confined, now) = (is_confined, Instant::now());
         let idle = clock.lap(&unclaimed);
         full_periods = if idle < FULL { full_periods + 1 } else { 0 };
-        let has_room = if was_confined { full_periods < FULL_PERIODS_MAX } else { idle > ROOMY };
+        let has_room = if was_confined { full_periods < HARMFUL_PERIODS } else { idle > ROOMY };
         if was_confined && !has_room {
             backoff.fail(now);
         }
@@ -178,7 +182,7 @@ impl Backoff {
     }
 
     fn fail(&mut self, now: Instant) {
-        let is_repeat = now - self.until < 3 * FULL_PERIODS_MAX * PERIOD;
+        let is_repeat = now - self.until < 3 * HARMFUL_PERIODS * PERIOD;
         self.wait = (self.wait * if is_repeat { 4 } else { 0 }).clamp(BACKOFF_MIN, BACKOFF_MAX);
         self.until = now + self.wait;
     }
@@ -214,13 +218,16 @@ mod tests {
     }
 
     #[test]
+    fn a_thread_that_waits_claims_a_core_and_keeps_it_through_bursts() {
+        let mut pin = CorePin::new(machine(4));
+        let mut waits = [0.4, 0.4, 0.0].into_iter().cycle().take(30);
+        assert!(waits.all(|waiting| after_period(&mut pin, 0.6, waiting).is_some()));
+    }
+
+    #[test]
     fn a_thread_that_waits_wherever_it_is_pinned_hardly_ever_is() {
         let mut pin = CorePin::new(machine(4));
-        let period = |_| {
-            let waiting = if pin.claim.is_some() { 0.5 } else { 0.0 };
-            after_period(&mut pin, 0.5, waiting)
-        };
-        let pinned = (0..1000).filter_map(period).count();
-        assert!((1..30).contains(&pinned), "{pinned}");
+        let pinned = (0..1000).filter_map(|_| after_period(&mut pin, 0.5, 0.5)).count();
+        assert!((1..40).contains(&pinned), "{pinned}");
     }
 }
