@@ -8,8 +8,10 @@
 //! - Each partition has one queue for reads and one for batches, and the queues are served
 //!   round-robin. So a hot partition delays only itself. Clients that read before they write are
 //!   throttled at the read, because only those that get past it come back with a batch.
-//! - A burst, or the backlog from a stall or a failover, is left to drain. Waiting jobs are shed
-//!   only if the congestion persists.
+//! - A burst, or the backlog from a stall or a failover, is left to drain. Jobs are shed only if
+//!   the congestion persists.
+//! - Reads are shed long before batches. Refusing a batch wastes the reads that led to it, and costs
+//!   a third of what committing it would.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -32,6 +34,10 @@ const LONG_WAIT: Duration = Duration::from_millis(100);
 const OVERLOAD_AFTER: Duration = Duration::from_secs(3);
 /// Congestion that returns within this time counts as continuous.
 const CONGESTION_GAP_MAX: Duration = Duration::from_secs(1);
+/// Under overload, a job is refused as it arrives if the first in its queue has waited this long. Its
+/// memory and its socket are then still in the CPU's cache.
+const READ_WAIT_MAX: Duration = Duration::from_millis(40);
+const BATCH_WAIT_MAX: Duration = Duration::from_millis(250);
 /// A log write that has waited longer than this shows that the disk has a queue. Batches then wait
 /// here, where they can still be refused.
 const SYNC_MAX: Duration = Duration::from_millis(200);
@@ -84,7 +90,11 @@ impl AdmissionQueue {
         // A quarter of the space is reserved for requests whose own queue is empty.
         let most = cx.state.config.queued_bytes;
         let room = if self.queues.contains_key(&key) { most / 4 * 3 } else { most };
-        if self.bytes < room {
+        if self.must_shed(key, cx.now.instant) {
+            rare!("a job was shed from the admission queue");
+            self.note_congestion(cx.now.instant);
+            cx.refuse(request.caller, BUSY);
+        } else if self.bytes < room {
             rare!("a job waited in the admission queue");
             self.bytes += request.body.bytes();
             self.queues.entry(key).or_default().push_back((cx.now.instant, request));
@@ -115,32 +125,36 @@ impl AdmissionQueue {
         Some((key.partition, request))
     }
 
-    /// Refuses the requests that are past their deadlines and, under overload, those that have
-    /// waited for [`LONG_WAIT`].
+    /// Looks for congestion, and refuses the requests that are past their deadlines.
     pub fn tick(&mut self, cx: &mut Context) {
         assert_eq!(self.queues.is_empty(), self.bytes == 0, "the queued bytes are miscounted");
         let now = cx.now.instant;
-        let has_waited = |since: Instant| now - since > LONG_WAIT;
         self.congestion.take_if(|congestion| now - congestion.end > CONGESTION_GAP_MAX);
-        if self.queues.values().any(|queue| has_waited(queue[0].0)) {
-            self.congestion.get_or_insert(now..now).end = now;
+        if self.queues.values().any(|queue| now - queue[0].0 > LONG_WAIT) {
+            self.note_congestion(now);
         }
-        let is_overloaded = self
-            .congestion
-            .as_ref()
-            .is_some_and(|congestion| congestion.end - congestion.start > OVERLOAD_AFTER);
         self.queues.retain(|_, queue| {
-            queue.retain(|&(since, ref request)| {
-                let is_shed = now >= request.deadline || (is_overloaded && has_waited(since));
-                if is_shed {
+            queue.retain(|(_, request)| {
+                let is_overdue = now >= request.deadline;
+                if is_overdue {
                     rare!("a job was shed from the admission queue");
                     self.bytes -= request.body.bytes();
                     cx.refuse(request.caller, BUSY);
                 }
-                !is_shed
+                !is_overdue
             });
             !queue.is_empty()
         });
+    }
+
+    fn note_congestion(&mut self, now: Instant) {
+        self.congestion.get_or_insert(now..now).end = now;
+    }
+
+    fn must_shed(&self, key: QueueKey, now: Instant) -> bool {
+        let wait_max = if key.is_read { READ_WAIT_MAX } else { BATCH_WAIT_MAX };
+        self.congestion.as_ref().is_some_and(|it| it.end - it.start > OVERLOAD_AFTER)
+            && self.queues.get(&key).is_some_and(|queue| now - queue[0].0 > wait_max)
     }
 
     fn next_queue(&self, replicas: &ReplicaTable, cx: &Context) -> Option<QueueKey> {
