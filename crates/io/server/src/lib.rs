@@ -33,6 +33,8 @@
 //! - `os`: clocks, threads, sockets, polling and `/proc`.
 //! - `error`: why a node will not start, or must stop.
 
+#[macro_use] // LAB
+mod lab; // LAB
 mod api;
 mod cluster;
 mod disk;

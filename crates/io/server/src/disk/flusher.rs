@@ -114,6 +114,7 @@ impl Flusher {
     }
 
     fn run(mut self) {
+        crate::lab::slice(knob!("FSLICE", 0)); // LAB
         loop {
             kore_heap::purge_if_asked();
             match self.queue.take(self.next_start()) {

@@ -74,7 +74,7 @@ impl Demand {
 
     fn period(&self, shards: usize) -> Duration {
         let shortage = (self.waiting / self.running / WAIT_RATIO_MAX).min(1.0);
-        (PERIOD_MAX + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
+        (us!("P", PERIOD_MAX) + us!("STRETCH", STRETCH_MAX).mul_f64(shortage)).mul_f64(self.level(shards))
     }
 }
 
@@ -99,7 +99,7 @@ pub fn period() -> Duration {
 pub fn round() -> Duration {
     match period() {
         Duration::ZERO => Duration::ZERO,
-        period => period + ROUND_EXTRA.mul_f64(load_level()),
+        period => period + us!("R", ROUND_EXTRA).mul_f64(load_level()),
     }
 }
 

@@ -380,7 +380,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
-        jobs_per_iteration: JOBS_PER_ITERATION,
+        jobs_per_iteration: knob!("JOBS", JOBS_PER_ITERATION as u64) as usize,
         queued_bytes: (options.memory_limit as usize / 32 / options.shards)
             .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
         hot_batches_per_second: options.hot_partition_rate,

@@ -151,6 +151,7 @@ pub fn keep_others_off(cores: &[usize]) {
 /// Apart from the shards, these threads run for microseconds at a time, and must not wait behind
 /// those that are confined.
 fn is_on_commit_path(thread_name: &str) -> bool {
+    if knob!("FREE", 1) == 0 { return thread_name.starts_with("kore-shard") } // LAB
     let names = ["kore-shard", "kore-flusher", "kore-syncer", "kore-system", "kore-peers"];
     names.iter().any(|name| thread_name.starts_with(name))
 }

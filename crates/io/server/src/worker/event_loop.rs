@@ -47,6 +47,7 @@ impl EventLoops {
 
     /// Makes this the task's thread, for ever.
     pub fn run(&self, task: WorkerTask, pin: Option<CorePin>) {
+        crate::lab::slice(knob!("SLICE", 0)); // LAB
         let worker = task.inbox.worker;
         let own = self.tasks[worker.0].get_or_init(|| Box::new(task.into()));
         let ticker = &mut Ticker::new(worker, self.inboxes.len() - 1, pin);

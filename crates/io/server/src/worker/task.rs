@@ -96,7 +96,9 @@ impl WorkerTask {
         // Peers are read last, because an update passes through their sockets far more often than
         // through a client's, and so their messages should be the freshest.
         let mut inputs = self.framed.take_calls();
+        let t1 = Instant::now(); // LAB
         self.inbound.read();
+        let t2 = Instant::now(); let (mut t3, mut t4) = (t2, t2); // LAB
         // If a whole period has brought nothing, waiting longer is unlikely to.
         let ends_round = self.inbox.worker == WorkerId::SYSTEM
             || began - self.round_began >= pacing::round()
@@ -112,14 +114,18 @@ impl WorkerTask {
             if is_tick {
                 self.tick(now);
             }
+            t3 = Instant::now(); // LAB
             self.driver.finish(now, ends_round, &mut self.out);
             self.is_mid_round = !ends_round;
+ t4 = Instant::now(); // LAB
         }
         self.out.dispatch();
+ let t5 = Instant::now(); // LAB
         if self.inbox.has_responses() {
             self.inbox.take_responses(&mut self.responses);
         }
         self.framed.send_responses(&mut self.responses);
+ crate::lab::trace(&[began, t1, t2, t3, t4, t5, Instant::now()], is_tick, inputs); // LAB
 
         let took = began.elapsed();
         self.balancer.record_iteration(took);
@@ -182,7 +188,7 @@ impl WorkerTask {
         if let Some((target, _)) = rebalance.connections {
             self.inbound.shed_to(target);
         }
-        if let Some(migrate) = rebalance.partition {
+        if let Some(migrate) = rebalance.partition && knob!("MIGRATE", 1) == 1 {
             self.driver.step(now, migrate);
         }
     }
