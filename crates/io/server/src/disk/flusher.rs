@@ -146,7 +146,7 @@ impl Flusher {
     fn dispatch(&mut self, task: FlushTask) {
         if self.mean_sync_time < SLOW_SYNC && task.number == self.finished {
             self.finish_in_order(self.device.sync(task));
-            pacing::sleep_after_iteration(self.last_began, 0);
+            pacing::sleep_after_iteration(self.last_began);
         } else {
             self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
         }

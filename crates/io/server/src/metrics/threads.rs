@@ -33,8 +33,6 @@ pub struct ThreadMetrics {
     pub elections_won: Counter,
     pub loops: Histogram,
     pub loop_inputs: Counter,
-    /// How many workers the thread runs now.
-    pub workers: Counter,
     /// When its last iteration was, as a [`kore_model::Instant`]. It stays 0 on a thread that runs
     /// no worker.
     pub last_loop: Counter,

@@ -1,40 +1,58 @@
 //! The cores, memory and disk that the node has and uses, as the operating system reports them. The
 //! figures for memory exist only on Linux.
 
-use std::fs::{File, metadata, read_dir, read_to_string};
+use std::fs::{File, metadata, read_dir, read_link, read_to_string};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::fs::statvfs;
 use rustix::param::clock_ticks_per_second;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use tracing::warn;
 
-/// Measures how long one thread has been runnable with no core to run on. It reads zero if the
-/// kernel does not say.
-pub struct RunQueueClock {
-    schedstat: Option<File>,
-    nanos: u64,
+/// The time that a thread has run, and has been runnable with no core to run on.
+#[derive(Clone, Copy, Default)]
+pub struct ThreadUsage {
+    pub running: Duration,
+    /// It is zero if the kernel does not say.
+    pub waiting: Duration,
 }
 
-impl RunQueueClock {
-    /// Opens the clock of the calling thread.
+impl std::ops::AddAssign for ThreadUsage {
+    fn add_assign(&mut self, more: Self) {
+        self.running += more.running;
+        self.waiting += more.waiting;
+    }
+}
+
+/// Measures one thread's [`ThreadUsage`]. Only that thread may use it.
+pub struct ThreadClock {
+    schedstat: Option<File>,
+    total: ThreadUsage,
+}
+
+impl ThreadClock {
     pub fn open() -> Self {
-        let mut clock =
-            Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), nanos: 0 };
+        let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        let mut clock = Self { schedstat, total: ThreadUsage::default() };
         clock.lap();
         clock
     }
 
-    /// Returns the time waited since the last call.
-    pub fn lap(&mut self) -> Duration {
-        let nanos = self.read().unwrap_or(self.nanos);
-        Duration::from_nanos(nanos.saturating_sub(std::mem::replace(&mut self.nanos, nanos)))
+    /// Returns the usage since the last call.
+    pub fn lap(&mut self) -> ThreadUsage {
+        let waiting = self.nanos_waited().map_or(self.total.waiting, Duration::from_nanos);
+        let running = thread_cpu();
+        let last = std::mem::replace(&mut self.total, ThreadUsage { running, waiting });
+        ThreadUsage {
+            running: running.saturating_sub(last.running),
+            waiting: waiting.saturating_sub(last.waiting),
+        }
     }
 
-    fn read(&self) -> Option<u64> {
+    fn nanos_waited(&self) -> Option<u64> {
         let mut line = [0; 64];
         let len = self.schedstat.as_ref()?.read_at(&mut line, 0).ok()?;
         str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok()
@@ -49,14 +67,15 @@ pub struct IdleClock {
 }
 
 impl IdleClock {
-    /// Returns the share of the time since the last call that each core was idle, indexed by core.
-    /// `None` at the first call, and if the kernel does not say.
-    pub fn lap(&mut self) -> Option<Vec<f64>> {
-        let (now, ticks) = (Instant::now(), idle_ticks(&read_to_string("/proc/stat").ok()?));
-        let (then, before) = self.last.replace((now, ticks.clone()))?;
+    /// Returns the share of the time since the last call that these cores were idle. It is zero at
+    /// the first call, and if the kernel does not say.
+    pub fn lap(&mut self, cores: &[usize]) -> f64 {
+        let ticks = idle_ticks(&read_to_string("/proc/stat").unwrap_or_default());
+        let now = Instant::now();
+        let Some((then, before)) = self.last.replace((now, ticks.clone())) else { return 0.0 };
+        let total = |ticks: &[u64]| cores.iter().filter_map(|&core| ticks.get(core)).sum::<u64>();
         let whole = (now - then).as_secs_f64() * clock_ticks_per_second() as f64;
-        let share = |(now, before): (&u64, u64)| now.saturating_sub(before) as f64 / whole;
-        ticks.iter().any(|&it| it > 0).then(|| ticks.iter().zip(before).map(share).collect())
+        total(&ticks).saturating_sub(total(&before)) as f64 / whole / cores.len().max(1) as f64
     }
 }
 
@@ -86,13 +105,35 @@ pub fn allowed_cores() -> Vec<usize> {
 /// Restricts this thread, and the threads that it starts, to these cores. An empty list changes
 /// nothing.
 pub fn pin_to_cores(cores: &[usize]) {
-    let mut set = CpuSet::new();
-    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
     if !cores.is_empty()
-        && let Err(error) = sched_setaffinity(None, &set)
+        && let Err(error) = sched_setaffinity(None, &cpu_set(cores))
     {
         warn!(?cores, %error, "cannot keep a thread to its cores");
     }
+}
+
+/// Restricts those of this process's threads to these cores whose names are `chosen`.
+pub fn pin_threads(chosen: impl Fn(&str) -> bool, cores: &[usize]) {
+    // A `/proc` from another PID namespace has other numbers, which could be strangers' here.
+    if !read_link("/proc/self").is_ok_and(|it| it.as_os_str() == &*std::process::id().to_string()) {
+        return;
+    }
+    for thread in read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let id = thread.file_name().to_str().and_then(|it| Pid::from_raw(it.parse().ok()?));
+        let (set, name) = (cpu_set(cores), || read_to_string(thread.path().join("comm")));
+        if id.is_some()
+            && sched_getaffinity(id).is_ok_and(|current| current != set)
+            && name().is_ok_and(|name| chosen(&name))
+        {
+            _ = sched_setaffinity(id, &set);
+        }
+    }
+}
+
+fn cpu_set(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
+    set
 }
 
 /// The machine's memory, or what this process's cgroups allow if that is less.

@@ -1,94 +1,87 @@
-//! How a thread waits for the sockets and the inboxes of all the workers that it runs.
-//!
-//! Each worker has an epoll instance of its own, which the thread's instance watches. So a worker
-//! can take thousands of connections to another thread in two system calls.
+//! How a worker's thread waits for its sockets and its inbox.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use kore_node::WorkerId;
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Poll, Registry, Token, Waker};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags};
 
 use super::clock;
 
+/// No connection has this token, so the waker's events are ignored.
 const WAKER: Token = Token(usize::MAX);
-const EVENTS_MAX: usize = 1024;
 
-/// One thread's epoll instance.
+/// One worker's epoll instance. Its own thread waits on it, and any other can wake that thread.
 pub struct Poller {
-    poll: Poll,
-    events: Events,
-    wakeup: &'static Wakeup,
-}
-
-/// Wakes a thread from [`Poller::wait`]. It makes no system call unless the thread sleeps there.
-#[repr(align(128))]
-pub struct Wakeup {
-    is_asleep: AtomicBool,
+    pub registry: Registry,
+    poll: Mutex<Poll>,
     waker: Waker,
+    is_asleep: AtomicBool,
 }
 
 impl Poller {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
-        let wakeup = Wakeup { is_asleep: false.into(), waker: Waker::new(poll.registry(), WAKER)? };
-        let wakeup = Box::leak(Box::new(wakeup));
-        Ok(Self { poll, events: Events::with_capacity(EVENTS_MAX), wakeup })
+        let (registry, waker) = (poll.registry().try_clone()?, Waker::new(poll.registry(), WAKER)?);
+        Ok(Self { registry, poll: poll.into(), waker, is_asleep: false.into() })
     }
 
-    pub fn wakeup(&self) -> &'static Wakeup {
-        self.wakeup
+    /// Collects the sockets' events, without waiting.
+    pub fn poll(&self, events: &mut Events) {
+        self.poll_for(Duration::ZERO, events);
     }
 
-    pub fn watch(&self, mut epoll: SourceFd, worker: WorkerId) -> io::Result<()> {
-        self.poll.registry().register(&mut epoll, Token(worker.0), Interest::READABLE)
-    }
-
-    pub fn unwatch(&self, mut epoll: SourceFd) {
-        self.poll.registry().deregister(&mut epoll).expect("it was watched");
-    }
-
-    /// Returns the workers whose sockets have events. If there are none and the thread does not
-    /// `has_work`, it sleeps until a wake-up or the earlier of two deadlines: `until`, to the
-    /// millisecond, and `due`, to within [`clock::TIMER_SLACK`].
+    /// Collects the sockets' events. If there are none and the worker does not `has_work`, it sleeps
+    /// until a wake-up or the earlier of two deadlines: `until`, to the millisecond, and `due`, to
+    /// within [`clock::TIMER_SLACK`].
     ///
     /// No wake-up is lost. A producer sets its flag and then reads `is_asleep`, while this sets
     /// `is_asleep` and then reads the flags. With `SeqCst` on both sides, one of the two sees the
     /// other.
     pub fn wait(
-        &mut self,
-        until: Option<Instant>,
+        &self,
+        events: &mut Events,
+        until: Instant,
         due: Option<Instant>,
         has_work: impl Fn() -> bool,
-    ) -> impl Iterator<Item = WorkerId> {
-        let may_sleep = !has_work() && {
-            self.wakeup.is_asleep.store(true, SeqCst);
-            !has_work()
-        };
-        let left = until.into_iter().chain(due).min().map(|until| until - Instant::now());
-        let mut timeout = if may_sleep { left } else { Some(Duration::ZERO) };
-        if let Some(left) = timeout.filter(|left| due.is_some() && !left.is_zero()) {
-            // `epoll_wait` rounds up to a millisecond, so wait for its descriptor instead.
-            let span = left.saturating_sub(clock::TIMER_SLACK).try_into().ok();
-            let epoll = &mut [PollFd::new(self.poll.registry(), PollFlags::IN)];
-            _ = rustix::event::poll(epoll, span.as_ref());
-            timeout = Some(Duration::ZERO);
+    ) {
+        self.is_asleep.store(true, SeqCst);
+        match due.filter(|&due| due < until) {
+            _ if has_work() => self.poll(events),
+            None => self.poll_for(until - Instant::now(), events),
+            Some(due) => {
+                // `epoll_wait` rounds up to a millisecond, so wait for its descriptor instead.
+                let span = (due - Instant::now()).saturating_sub(clock::TIMER_SLACK);
+                let epoll = &mut [PollFd::new(&self.registry, PollFlags::IN)];
+                _ = rustix::event::poll(epoll, span.try_into().ok().as_ref());
+                self.poll(events);
+            }
         }
-        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
-        }
-        self.wakeup.is_asleep.store(false, SeqCst);
-        self.events.iter().filter(|it| it.token() != WAKER).map(|it| WorkerId(it.token().0))
+        self.is_asleep.store(false, SeqCst);
     }
-}
 
-impl Wakeup {
+    /// Whether the thread sleeps in [`Self::wait`], and nobody has woken it yet.
+    pub fn is_asleep(&self) -> bool {
+        self.is_asleep.load(SeqCst)
+    }
+
+    /// It makes no system call unless the thread is asleep.
     pub fn wake(&self) {
-        if self.is_asleep.load(SeqCst) && self.is_asleep.swap(false, SeqCst) {
-            self.waker.wake().expect("the poll is never closed");
+        if self.is_asleep() && self.is_asleep.swap(false, SeqCst) {
+            self.wake_now();
+        }
+    }
+
+    /// Ends the thread's wait, or else its next one.
+    pub fn wake_now(&self) {
+        self.waker.wake().expect("the poll is never closed");
+    }
+
+    fn poll_for(&self, timeout: Duration, events: &mut Events) {
+        if let Err(error) = self.poll.lock().poll(events, Some(timeout)) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
         }
     }
 }

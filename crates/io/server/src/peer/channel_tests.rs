@@ -59,7 +59,7 @@ impl End {
 
     fn iterate(&mut self) {
         let (inbox, mut events) = (self.peers.node.inbox(SHARD), Events::with_capacity(8));
-        inbox.poll(&mut events);
+        inbox.poller.poll(&mut events);
         if events.is_empty() && !self.inbound.has_more() {
             block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
         }

@@ -105,7 +105,8 @@ impl PeerInbound {
             (self.connections.vacant_key(), connection.socket.tcp().as_raw_fd());
         let reader = ChannelReader::new(&self.peers, connection);
         let both_ways = Interest::READABLE | Interest::WRITABLE;
-        match self.inbox.registry.register(&mut SourceFd(&descriptor), Token(key), both_ways) {
+        match self.inbox.poller.registry.register(&mut SourceFd(&descriptor), Token(key), both_ways)
+        {
             // Read it at once, because TLS may hold bytes for which no event will come.
             Ok(()) => self.readable.push(self.connections.insert(reader)),
             Err(error) => {
@@ -196,7 +197,10 @@ impl Drop for PeerInbound {
 /// writer may keep the descriptor open.
 fn release(connections: &mut Slab<ChannelReader>, key: usize, inbox: &Inbox) -> ChannelReader {
     let reader = connections.remove(key);
-    _ = inbox.registry.deregister(&mut SourceFd(&reader.connection.socket.tcp().as_raw_fd()));
+    _ = inbox
+        .poller
+        .registry
+        .deregister(&mut SourceFd(&reader.connection.socket.tcp().as_raw_fd()));
     reader
 }
 

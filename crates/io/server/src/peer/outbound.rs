@@ -89,16 +89,8 @@ impl PeerOutbox {
         is_shared.then_some(PeerLane::Shared(0))
     }
 
-    /// Writes to the lane of this shard from now on. If the thread runs no other, its Raft messages
-    /// then arrive at the shard that they are for.
-    pub fn use_lane_of(&mut self, shard: WorkerId) {
-        self.lane = self.lane.map(|_| PeerLane::of(shard, &self.peers.node));
-    }
-
-    /// Makes one write to each connection that has envelopes, and returns how many those were. It
-    /// never blocks.
-    pub fn send(&mut self) -> usize {
-        let packets = self.filled.len();
+    /// Makes one write to each connection that has envelopes. It never blocks.
+    pub fn send(&mut self) {
         for index in self.filled.drain(..) {
             let Route { frames, connection } = &mut self.routes[index];
             metrics::sent(metrics::SocketKind::Peer, frames.len());
@@ -109,6 +101,5 @@ impl PeerOutbox {
             frames.clear();
             frames.shrink_to(BUFFER_BYTES_KEPT);
         }
-        packets
     }
 }

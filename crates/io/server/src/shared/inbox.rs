@@ -8,7 +8,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
@@ -16,18 +15,17 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use kore_model::{Instant, NodeId, NotAttempted, RaftGroupId, Response, UnsettledPart};
 use kore_node::{Caller, Input, Job, WorkerId, WorkerStatus};
-use mio::unix::SourceFd;
-use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
 use super::client_connection::{ClientConnection, ConnectionId};
+use super::handoff;
 use super::peer_connection::PeerConnection;
 use super::responses::{PendingResponse, ReplyTo};
 use crate::metrics;
 use crate::os::clock;
-use crate::os::poller::{Poller, Wakeup};
+use crate::os::poller::Poller;
 
 /// The quota for jobs: about 4,000 small ones, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;
@@ -101,12 +99,10 @@ pub struct InboxBatch {
 #[repr(align(128))]
 pub struct Inbox {
     pub worker: WorkerId,
-    /// Registers the worker's sockets, which move with it from thread to thread.
-    pub registry: Registry,
+    pub poller: Poller,
     /// How long a new message has lately had to wait for an iteration to end, in microseconds.
     pub delay: AtomicU32,
     queue: Mutex<Queued>,
-    poll: Mutex<Poll>,
     has_messages: AtomicBool,
     has_responses: AtomicBool,
     emptied: Notify,
@@ -118,20 +114,15 @@ struct Queued {
     /// Responses for the client connections that this worker serves.
     responses: Vec<(ConnectionId, PendingResponse)>,
     job_bytes: usize,
-    /// Wakes the thread that runs the worker. `None` while it moves between threads.
-    wakeup: Option<&'static Wakeup>,
 }
 
 impl Inbox {
     pub fn new(worker: WorkerId) -> io::Result<Self> {
-        let poll = Poll::new()?;
-        let (registry, poll) = (poll.registry().try_clone()?, poll.into());
         Ok(Self {
             worker,
-            registry,
+            poller: Poller::new()?,
             delay: AtomicU32::new(0),
             queue: Mutex::default(),
-            poll,
             has_messages: AtomicBool::new(false),
             has_responses: AtomicBool::new(false),
             emptied: Notify::new(),
@@ -215,23 +206,8 @@ impl Inbox {
         status.await.expect("a worker answers").unsettled
     }
 
-    /// From now on, messages and the worker's sockets wake the thread that owns this poller.
-    pub fn attach(&self, poller: &Poller) -> io::Result<()> {
-        let previous = self.queue.lock().wakeup.replace(poller.wakeup());
-        assert!(previous.is_none(), "a worker runs on one thread at a time");
-        poller.watch(SourceFd(&self.poll.lock().as_raw_fd()), self.worker)
-    }
-
-    pub fn detach(&self, poller: &Poller) {
-        self.queue.lock().wakeup = None;
-        poller.unwatch(SourceFd(&self.poll.lock().as_raw_fd()));
-    }
-
-    /// Collects the events of the worker's sockets, without waiting.
-    pub fn poll(&self, events: &mut Events) {
-        while let Err(error) = self.poll.lock().poll(events, Some(Duration::ZERO)) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
-        }
+    pub fn has_input(&self) -> bool {
+        self.has_messages() || self.has_responses()
     }
 
     pub fn has_messages(&self) -> bool {
@@ -263,7 +239,7 @@ impl Inbox {
 
     fn add<T>(&self, add: impl FnOnce(&mut Queued) -> T) -> T {
         let mut queue = self.queue.lock();
-        let (added, wakeup) = (add(&mut queue), queue.wakeup);
+        let added = add(&mut queue);
         let flags = [
             (&self.has_messages, queue.batch.messages.len()),
             (&self.has_responses, queue.responses.len()),
@@ -274,8 +250,8 @@ impl Inbox {
             }
         }
         drop(queue);
-        if let Some(wakeup) = wakeup {
-            wakeup.wake();
+        if self.poller.is_asleep() && !handoff::offer(self.worker) {
+            self.poller.wake();
         }
         added
     }

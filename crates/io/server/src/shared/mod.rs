@@ -3,6 +3,7 @@
 
 pub mod client_connection;
 pub mod flush_record;
+pub mod handoff;
 pub mod inbox;
 pub mod load;
 pub mod network_delay;

@@ -1,150 +1,115 @@
 //! Makes a busy node batch its work, rather than wake a thread for each thing that arrives. See
-//! `journal/pacing.md`.
+//! `journal/pacing.md` and `journal/fixed-threads.md`.
 //!
 //! Waking a thread costs more than most of the work that it wakes for, and an iteration's packets
 //! and flushes cost the same however little they carry. A thread that handles everything at once
 //! therefore uses its whole core at a fraction of its capacity. So after each iteration it sleeps,
 //! ignoring wake-ups, until the node's *period* has passed since the iteration began. The flusher
-//! does the same after each flush. Leaders propose only once in a *round* of several periods.
+//! does the same after each flush. Leaders propose only once in a *round* of a few periods.
 //!
-//! The period follows the measured CPU use of the shards, so it suits any machine. It is zero while
-//! that use is small. A longer period lowers the use, so the two reach a balance.
+//! The period follows the shards' *demand*: the time that their threads run or wait for a core. It
+//! is zero while that is small. A longer period lowers the demand, so the two reach a balance.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use crate::os::clock;
+use parking_lot::Mutex;
 
-/// The period at full load. It must be short, because an update waits for about seventeen periods
-/// in all. See `journal/one-machine.md`.
-const PERIOD_MAX: Duration = Duration::from_micros(150);
+use crate::os::clock;
+use crate::os::machine::ThreadUsage;
+
+/// The period at full load. It must be short, because an update waits for about fifteen periods in
+/// all.
+const PERIOD_MAX: Duration = Duration::from_micros(250);
 /// A round is this much longer than a period at full load, because an update waits for only three.
-const ROUND_EXTRA: Duration = Duration::from_micros(650);
-/// The period grows by this factor when threads wait for cores, because those waits cost more than
-/// longer sleeps.
-const STRETCH_WHEN_SHORT_OF_CPU: f64 = 5.0;
-/// The period is at least this for each packet that the iteration sent to a peer. So on a wide
-/// cluster, where packets are the main cost, a busy thread sends at most 12,500 a second.
-const PERIOD_PER_PACKET: Duration = Duration::from_micros(80);
-/// The period begins to grow when the shards use this many cores, and is longest from `LOAD_HEAVY`.
-const LOAD_LIGHT: f64 = 0.35;
-const LOAD_HEAVY: f64 = 0.75;
-/// A shorter sleep is skipped, because it costs as much as the wake-up that it saves.
-const DELAY_MIN: Duration = Duration::from_micros(40);
+const ROUND_EXTRA: Duration = Duration::from_micros(200);
+/// The period grows by up to this much while threads wait for cores, because those waits cost more
+/// than longer sleeps. It is all added once they wait `WAIT_RATIO_MAX` as long as they run.
+const STRETCH_MAX: Duration = Duration::from_micros(500);
+const WAIT_RATIO_MAX: f64 = 0.5;
+/// The period begins to grow at the first demand, in cores, and is longest from the second. Both
+/// grow as the root of the number of shards: a larger node has more to spare, but one hot shard must
+/// still be paced.
+const DEMAND_LIGHT: f64 = 0.35;
+const DEMAND_HEAVY: f64 = 0.65;
+/// The demand is sampled this often, and each sample has this weight in the moving average.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
+const SMOOTHING: f64 = 0.2;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
-const WINDOW: Duration = Duration::from_millis(10);
-/// An iteration counts as long beyond this. A dozen such would make an update miss its goal of 20
-/// ms.
-const LONG_ITERATION: Duration = Duration::from_micros(1500);
-/// A longer iteration is an outlier, and counts only as this long in the estimate of the delay.
-const OUTLIER_ITERATION: Duration = Duration::from_millis(5);
 
 /// When the node becomes idle unless there is more activity, as a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
-/// These three hold the bits of `f64`s: the factor for a machine that is short of CPU, the cores
-/// that the shards use, and [`load_level`].
-static STRETCH: AtomicU64 = AtomicU64::new(0);
-static LOAD: AtomicU64 = AtomicU64::new(0);
+static PERIOD_MICROS: AtomicU64 = AtomicU64::new(0);
+/// The bits of [`load_level`].
 static LOAD_LEVEL: AtomicU64 = AtomicU64::new(0);
+static DEMAND: Mutex<Option<Demand>> = Mutex::new(None);
 
-/// The time that a thread has spent in iterations, and in those of them that were long.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct IterationTime {
-    pub all: Duration,
-    pub long: Duration,
+/// How many cores the shards' threads have lately used, and waited for.
+#[derive(Default)]
+struct Demand {
+    running: f64,
+    waiting: f64,
+    sampled: kore_model::Instant,
+    unsampled: ThreadUsage,
 }
 
-/// Measures the iterations of one thread's event loop.
-#[derive(Debug)]
-pub struct IterationStats {
-    delay: Duration,
-    busy: f64,
-    unreported: IterationTime,
-    window_began: Instant,
-    /// The sum of the lengths of this window's iterations, in seconds, and the sum of their
-    /// squares.
-    sum: f64,
-    sum_of_squares: f64,
-}
-
-impl IterationStats {
-    pub fn start() -> Self {
-        Self {
-            delay: Duration::ZERO,
-            busy: 0.0,
-            unreported: IterationTime::default(),
-            window_began: Instant::now(),
-            sum: 0.0,
-            sum_of_squares: 0.0,
+impl Demand {
+    fn record(&mut self, usage: ThreadUsage, now: kore_model::Instant) {
+        self.unsampled += usage;
+        let span = now - self.sampled;
+        if span >= SAMPLE_PERIOD {
+            let ThreadUsage { running, waiting } = std::mem::take(&mut self.unsampled);
+            self.running += SMOOTHING * (running.div_duration_f64(span) - self.running);
+            self.waiting += SMOOTHING * (waiting.div_duration_f64(span) - self.waiting);
+            self.sampled = now;
         }
     }
 
-    /// The mean time that a message which arrives at random waits for the current iteration to end.
-    pub fn delay(&self) -> Duration {
-        self.delay
+    fn level(&self, shards: usize) -> f64 {
+        let demand = (self.running + self.waiting) / (shards as f64).sqrt();
+        ((demand - DEMAND_LIGHT) / (DEMAND_HEAVY - DEMAND_LIGHT)).clamp(0.0, 1.0)
     }
 
-    /// The share of its time that the thread spends in iterations.
-    pub fn busy(&self) -> f64 {
-        self.busy
-    }
-
-    /// Returns the time spent in iterations since the last call.
-    pub fn take_iteration_time(&mut self) -> IterationTime {
-        std::mem::take(&mut self.unreported)
-    }
-
-    /// Records an iteration that has just ended.
-    pub fn record(&mut self, began: Instant) {
-        let now = Instant::now();
-        self.unreported.all += now - began;
-        if now - began > LONG_ITERATION {
-            self.unreported.long += now - began;
-        }
-        self.sum += (now - began).as_secs_f64();
-        self.sum_of_squares += (now - began).min(OUTLIER_ITERATION).as_secs_f64().powi(2);
-        if now - self.window_began >= WINDOW {
-            let window = (now - self.window_began).as_secs_f64();
-            let delay = Duration::from_secs_f64(self.sum_of_squares / 2.0 / window);
-            self.delay = (3 * self.delay + delay) / 4;
-            self.busy = (3.0 * self.busy + self.sum / window) / 4.0;
-            (self.window_began, self.sum, self.sum_of_squares) = (now, 0.0, 0.0);
-        }
+    fn period(&self, shards: usize) -> Duration {
+        let shortage = (self.waiting / self.running / WAIT_RATIO_MAX).min(1.0);
+        (PERIOD_MAX + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
     }
 }
 
-/// Sleeps for the rest of the period of the iteration that `began` then, and sent peers that many
-/// packets.
-pub fn sleep_after_iteration(began: Instant, packets: usize) {
-    sleep_if_worthwhile(period(packets).saturating_sub(began.elapsed()));
+/// Records what the thread of one of the node's `shards` has done since its last call.
+pub fn record_usage(usage: ThreadUsage, shards: usize) {
+    let mut demand = DEMAND.lock();
+    let demand = demand.get_or_insert_default();
+    demand.record(usage, clock::instant());
+    LOAD_LEVEL.store(demand.level(shards).to_bits(), Relaxed);
+    PERIOD_MICROS.store(demand.period(shards).as_micros() as u64, Relaxed);
 }
 
-/// Records how many cores the shards have used since the last call.
-pub fn record_load(latest: f64, is_short_of_cpu: bool) {
-    let stretch = f64::from_bits(STRETCH.load(Relaxed)).max(1.0);
-    let wanted = if is_short_of_cpu { STRETCH_WHEN_SHORT_OF_CPU } else { 1.0 };
-    STRETCH.store((0.9 * stretch + 0.1 * wanted).to_bits(), Relaxed);
-    let load = 0.8 * f64::from_bits(LOAD.load(Relaxed)) + 0.2 * latest;
-    LOAD.store(load.to_bits(), Relaxed);
-    let load_level = ((load - LOAD_LIGHT) / (LOAD_HEAVY - LOAD_LIGHT)).clamp(0.0, 1.0);
-    LOAD_LEVEL.store(load_level.to_bits(), Relaxed);
+/// The least time from the start of one iteration to the start of the next. It is zero unless a
+/// sleep could be that short.
+pub fn period() -> Duration {
+    let period = Duration::from_micros(PERIOD_MICROS.load(Relaxed));
+    if period > clock::TIMER_SLACK { period } else { Duration::ZERO }
 }
 
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
-    period(0) + ROUND_EXTRA.mul_f64(load_level())
+    match period() {
+        Duration::ZERO => Duration::ZERO,
+        period => period + ROUND_EXTRA.mul_f64(load_level()),
+    }
 }
 
-fn period(packets: usize) -> Duration {
-    let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
-    usual.max(PERIOD_PER_PACKET * packets as u32).mul_f64(load_level())
+/// Sleeps for the rest of the period of the iteration that `began` then.
+pub fn sleep_after_iteration(began: Instant) {
+    sleep_for_about(period().saturating_sub(began.elapsed()));
 }
 
 /// Sleeps for half a period. The threads that serve clients do so whenever they run out of work.
 /// When they look again several things are ready, and nobody has had to wake them.
 pub fn sleep_when_idle() {
-    sleep_if_worthwhile(period(0) / 2);
+    sleep_for_about(period() / 2);
 }
 
 /// Whether no shard has had anything to do for [`IDLE_AFTER`].
@@ -152,9 +117,15 @@ pub fn is_idle() -> bool {
     clock::instant().0 >= IDLE_FROM.load(Relaxed)
 }
 
-/// Records that a shard has had a request, a write or a message that an idle node would not.
-pub fn record_activity() {
-    IDLE_FROM.store((clock::instant() + IDLE_AFTER).0, Relaxed);
+/// Records that a shard has had a request, a write or a message that an idle node would not. Returns
+/// whether the node was idle.
+pub fn record_activity(now: kore_model::Instant) -> bool {
+    let idle_from = kore_model::Instant(IDLE_FROM.load(Relaxed));
+    // Every shard calls this in every iteration, so it seldom writes.
+    if idle_from + SAMPLE_PERIOD < now + IDLE_AFTER {
+        IDLE_FROM.store((now + IDLE_AFTER).0, Relaxed);
+    }
+    now >= idle_from
 }
 
 /// How busy the node is, from 0 (little to do) to 1.
@@ -162,8 +133,31 @@ pub fn load_level() -> f64 {
     f64::from_bits(LOAD_LEVEL.load(Relaxed))
 }
 
-fn sleep_if_worthwhile(length: Duration) {
-    if length >= DELAY_MIN {
-        sleep(length);
+fn sleep_for_about(length: Duration) {
+    if length > clock::TIMER_SLACK {
+        sleep(length - clock::TIMER_SLACK);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The period of a node whose shards have long used and waited for so many cores.
+    fn period_at(shards: usize, running: f64, waiting: f64) -> Duration {
+        let mut demand = Demand::default();
+        let [running, waiting] = [running, waiting].map(|cores| SAMPLE_PERIOD.mul_f64(cores));
+        for sample in 1..200 {
+            let now = kore_model::Instant(0) + SAMPLE_PERIOD * sample;
+            demand.record(ThreadUsage { running, waiting }, now);
+        }
+        demand.period(shards)
+    }
+
+    #[test]
+    fn a_node_is_paced_only_when_busy_and_most_when_its_threads_wait_for_cores() {
+        assert_eq!([period_at(1, 0.0, 0.0), period_at(6, 0.6, 0.0)], [Duration::ZERO; 2]);
+        assert_eq!([period_at(1, 0.7, 0.0), period_at(6, 2.0, 0.0)], [PERIOD_MAX; 2]);
+        assert!(period_at(1, 0.2, 0.4) > 2 * PERIOD_MAX);
     }
 }

@@ -20,7 +20,6 @@ use crate::os::clock_sync::SyncSource;
 use crate::os::machine;
 use crate::security::SecuritySettings;
 use crate::shared::load::FastGets;
-use crate::worker::pool::PoolSettings;
 
 const LISTEN: &str = "127.0.0.1:7420";
 const RUNTIME_DIR: &str = "/dev/shm";
@@ -30,6 +29,8 @@ const LOG_SIZE: ByteSize = ByteSize::gib(2);
 const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 /// The default is about as many batches a second as a whole node coordinates on a busy cluster.
 const HOT_PARTITION_RATE: u32 = 4000;
+/// By default a node leads at most this many Raft groups. More shards would mostly add packets.
+const SHARDS_MAX: usize = 16;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const TIER: &str = "Tiered history";
 const SECURITY: &str = "Security";
@@ -96,18 +97,17 @@ pub struct ServeArgs {
     /// then restart after a crash while another node is down [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
-    /// The most threads that run partitions and serve sockets. The node uses as few as its load
-    /// allows [default: one for each of `--shard-cores`, or else for seven cores in eight, divided
-    /// among the seeds on this host]
+    /// The threads that run partitions and serve sockets [default: one for each of `--shard-cores`,
+    /// or else for seven cores in eight, divided among the seeds on this host, and at most 16]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
-    /// The fewest such threads [default: 1, or all of them with `--shard-cores`]
-    #[arg(long, value_name = "N")]
+    /// Has no effect: each shard always has a thread
+    #[arg(long, value_name = "N", hide = true)]
     pub min_threads: Option<NonZero<usize>>,
     /// Keep each such thread on one of these cores, which should run nothing else
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub shard_cores: Option<Vec<usize>>,
-    /// Leave every thread's core to the scheduler. By default a busy thread takes an idle core
+    /// Leave every thread's core to the scheduler. By default a busy shard takes a core for itself
     #[arg(long, conflicts_with = "shard_cores")]
     pub no_pinning: bool,
     /// Keep all other threads to these cores
@@ -239,8 +239,7 @@ pub struct ServerConfig {
     pub shards: usize,
     /// The cores that the node may keep busy, if no other node needs them.
     pub cores: usize,
-    pub min_threads: usize,
-    /// Whether busy threads choose cores of their own.
+    /// Whether busy shards choose cores of their own.
     pub claims_cores: bool,
     pub shard_cores: Vec<usize>,
     pub other_cores: Vec<usize>,
@@ -304,9 +303,7 @@ impl ServeArgs {
         let nodes_here = nodes_on_host(advertise.as_ref().unwrap_or(&listen), &seeds);
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
         let cores = shards.map_or(most_cores, NonZero::get);
-        let shards = shards.map_or((most_cores / nodes_here).max(1), NonZero::get);
-        let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
-        let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
+        let shards = shards.map_or((most_cores / nodes_here).clamp(1, SHARDS_MAX), NonZero::get);
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
         let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into());
         let limit = |given: Option<ByteSize>, most: Option<u64>| {
@@ -350,8 +347,9 @@ impl ServeArgs {
                 .unwrap_or_else(|| RUNTIME_DIR.into()),
             shards,
             cores,
-            min_threads,
-            claims_cores: shard_cores.is_empty() && !self.no_pinning && !file.no_pinning,
+            claims_cores: shard_cores.is_empty()
+                && shards * nodes_here <= most_cores
+                && !(self.no_pinning || file.no_pinning),
             shard_cores,
             other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
@@ -426,14 +424,6 @@ impl ServerConfig {
             log_bytes: self.log_bytes,
             fsync_delay: self.fsync_delay,
             fsync_delay_file: self.fsync_delay_file.clone(),
-        }
-    }
-
-    pub fn pool(&self) -> PoolSettings {
-        PoolSettings {
-            shards: self.shards,
-            min_threads: self.min_threads,
-            claims_cores: self.claims_cores,
         }
     }
 

@@ -60,12 +60,9 @@ use crate::shared::pacing;
 /// smaller under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
-/// The jobs that all shards together admit in one iteration each, and the bounds of a shard's part.
-/// Fewer arrive unless the node is overloaded. With the work that they cause on peers, they take a
-/// few milliseconds. They are divided because a thread may run many shards in one iteration.
-const JOBS_PER_ITERATION: usize = 768;
-const SHARD_JOBS_MIN: usize = 32;
-const SHARD_JOBS_MAX: usize = 128;
+/// The jobs that a shard admits in one iteration. Fewer arrive unless the node is overloaded. With
+/// the work that they cause on peers, they take a few milliseconds.
+const JOBS_PER_ITERATION: usize = 128;
 /// The bounds of each shard's admission queue. A larger batch is still admitted while the queue
 /// holds less than its bound.
 const QUEUED_BYTES_MIN: usize = 2 << 20;
@@ -383,8 +380,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
-        jobs_per_iteration: (JOBS_PER_ITERATION / options.shards)
-            .clamp(SHARD_JOBS_MIN, SHARD_JOBS_MAX),
+        jobs_per_iteration: JOBS_PER_ITERATION,
         queued_bytes: (options.memory_limit as usize / 32 / options.shards)
             .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
         hot_batches_per_second: options.hot_partition_rate,

@@ -1,7 +1,6 @@
 //! Starts the threads that may compute or block at length: the workers' threads, the flusher, and
 //! those for checkpoints and maintenance. They run until the process ends.
 
-use std::io;
 use std::sync::{Arc, Barrier, OnceLock};
 
 use kore_node::{Worker, WorkerId};
@@ -17,14 +16,13 @@ use crate::disk::rewrite_room::RewriteLedger;
 use crate::disk::space::DiskSpace;
 use crate::disk::{gauges, retention, wal_scrub};
 use crate::os::machine;
-use crate::os::poller::Poller;
 use crate::os::threads::{Runtimes, spawn, spawn_background};
 use crate::peer::Peers;
 use crate::shared::node::Node;
+use crate::worker::cores::{self, CorePin};
 use crate::worker::driver::{DiskHandles, WorkerDriver};
-use crate::worker::event_loop::EventLoop;
+use crate::worker::event_loop::EventLoops;
 use crate::worker::outgoing::OutputBuffers;
-use crate::worker::pool::ThreadPool;
 use crate::worker::replay::ReplayFanout;
 use crate::worker::task::WorkerTask;
 use crate::{Error, halt};
@@ -69,12 +67,12 @@ pub fn start(
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
     let members = Arc::new(OnceLock::new());
     let (mut replay, mut salvage) = (ReplayFanout::default(), ReplayFanout::default());
-    let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
-    let pollers = pollers.map_err(Error::Thread)?;
-    let pool = Arc::new(ThreadPool::new(pollers.iter().map(Poller::wakeup), options.pool()));
-    // Each worker replays on a thread of its own. The pool later merges them onto as few threads as
-    // the load needs.
-    for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
+    let cores = options.claims_cores.then(machine::allowed_cores);
+    if let Some(cores) = cores.clone() {
+        spawn("cores", move || cores::keep_others_off(&cores))?;
+    }
+    let loops = EventLoops::new(node.inboxes);
+    for (id, worker) in (0..).map(WorkerId).zip(workers) {
         let name = if id == WorkerId::SYSTEM { "system".into() } else { format!("shard-{}", id.0) };
         let mut driver = WorkerDriver::new(id, worker, peers, disks.clone(), runtimes);
         let mut out = OutputBuffers::new(
@@ -84,8 +82,9 @@ pub fn start(
             flush_queue.clone(),
             runtimes,
         );
-        let (peers, api, pool) = (peers.clone(), api.clone(), pool.clone());
+        let (peers, api, loops) = (peers.clone(), api.clone(), loops.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
+        let pin = cores.clone().filter(|_| id != WorkerId::SYSTEM).map(CorePin::new);
         let (batches, salvaged, replayed, members) =
             (replay.subscribe(), salvage.subscribe(), replayed.clone(), members.clone());
         spawn(&name, move || {
@@ -97,8 +96,7 @@ pub fn start(
                 _ = members.set(count);
             }
             replayed.wait();
-            let task = WorkerTask::start(driver, peers.node.inbox(id), &peers, api);
-            EventLoop::new(id.0, poller, pool, out).run(task)
+            loops.run(WorkerTask::start(driver, out, peers.node.inbox(id), &peers, api), pin)
         })?;
     }
     replay.broadcast(wal.replay().map(|chunk| chunk.unwrap_or_else(|error| halt(error))));

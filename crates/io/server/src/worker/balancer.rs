@@ -1,16 +1,16 @@
-//! Balances the shards' threads more finely than moving whole shards can. It goes by how long a new
-//! message waits for each. See `journal/ceding.md`.
+//! Balances the shards' threads. It goes by how long a new message waits for each.
+//! See `journal/ceding.md`.
 //!
 //! A shard whose thread is busy and behind first gives connections away, which costs nothing. If
 //! that is not enough, it migrates partitions too, so a hot partition ends up alone. The partitions
 //! return once the thread has time to spare.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use kore_node::{Input, WorkerId};
 
 use crate::shared::inbox::Inbox;
-use crate::shared::pacing::IterationStats;
 
 /// A thread whose messages wait less than this is never considered behind.
 const LOW_DELAY_MICROS: u32 = 30;
@@ -24,6 +24,8 @@ const SHED_MAX: u32 = 16;
 /// waits `MIGRATION_GAP_TICKS` before the next.
 const MIGRATE_AFTER_TICKS: u32 = 20;
 const MIGRATION_GAP_TICKS: u32 = 4;
+/// A longer iteration is an outlier, and counts only as this long in the estimate of the delay.
+const OUTLIER_ITERATION: Duration = Duration::from_millis(5);
 
 /// Decides when one shard should give work to the others.
 pub struct Balancer {
@@ -32,6 +34,29 @@ pub struct Balancer {
     /// The ticks spent far behind, less those spent otherwise.
     pressure: u32,
     ticks: usize,
+    stats: IterationStats,
+}
+
+/// Moving averages over a shard's iterations.
+struct IterationStats {
+    /// The mean time that a message which arrives at random waits for the current iteration to end.
+    delay: Duration,
+    /// The share of its time that the shard spends in iterations.
+    busy: f64,
+    sampled: Instant,
+    /// The sum of the lengths of the iterations since then, in seconds, and the sum of their squares.
+    sum: f64,
+    sum_of_squares: f64,
+}
+
+impl IterationStats {
+    fn sample(&mut self) {
+        let span = self.sampled.elapsed().max(Duration::from_micros(1));
+        let delay = Duration::from_secs_f64(self.sum_of_squares / 2.0 / span.as_secs_f64());
+        self.delay = (3 * self.delay + delay) / 4;
+        self.busy = (3.0 * self.busy + self.sum / span.as_secs_f64()) / 4.0;
+        (self.sampled, self.sum, self.sum_of_squares) = (self.sampled + span, 0.0, 0.0);
+    }
 }
 
 /// What a shard should give away at this tick.
@@ -45,14 +70,20 @@ pub struct Rebalance {
 
 impl Balancer {
     pub fn new(ours: &'static Inbox, shards: &'static [Inbox]) -> Self {
-        Self { ours, shards, pressure: 0, ticks: 0 }
+        let (delay, sampled) = (Duration::ZERO, Instant::now());
+        let stats = IterationStats { delay, busy: 0.0, sampled, sum: 0.0, sum_of_squares: 0.0 };
+        Self { ours, shards, pressure: 0, ticks: 0, stats }
+    }
+
+    pub fn record_iteration(&mut self, took: Duration) {
+        self.stats.sum += took.as_secs_f64();
+        self.stats.sum_of_squares += took.min(OUTLIER_ITERATION).as_secs_f64().powi(2);
     }
 
     /// Publishes this shard's delay and decides what it should give away. Call it at each tick.
-    /// `stats` are those of its thread, which runs `tasks` shards.
-    pub fn evaluate(&mut self, stats: &IterationStats, tasks: usize) -> Rebalance {
-        let is_busy = stats.busy() > BUSY;
-        let ours = if is_busy { stats.delay().as_micros() as u32 } else { 0 };
+    pub fn evaluate(&mut self) -> Rebalance {
+        self.stats.sample();
+        let ours = if self.stats.busy > BUSY { self.stats.delay.as_micros() as u32 } else { 0 };
         self.ours.delay.store(ours, Relaxed);
         let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
         let idlest = self.shards.iter().min_by_key(|inbox| delay(inbox));
@@ -61,7 +92,7 @@ impl Balancer {
         };
         let theirs = delay(idlest).max(LOW_DELAY_MICROS);
         let is_behind = ours > theirs * 5 / 4;
-        let count = (2 * ours / theirs).min(SHED_MAX).div_ceil(tasks as u32);
+        let count = (2 * ours / theirs).min(SHED_MAX);
         let connections = is_behind.then_some((idlest, count));
 
         // Compare with the mean, because among many threads one is always idle by chance.
@@ -70,7 +101,7 @@ impl Balancer {
         self.pressure = self.pressure.saturating_add_signed(if is_far_behind { 1 } else { -1 });
         self.ticks += 1;
         let partition = if self.pressure >= MIGRATE_AFTER_TICKS {
-            self.pressure = self.pressure.saturating_sub(MIGRATION_GAP_TICKS * tasks as u32);
+            self.pressure = self.pressure.saturating_sub(MIGRATION_GAP_TICKS);
             Some(Input::MigrateOut { to: idlest.worker, is_overloaded: true })
         } else {
             let next = &self.shards[self.ticks % self.shards.len()];

@@ -1,6 +1,6 @@
 //! Drives one worker: gives it its inputs, and carries out its effects.
 //!
-//! Output for peers, clients and the flusher is gathered in the thread's [`OutputBuffers`].
+//! Output for peers, clients and the flusher is gathered in the worker's [`OutputBuffers`].
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
-//! The output of one thread's workers, gathered over an iteration.
+//! The output of one worker, gathered over an iteration.
 //!
-//! An iteration dispatches once to each peer, each worker and the flusher, however many workers ran
-//! and however much they produced. So the longer the iterations, the less each request costs.
+//! An iteration dispatches once to each peer, each worker and the flusher, however much it
+//! produced. So the longer the iterations, the less each request costs.
 
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ use crate::shared::responses::{ReplyTo, ResponseBatch};
 /// are posted unencoded and so share their values, because small reads can ask for gigabytes.
 const ENCODED_BYTES_MAX: usize = 256 << 10;
 
-/// One thread's buffers for peers, other workers, clients and consumers.
+/// One worker's buffers for peers, other workers, clients and consumers.
 pub struct OutputBuffers {
     node: Arc<Node>,
     notifier: Arc<Notifier>,
@@ -38,7 +38,6 @@ pub struct OutputBuffers {
 }
 
 impl OutputBuffers {
-    /// Makes the buffers of the thread that starts with worker `id`.
     pub fn new(
         id: WorkerId,
         peers: &Arc<Peers>,
@@ -94,12 +93,7 @@ impl OutputBuffers {
         self.published.clear();
     }
 
-    pub fn use_lane_of(&mut self, shard: WorkerId) {
-        self.outbox.use_lane_of(shard);
-    }
-
-    /// Returns how many packets it sent to peers.
-    pub fn dispatch(&mut self) -> usize {
+    pub fn dispatch(&mut self) {
         if std::mem::take(&mut self.has_written) {
             self.flush_queue.submit();
         }
@@ -108,12 +102,11 @@ impl OutputBuffers {
                 inbox.try_post_envelopes(self.node.id, envelopes);
             }
         }
-        let packets = self.outbox.send();
+        self.outbox.send();
         self.statuses.drain(..).for_each(|(to, status)| _ = to.send(status));
         self.replies.send(&self.clients);
         self.published
             .drain(..)
             .for_each(|(stream, raft_partition)| self.notifier.notify(stream, raft_partition));
-        packets
     }
 }

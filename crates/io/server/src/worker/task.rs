@@ -1,41 +1,40 @@
-//! A worker with its sockets, as a task that any thread can run, and pass to another between
-//! iterations.
+//! One iteration of a worker: it reads its sockets, takes its inbox, writes to its peers and the
+//! log, and responds to its clients.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kore_node::{Input, Now};
+use kore_node::{Input, Now, WorkerId};
 use mio::Events;
+use tracing::warn;
 
 use super::balancer::Balancer;
 use super::driver::WorkerDriver;
 use super::outgoing::OutputBuffers;
 use crate::api::{Api, FramedServer};
+use crate::metrics;
 use crate::os::clock;
 use crate::peer::{PeerInbound, Peers};
 use crate::shared::client_connection::ConnectionId;
 use crate::shared::inbox::{Inbox, InboxBatch, InboxMessage};
-use crate::shared::pacing::IterationStats;
+use crate::shared::pacing;
 use crate::shared::responses::PendingResponse;
 
-const EVENTS_PER_ITERATION: usize = 256;
+/// A longer iteration is logged. Clients notice such a delay, and it is well on the way to an
+/// election.
+const SLOW_ITERATION: Duration = Duration::from_millis(200);
 
 /// One worker, and the connections of clients and peers that it serves.
 pub struct WorkerTask {
     pub inbox: &'static Inbox,
-    /// The thread time that it has used since the last report to the pool.
-    pub time_spent: Duration,
-    /// Whether its epoll instance may have events.
-    pub is_readable: bool,
-    /// It has had an input that an idle node would not.
-    pub was_active: bool,
-    /// Its last iteration did not end the round, so it must run again even with no input.
-    pub is_mid_round: bool,
+    shards: &'static [Inbox],
+    round_began: Instant,
+    is_mid_round: bool,
     driver: WorkerDriver,
     framed: FramedServer,
     inbound: PeerInbound,
     balancer: Balancer,
-    events: Events,
+    out: OutputBuffers,
     batch: InboxBatch,
     responses: Vec<(ConnectionId, PendingResponse)>,
 }
@@ -43,29 +42,30 @@ pub struct WorkerTask {
 impl WorkerTask {
     pub fn start(
         mut driver: WorkerDriver,
+        out: OutputBuffers,
         inbox: &'static Inbox,
         peers: &Arc<Peers>,
         api: Arc<Api>,
-    ) -> Box<Self> {
+    ) -> Self {
         driver.step(clock::now(), Input::Start);
-        Box::new(Self {
+        Self {
             inbox,
-            time_spent: Duration::ZERO,
-            is_readable: true,
-            was_active: true,
+            shards: peers.node.shards(),
+            round_began: Instant::now(),
             is_mid_round: false,
             driver,
             framed: FramedServer::new(api, inbox),
             inbound: PeerInbound::new(peers.clone(), inbox),
             balancer: Balancer::new(inbox, peers.node.shards()),
-            events: Events::with_capacity(EVENTS_PER_ITERATION),
+            out,
             batch: InboxBatch::default(),
             responses: Vec::new(),
-        })
+        }
     }
 
+    /// Whether its sockets have more to give without a further event.
     pub fn can_read(&self) -> bool {
-        self.is_readable || self.framed.has_more() || self.inbound.has_more()
+        self.framed.has_more() || self.inbound.has_more()
     }
 
     /// When it must next run for a delayed message or response, even with no other event.
@@ -73,35 +73,71 @@ impl WorkerTask {
         self.framed.next_due().into_iter().chain(self.inbound.next_due()).min()
     }
 
-    /// Reads the sockets, and posts each request or envelope to its worker. Returns how many client
-    /// connections it visited.
-    pub fn read(&mut self) -> usize {
-        if self.is_readable {
-            self.inbox.poll(&mut self.events);
-            for event in self.events.iter().filter(|event| !self.inbound.on_event(event)) {
-                self.framed.on_event(event);
-            }
-            self.is_readable = self.events.iter().count() == EVENTS_PER_ITERATION;
+    /// Whether its last iteration did not end the round, so that it must run again even with no input.
+    pub fn is_mid_round(&self) -> bool {
+        self.is_mid_round
+    }
+
+    pub fn on_events(&mut self, events: &Events) {
+        for event in events.iter().filter(|event| !self.inbound.on_event(event)) {
+            self.framed.on_event(event);
         }
+    }
+
+    pub fn iterate(&mut self, began: Instant, is_tick: bool) {
+        // Peers are read last, because an update passes through their sockets far more often than
+        // through a client's, and so their messages should be the freshest.
+        let mut inputs = self.framed.take_calls();
         self.inbound.read();
-        self.framed.take_calls()
+        // If a whole period has brought nothing, waiting longer is unlikely to.
+        let ends_round = self.inbox.worker == WorkerId::SYSTEM
+            || began - self.round_began >= pacing::round()
+            || !self.inbox.has_messages();
+        if ends_round {
+            self.round_began = began;
+        }
+        if is_tick || self.is_mid_round || self.inbox.has_messages() {
+            let (now, taken) = self.process_inbox();
+            inputs += taken + usize::from(is_tick);
+            // The tick comes after the inbox, so that a stalled thread sees its peers' messages
+            // before it times them out.
+            if is_tick {
+                self.tick(now);
+            }
+            self.driver.finish(now, ends_round, &mut self.out);
+            self.is_mid_round = !ends_round;
+        }
+        self.out.dispatch();
+        if self.inbox.has_responses() {
+            self.inbox.take_responses(&mut self.responses);
+        }
+        self.framed.send_responses(&mut self.responses);
+
+        let took = began.elapsed();
+        self.balancer.record_iteration(took);
+        metrics::record_iteration(clock::instant(), inputs, took);
+        if took > SLOW_ITERATION {
+            warn!(worker = self.inbox.worker.0, inputs, ?took, "an iteration was slow");
+        }
     }
 
     /// Gives the worker everything in its inbox. Returns the time at which it did, and how many
     /// inputs there were.
-    pub fn process_inbox(&mut self, out: &mut OutputBuffers) -> (Now, usize) {
-        let Self { driver, batch, .. } = self;
+    fn process_inbox(&mut self) -> (Now, usize) {
+        let Self { driver, batch, out, .. } = self;
         self.inbox.take(batch);
         // Read the clock after taking the messages, so that no input seems to arrive before it was
         // sent.
         let now = clock::now();
         let (mut inputs, mut envelopes) = (batch.messages.len(), &batch.envelopes[..]);
+        if self.inbox.worker != WorkerId::SYSTEM
+            && batch.messages.iter().any(is_activity)
+            && pacing::record_activity(now.instant)
+        {
+            // Their threads are asleep until an idle node's next tick.
+            self.shards.iter().for_each(|shard| shard.poller.wake_now());
+        }
         for messages in batch.messages.drain(..) {
-            // Envelopes do not count as activity, as most are heartbeats. The rest lead to a write,
-            // whose `Written` counts. An idle node's log grows too, by its marks.
-            self.was_active |=
-                matches!(messages, InboxMessage::Input(_) | InboxMessage::Job { .. })
-                    && !matches!(messages, InboxMessage::Input(Input::LogGrew { .. }));
             match messages {
                 InboxMessage::Input(input) | InboxMessage::Routine(input) => {
                     driver.step(now, input)
@@ -130,11 +166,10 @@ impl WorkerTask {
         (now, inputs)
     }
 
-    /// Ticks the worker and rebalances. `stats` are those of the thread, which runs `tasks`
-    /// workers.
-    pub fn tick(&mut self, now: Now, stats: &IterationStats, tasks: usize) {
+    /// Ticks the worker and rebalances.
+    fn tick(&mut self, now: Now) {
         self.driver.step(now, Input::Tick);
-        let rebalance = self.balancer.evaluate(stats, tasks);
+        let rebalance = self.balancer.evaluate();
         self.framed.shed_to(rebalance.connections);
         if let Some((target, _)) = rebalance.connections {
             self.inbound.shed_to(target);
@@ -143,15 +178,11 @@ impl WorkerTask {
             self.driver.step(now, migrate);
         }
     }
+}
 
-    pub fn finish(&mut self, now: Now, ends_round: bool, out: &mut OutputBuffers) {
-        self.driver.finish(now, ends_round, out);
-        self.is_mid_round = !ends_round;
-    }
-
-    /// Writes the responses that wait for this worker's clients.
-    pub fn send_responses(&mut self) {
-        self.inbox.take_responses(&mut self.responses);
-        self.framed.send_responses(&mut self.responses);
-    }
+/// Envelopes do not count as activity, as most are heartbeats. The rest lead to a write, whose
+/// `Written` counts. An idle node's log grows too, by its marks.
+fn is_activity(message: &InboxMessage) -> bool {
+    matches!(message, InboxMessage::Input(_) | InboxMessage::Job { .. })
+        && !matches!(message, InboxMessage::Input(Input::LogGrew { .. }))
 }

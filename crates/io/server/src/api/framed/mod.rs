@@ -79,7 +79,7 @@ impl FramedServer {
         let id = self.connections.insert(connection);
         let (socket, token) = (self.connections[id].socket(), Token(id.data().as_ffi() as usize));
         let both_ways = Interest::READABLE | Interest::WRITABLE;
-        let registered = self.inbox.registry.register(socket, token, both_ways);
+        let registered = self.inbox.poller.registry.register(socket, token, both_ways);
         self.update_state(id, registered);
     }
 
@@ -175,7 +175,7 @@ impl FramedServer {
     fn shed(&mut self, id: ConnectionId) {
         if let Some((to, left @ 1..)) = &mut self.shedding
             && let Some(connection) = self.connections.get_mut(id).filter(|it| it.is_idle())
-            && self.inbox.registry.deregister(connection.socket()).is_ok()
+            && self.inbox.poller.registry.deregister(connection.socket()).is_ok()
         {
             *left -= 1;
             to.post_message(InboxMessage::Client(

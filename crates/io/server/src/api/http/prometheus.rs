@@ -139,8 +139,8 @@ fn threads(out: &mut Exposition) {
     for worker in &workers {
         out.labelled(&[("thread", &worker.name)], worker.loop_inputs.get());
     }
-    let in_use = workers.iter().filter(|it| it.name.contains("shard") && it.workers.get() > 0);
-    out.gauge("kore_shard_threads", "Threads that run shards now.").value(in_use.count() as u64);
+    let shards = workers.iter().filter(|it| it.name.contains("shard"));
+    out.gauge("kore_shard_threads", "Threads that run shards.").value(shards.count() as u64);
     out.histogram("kore_worker_loop_duration_seconds", "The duration of one event loop iteration.")
         .distribution(&[], &total_distribution(|it| &it.loops));
 
