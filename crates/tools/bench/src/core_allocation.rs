@@ -48,6 +48,12 @@ impl CoreAllocation {
         Self { shards: Vec::new(), gateways, others }
     }
 
+    /// The cores of the generator's consumers. Nodes that choose their own leave the last eighth free.
+    pub fn consumers(&self) -> &[usize] {
+        let claimable = if self.shards.is_empty() { self.others.len() * 7 / 8 } else { 0 };
+        &self.others[claimable..]
+    }
+
     /// For each node's `kore serve`.
     pub fn flags(&self) -> Vec<Vec<String>> {
         let flag = |name, cores: &[usize]| {

@@ -153,7 +153,7 @@ impl Load {
         let deliveries =
             (plan.rate * group_layout.reads as u64).div_ceil(share.of.min(plan.groups) as u64);
         let threads = CONSUMERS.executors_for(deliveries).min(own_groups.len());
-        let readers = CONSUMERS.open(threads, deliveries, repeat(&core_allocation.others[..]))?;
+        let readers = CONSUMERS.open(threads, deliveries, repeat(core_allocation.consumers()))?;
 
         let starts = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         let connecting = writers.iter().enumerate().map(|(number, executor)| {
@@ -185,14 +185,14 @@ impl Load {
             )));
         }
         let replayers =
-            CONSUMERS.open(plan.replay.into(), 0, repeat(&core_allocation.others[..]))?;
+            CONSUMERS.open(plan.replay.into(), 0, repeat(core_allocation.consumers()))?;
         for executor in &replayers {
             groups.push(executor.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
         }
         let exporters = CONSUMERS.open(
             plan.export_every.is_some().into(),
             0,
-            repeat(&core_allocation.others[..]),
+            repeat(core_allocation.consumers()),
         )?;
         for (executor, period) in exporters.iter().zip(plan.export_every) {
             groups.push(executor.start(export::export(
