@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use kore_local::Options;
+use kore_model::Batch;
 
 use crate::support::load::Load;
 use crate::support::{Kore, key, until};
@@ -25,7 +26,13 @@ async fn shards_spread_to_their_own_threads_under_load_and_gather_on_one_when_id
     let load = Load::start(&kore).await;
     let client = kore.stranger().await;
     until("the shards are spread", async || {
-        join_all((0..5000).map(|nth| client.get(key(format!("absent {nth}"))))).await;
+        let gets = join_all((0..5000).map(|nth| client.get(key(format!("absent {nth}")))));
+        // A fast node serves gets as quickly as one client sends them. These cost it far more.
+        let batches = (0..100).map(|batch| {
+            let keys = (0..900).map(|nth| key(format!("wide {batch} {nth}")));
+            client.commit(keys.fold(Batch::new(), |it, key| it.put(key, "")))
+        });
+        tokio::join!(gets, join_all(batches));
         threads(&kore, 1).await == SHARDS
     })
     .await;
