@@ -26,6 +26,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [figures-before-0.1.0](figures-before-0.1.0.md) | What was measured before release 0.1.0? | One machine, forty machines, three other systems, healing and backups. | Measurements. |
 | [timing-of-the-rule-for-time](timing-of-the-rule-for-time.md) | What does the one rule for time gain, and what do exports cost? | An update takes five round trips where it took seven. Exports leave the main job within 20 ms at half of capacity. | Measurements. |
 | [timing-of-shared-groups](timing-of-shared-groups.md) | What do shared Raft groups and the leaner path gain? | An update costs a quarter less CPU. That is far from the goal. | Measurements. |
+| [timing-of-fixed-threads](timing-of-fixed-threads.md) | What is the capacity with fixed threads, and what do variants and faults cost? | It passed 100,000 a second in two runs of three, on a busy host. No variant met its goal there. | Measurements. |
 | [ci-after-shared-groups](ci-after-shared-groups.md) | What failed when that work was merged? | Two faults of the product, and some failures with no known cause. | A record. |
 | [kept-beside-fixed-threads](kept-beside-fixed-threads.md) | Which code was built and not merged? | A shared lock for hot balances, and six trials. | The first awaits a review. |
 | [forty-machines-again](forty-machines-again.md) | Does the whole job run on forty machines through its three failures? | Nearly: 471 of 43.7 million updates failed, and p99 was 1 s. The runs found seven faults. | Measurements. |
