@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use crate::clients::Clients;
 use crate::wait;
 
-const KEYS: usize = 8;
+/// Races alternate. A producer claims a few keys one by one, and with more it claims the whole stream.
+const KEYS: [usize; 2] = [8, 32];
 const GAP: Duration = Duration::from_secs(3);
 /// Each race leaves a stream behind.
 const RACES_MAX: usize = 500;
@@ -63,7 +64,7 @@ async fn keep_racing(
     tally: Arc<Mutex<RaceTally>>,
 ) -> Result<()> {
     let client = &clients.libraries[0];
-    for _ in 0..RACES_MAX {
+    for keys in KEYS.into_iter().cycle().take(RACES_MAX) {
         sleep(GAP).await;
         let stream = format!("{}-race-{}", clients.names.payments, clients.label());
         if client.create_stream(&*stream, None, Retention::default()).await.is_err() {
@@ -74,7 +75,7 @@ async fn keep_racing(
         // A record with no key chooses nothing, and shows that the producer is ready.
         produce(&mut producer, &[Event { key: None, ..Event::new("", "ready") }]).await?;
 
-        let events = Vec::from_iter((0..KEYS).map(|n| Event::new(format!("merchant/{n}"), "paid")));
+        let events = Vec::from_iter((0..keys).map(|n| Event::new(format!("merchant/{n}"), "paid")));
         let append = async {
             sleep(Duration::from_millis(rand::random_range(0..30))).await;
             join_all(events.iter().map(|event| client.append(&*stream, event.clone()))).await
