@@ -79,6 +79,7 @@ impl Args {
 
 fn build_java(sh: &Shell) -> Result<Vec<String>> {
     tools::java(sh)?;
+    let _turn = tools::maven_turn(sh)?;
     cmd!(sh, "mvn -q -B -f sdk/java -Dkore.strict=true test-compile").run()?;
     let built = sh.current_dir().join("sdk/java/target");
     let parts = ["classes", "test-classes", "dependency/*"].map(|part| built.join(part));
@@ -89,6 +90,7 @@ fn build_java(sh: &Shell) -> Result<Vec<String>> {
 }
 
 fn test_java(sh: &Shell) -> Result<()> {
+    let _turn = tools::maven_turn(sh)?;
     Ok(cmd!(sh, "mvn -B --no-transfer-progress -f sdk/java surefire:test").run()?)
 }
 

@@ -32,7 +32,7 @@ pub fn testers(sh: &Shell, profile: &str) -> Result<PathBuf> {
     Ok(target(sh).join(if profile == "dev" { "debug" } else { profile }))
 }
 
-fn target(sh: &Shell) -> PathBuf {
+pub fn target(sh: &Shell) -> PathBuf {
     sh.current_dir().join(sh.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
@@ -83,6 +83,7 @@ pub fn jars(sh: &Shell, project: &str, jars: PathBuf) -> Result<PathBuf> {
     java(sh)?;
     // Or two versions of a jar would be on the class path, after an upgrade.
     sh.remove_path(&jars)?;
+    let _turn = maven_turn(sh)?;
     let maven = cmd!(sh, "mvn -q -B -f {project} dependency:copy-dependencies");
     let fetched =
         maven.arg(format!("-DoutputDirectory={}", jars.display())).ignore_status().output()?;
@@ -128,12 +129,23 @@ pub fn cargo_fuzz(sh: &Shell) -> Result<()> {
 }
 
 pub fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
-    // Stages run side by side, and apt-get fails if another holds its lock.
-    let turn = File::create(sh.create_dir(target(sh))?.join("apt.lock"))?;
-    turn.lock()?;
+    // apt-get fails if another holds its lock.
+    let _turn = take_turn(Path::new("/var/lib/apt")).context("this machine has no apt-get")?;
     // Never asks for a password: a chore that hangs is worse than one that says what is missing.
     let sudo = if cmd!(sh, "id -u").read()? == "0" { &[][..] } else { &["sudo", "-n"] };
     eprintln!("Installing {} with apt-get, as root.", packages.join(", "));
     cmd!(sh, "env {sudo...} apt-get update -qq").run()?;
     Ok(cmd!(sh, "env {sudo...} apt-get install -qq -y {packages...}").run()?)
+}
+
+/// Maven does not lock its local repository, so whoever may download holds this.
+pub fn maven_turn(sh: &Shell) -> Result<File> {
+    take_turn(&sh.create_dir(Path::new(&sh.var("HOME")?).join(".m2"))?)
+}
+
+/// Locks a directory against the other stages, and against the runs of other clones.
+fn take_turn(dir: &Path) -> Result<File> {
+    let turn = File::open(dir)?;
+    turn.lock()?;
+    Ok(turn)
 }

@@ -5,6 +5,7 @@
 
 mod rust;
 mod schedule;
+mod scratch;
 
 use std::fs::File;
 use std::io;
@@ -18,6 +19,7 @@ use clap::builder::PossibleValuesParser;
 use xshell::{Shell, cmd};
 
 use self::schedule::{ALL_CORES, Schedule, Stage};
+use self::scratch::{BUILD_BYTES, Scratch, TEST_BYTES, require_room};
 use crate::{
     backups, compaction, compare, conformance, deny, drivers, faults, ledger, lints, monitoring,
     sdk, tidy, tools, watchdog,
@@ -36,8 +38,7 @@ const STAGES: &[Stage] = &[
     TIDY,
     Stage::new("build", ALL_CORES, &[], rust::build),
     Stage::new("drivers", 0, &[], drivers::install),
-    // Maven does not lock its local repository, so two must not download at once.
-    Stage::new("libraries", 0, &["drivers"], sdk::build),
+    Stage::new("libraries", 0, &[], sdk::build),
     Stage::new("monitors", 0, &[], monitoring::install),
     Stage::new("cluster", 10, &["build"], rust::cluster_tests),
     Stage::new("sdk", 6, &["build", "libraries"], sdk::test),
@@ -74,7 +75,7 @@ const STAGES: &[Stage] = &[
     Stage::new("backups", 2, &["build"], backups::briefly),
     Stage::new("ledger", 2, &["build"], ledger::briefly),
     Stage::new("other-lints", 4, &["libraries"], lints::other_languages),
-    Stage::new("dependencies", 4, &[], |sh| deny::Args {}.run(sh)),
+    Stage::new("dependencies", 4, &[], deny::check_locked),
     Stage::new("docs", 6, &[], rust::docs),
     Stage::new("compare", 2, &[], compare::test),
 ];
@@ -115,6 +116,13 @@ impl Args {
         if let Some(stage) = all.find(|it| self.stage.as_deref() == Some(it.name)) {
             return watchdog::run(STAGE_TIMEOUT, || (stage.run)(sh));
         }
+        let scratch = Scratch::new()?;
+        if !self.quick {
+            let target = sh.create_dir(tools::target(sh))?;
+            let unbuilt = if target.join("debug/kore").exists() { 0 } else { BUILD_BYTES };
+            require_room(&target, unbuilt + TEST_BYTES)?;
+            require_room(scratch.path(), TEST_BYTES)?;
+        }
         install(sh, "fmt", "rustfmt")?;
         install(sh, "clippy", "clippy")?;
         if !self.quick {
@@ -125,13 +133,13 @@ impl Args {
 
         let stages = if self.quick { QUICK_STAGES } else { STAGES };
         let cores = self.cores.map_or(thread::available_parallelism()?.get(), usize::from);
-        run_stages(sh, Schedule::new(stages, &self.only, cores.min(CORES_MAX)))?;
+        run_stages(sh, &scratch, Schedule::new(stages, &self.only, cores.min(CORES_MAX)))?;
         eprintln!("All checks passed.");
         Ok(())
     }
 }
 
-fn run_stages(sh: &Shell, mut schedule: Schedule) -> Result<()> {
+fn run_stages(sh: &Shell, scratch: &Scratch, mut schedule: Schedule) -> Result<()> {
     let (logs, began) = (sh.create_dir(LOGS)?, Instant::now());
     let log_of = |stage: &Stage| logs.join(stage.name).with_extension("log");
     let (sender, endings) = mpsc::channel();
@@ -139,7 +147,7 @@ fn run_stages(sh: &Shell, mut schedule: Schedule) -> Result<()> {
     loop {
         while let Some((stage, cores)) = schedule.start_next() {
             eprintln!("stage {} has started, and writes to {LOGS}/{0}.log", stage.name);
-            let mut command = command(sh, stage, cores, File::create(log_of(stage))?)?;
+            let mut command = command(sh, scratch, stage, cores, File::create(log_of(stage))?)?;
             let (sender, from) = (sender.clone(), began.elapsed().as_secs());
             thread::spawn(move || sender.send((stage, from, command.status())));
         }
@@ -170,10 +178,16 @@ fn run_stages(sh: &Shell, mut schedule: Schedule) -> Result<()> {
     Ok(())
 }
 
-fn command(sh: &Shell, stage: &Stage, cores: usize, log: File) -> Result<Command> {
-    // Not this program's path, because the build replaces that file.
-    let mut command = Command::new("/proc/self/exe");
+fn command(
+    sh: &Shell,
+    scratch: &Scratch,
+    stage: &Stage,
+    cores: usize,
+    log: File,
+) -> Result<Command> {
+    let mut command = scratch.command();
     command.args(["test", "--stage", stage.name]).current_dir(sh.current_dir());
+    command.env("KORE_SKIP_NOTHING", "yes");
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     if cores < CORES_MAX && sh.var_os("CARGO_BUILD_JOBS").is_none() {
         command.env("CARGO_BUILD_JOBS", cores.max(1).to_string());

@@ -7,6 +7,8 @@ use anyhow::Result;
 use serde::Deserialize;
 use xshell::{Shell, cmd};
 
+use super::scratch::{TEST_BYTES, require_room};
+
 /// The longest test programs. Cargo runs programs in turn, so each of these is a stage of its own.
 const CLUSTER: &str = "cluster";
 const SIMULATOR: &str = "sim";
@@ -31,7 +33,8 @@ struct Target {
 
 /// All that the later stages run, so that none of them compiles it or replaces a program in use.
 pub fn build(sh: &Shell) -> Result<()> {
-    Ok(cmd!(sh, "cargo build --locked --workspace --bins --examples --tests").run()?)
+    cmd!(sh, "cargo build --locked --workspace --bins --examples --tests").run()?;
+    require_room(&std::env::temp_dir(), TEST_BYTES)
 }
 
 pub fn cluster_tests(sh: &Shell) -> Result<()> {
