@@ -46,6 +46,13 @@ impl Error {
     }
 }
 
+/// Says that a test is left out, because the machine lacks something. In `cargo xtask test` it fails.
+#[track_caller]
+pub fn skip_test_without(lacking: &str) {
+    assert!(std::env::var_os("KORE_SKIP_NOTHING").is_none(), "this test needs {lacking}");
+    eprintln!("WARNING: NOT TESTED, for want of {lacking}");
+}
+
 /// Lets this process and its children open as many files and sockets as the system allows, and
 /// returns that number.
 pub fn raise_open_files_limit() -> u64 {

@@ -11,7 +11,7 @@ use std::{env, io};
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use crate::{Error, Host};
+use crate::{Error, Host, skip_test_without};
 
 const PORT: u16 = 7420;
 const ENCLOSED: &str = "KORE_ENCLOSED";
@@ -37,12 +37,17 @@ pub fn enclosure() -> Option<Command> {
 /// Runs one test of this test program again, in an [`enclosure`], and panics if it fails there.
 pub fn run_test_enclosed(test: &str) {
     match enclosure() {
-        Some(mut program) => {
-            let status = program.args(["--exact", test]).status();
-            assert!(status.is_ok_and(|it| it.success()), "{test} failed in its own network");
-        }
-        None => eprintln!("skipped, as network namespaces are not allowed"),
+        Some(program) => run_test_by(program, test),
+        None => skip_test_without("`ip`, `nft`, and permission to make namespaces"),
     }
+}
+
+/// Runs one test by a command that starts a test program. Panics unless that test exists and passes.
+pub fn run_test_by(mut program: Command, test: &str) {
+    let program = program.args(["--exact", test]).stderr(Stdio::inherit());
+    let output = program.output().expect("the test program runs");
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains(" 1 passed"), "{test} did not pass: {said}");
 }
 
 pub fn is_enclosed() -> bool {
@@ -201,4 +206,15 @@ fn run(script: &str) -> Result<(), Error> {
     let output = Command::new("sh").args(["-ec", script]).output().map_err(Error::Network)?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     output.status.success().then_some(()).ok_or_else(|| Error::Network(io::Error::other(complaint)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "absent did not pass")]
+    fn a_name_that_matches_no_test_fails() {
+        run_test_by(Command::new(env::current_exe().unwrap()), "absent");
+    }
 }

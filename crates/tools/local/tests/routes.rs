@@ -23,12 +23,12 @@ fn a_port_whose_connection_went_astray_and_was_reset_does_not_go_astray_again() 
     if !network::is_enclosed() {
         match network::enclosure() {
             Some(mut this_test) => assert!(this_test.status().unwrap().success()),
-            None => eprintln!("WARNING: NOT TESTED, for want of namespaces or tools"),
+            None => kore_local::skip_test_without("namespaces or tools"),
         }
         return;
     }
     if !network::can_misdirect() {
-        return eprintln!("WARNING: NOT TESTED, as the kernel cannot translate addresses");
+        return kore_local::skip_test_without("a kernel that translates addresses");
     }
     let script = "ip link set lo up; ip address add 10.74.20.254/24 dev lo";
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());

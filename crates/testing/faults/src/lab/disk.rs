@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use xshell::{Shell, cmd};
 
 const ROOMY: &str = "size=50%";
-const BALLAST: &str = "ballast";
+const FILLER: &str = "filler";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
@@ -35,7 +35,7 @@ pub fn fill(sh: &Shell, dir: &Path) -> Result<()> {
     let usage = rustix::fs::statvfs(dir)?;
     let size = ((usage.f_blocks - usage.f_bfree) * usage.f_frsize + (128 << 20)).to_string();
     cmd!(sh, "mount -t tmpfs -o remount,size={size} none {dir}").quiet().run()?;
-    match io::copy(&mut io::repeat(0), &mut File::create(dir.join(BALLAST))?) {
+    match io::copy(&mut io::repeat(0), &mut File::create(dir.join(FILLER))?) {
         Err(error) if error.kind() != ErrorKind::StorageFull => Err(error.into()),
         _ => Ok(()),
     }
@@ -55,7 +55,7 @@ pub fn grow(sh: &Shell, dir: &Path) -> Result<()> {
 
 pub fn make_room(sh: &Shell, dir: &Path) -> Result<()> {
     grow(sh, dir)?;
-    Ok(sh.remove_path(dir.join(BALLAST))?)
+    Ok(sh.remove_path(dir.join(FILLER))?)
 }
 
 /// Leaves the directory itself, which may be a mount point.

@@ -16,7 +16,7 @@ const TABLE: &str = "counters";
 
 pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let Some(faketime) = kore_local::libfaketime() else {
-        println!("WARNING: NOT TESTED, for want of libfaketime: a fast clock");
+        kore_local::skip_test_without("libfaketime");
         return Ok(());
     };
     let env = [

@@ -112,7 +112,7 @@ async fn a_client_behind_a_port_forward_is_told_what_it_cannot_reach() {
 #[tokio::test]
 async fn a_client_whose_clock_is_an_hour_off_can_write() {
     let Some(library) = kore_local::libfaketime() else {
-        return eprintln!("left out, because libfaketime is not installed");
+        return kore_local::skip_test_without("libfaketime");
     };
     let kore = Kore::start(1).await;
     for offset in ["+1h", "-1h"] {

@@ -39,7 +39,7 @@ impl WallClock {
 
     pub fn new(seconds_ahead: i64) -> Option<Self> {
         if kore_local::libfaketime().is_none() {
-            eprintln!("left out, because libfaketime is not installed");
+            kore_local::skip_test_without("libfaketime");
             return None;
         }
         let clock = Self(TempDir::new().unwrap());

@@ -213,13 +213,12 @@ fn has_run_with_own_mounts(test: &str) -> bool {
     };
     let trial = unshare().args(["mount", "-t", "tmpfs", "none"]).arg(env::temp_dir()).output();
     if !trial.is_ok_and(|it| it.status.success()) {
-        eprintln!("skipped: this needs `unshare`, and permission to make namespaces");
+        kore_local::skip_test_without("`unshare`, and permission to make namespaces");
         return true;
     }
-    let output =
-        unshare().arg(env::current_exe().unwrap()).args(["--exact", test]).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && said.contains(" 1 passed"), "{said}");
+    let mut program = unshare();
+    program.arg(env::current_exe().unwrap());
+    kore_local::network::run_test_by(program, test);
     true
 }
 

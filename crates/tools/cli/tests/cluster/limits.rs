@@ -16,8 +16,8 @@ async fn start(limit: &str) -> Kore {
     Kore::start_with(options).await
 }
 
-fn ballast(kore: &Kore, node: usize) -> PathBuf {
-    kore.nodes.data_dir(node).join("ballast")
+fn filler(kore: &Kore, node: usize) -> PathBuf {
+    kore.nodes.data_dir(node).join("filler")
 }
 
 /// Commits batches until one is refused for want of `resource`, and returns how many it began.
@@ -91,7 +91,7 @@ async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
     let mut kore = start("--disk-limit=64MiB --log-size=1MiB").await;
     kore.settle().await;
     let put = |partition| Batch::new().put(kore.key_on(partition, "more"), "data");
-    let crowd = |node| std::fs::write(ballast(&kore, node), vec![1; 56 << 20]).unwrap();
+    let crowd = |node| std::fs::write(filler(&kore, node), vec![1; 56 << 20]).unwrap();
 
     crowd(2);
     until("the crowded node leads nothing", async || {
@@ -128,7 +128,7 @@ async fn a_follower_stops_at_its_disk_limit_and_catches_up_when_it_has_room() {
     kore.settle().await;
     let status = async || kore.client.node_status(kore.nodes.address(2)).await.unwrap();
     let keys = async || status().await.replicas.iter().map(|it| it.keys as usize).sum::<usize>();
-    std::fs::write(ballast(&kore, 2), vec![1; 61 << 20]).unwrap();
+    std::fs::write(filler(&kore, 2), vec![1; 61 << 20]).unwrap();
     until("the crowded node leads nothing", async || {
         let status = status().await;
         status.disk.used > 61 << 20
@@ -145,7 +145,7 @@ async fn a_follower_stops_at_its_disk_limit_and_catches_up_when_it_has_room() {
     assert!(disk.used <= disk.limit, "{disk:?}");
     assert_eq!(keys().await, 0);
 
-    std::fs::remove_file(ballast(&kore, 2)).unwrap();
+    std::fs::remove_file(filler(&kore, 2)).unwrap();
     until("it has every key", async || keys().await == 30 * KEYS_PER_BATCH).await;
 }
 
@@ -163,7 +163,7 @@ async fn a_follower_at_its_disk_limit_frees_what_it_can_and_catches_up() {
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     let room = (62 << 20) - status().await.disk.used;
-    std::fs::write(ballast(&kore, 2), vec![1; room as usize]).unwrap();
+    std::fs::write(filler(&kore, 2), vec![1; room as usize]).unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
 
     for partition in 0..Kore::PARTITIONS {

@@ -37,7 +37,7 @@ impl Machines {
     fn new(is_synchronised: bool) -> Option<Self> {
         if !Command::new("sh").args(["-c", &format!("{NEW_BOOT} true")]).status().unwrap().success()
         {
-            eprintln!("left out, because this needs `unshare`, and permission to make namespaces");
+            kore_local::skip_test_without("`unshare`, and permission to make namespaces");
             return None;
         }
         let machines =

@@ -277,7 +277,7 @@ async fn a_node_whose_clock_ran_without_its_kernel_starts_again_and_waits_for_it
         let number = entry.file_name().to_string_lossy().parse().unwrap();
         let socket = match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
             Err(Errno::BADF) => continue,
-            Err(error) => return eprintln!("left out, because pidfd_getfd fails: {error}"),
+            Err(error) => return kore_local::skip_test_without(&format!("pidfd_getfd: {error}")),
             Ok(descriptor) => socket2::Socket::from(descriptor),
         };
         if socket.tcp_keepalive_retries().is_ok_and(|it| it == 127) {

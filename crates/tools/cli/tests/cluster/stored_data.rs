@@ -133,7 +133,7 @@ async fn open(archive: &Path) {
 
 async fn open_years_later(archive: &Path) {
     let Some(library) = kore_local::libfaketime() else {
-        return eprintln!("left out, because libfaketime is not installed");
+        return kore_local::skip_test_without("libfaketime");
     };
     let _room = Kore::room().await;
     let (mut nodes, fixture) = unpack(archive);

@@ -32,7 +32,9 @@ async fn shards_spread_to_their_own_threads_under_load_and_gather_on_one_when_id
             let keys = (0..900).map(|nth| key(format!("wide {batch} {nth}")));
             client.commit(keys.fold(Batch::new(), |it, key| it.put(key, "")))
         });
-        tokio::join!(gets, join_all(batches));
+        let (rows, outcomes) = tokio::join!(gets, join_all(batches));
+        assert!(rows.into_iter().all(|row| row.unwrap().is_none()));
+        outcomes.into_iter().for_each(|outcome| drop(outcome.unwrap()));
         threads(&kore, 1).await == SHARDS
     })
     .await;

@@ -453,7 +453,7 @@ async fn records_can_be_deleted_near_the_disk_limit() {
     let kore = with_flag(1, "--disk-limit=64MiB").await;
     let append = || kore_model::Batch::new().append(STREAM, kore.event_on(0, "event"));
     kore.client.commit(append()).await.unwrap();
-    std::fs::write(kore.nodes.data_dir(0).join("ballast"), vec![1; 56 << 20]).unwrap();
+    std::fs::write(kore.nodes.data_dir(0).join("filler"), vec![1; 56 << 20]).unwrap();
     let hasty = kore.client.with_timeout(std::time::Duration::from_millis(500));
     until("new events are refused", async || {
         let outcome = hasty.commit_outcome(append()).await;

@@ -3,7 +3,8 @@
 //! Nodes are counted from 0. Partition `p` lies on node `p` and the next two, wrapping around,
 //! and node `p` leads it when all is well.
 
-use std::sync::LazyLock;
+use std::cell::RefCell;
+use std::sync::{Arc, LazyLock, Weak};
 use std::thread::{available_parallelism, panicking};
 
 use bytes::Bytes;
@@ -11,23 +12,30 @@ use kore_client::{Client, ClientBuilder, Fetch, Record, ReplicaStatus, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{Event, Key, Offset, PartitionId, Retention, StreamPartition};
 use kore_wire::pb::kore_client::KoreClient;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tonic::transport::Channel;
 
 use super::{BINARY, STREAM, TABLE, TEST_TIMEOUT, key, until};
 
-/// Bounds the clusters that run at once, and with them memory and disk.
+/// Bounds the tests that run clusters at once, and with them memory and disk.
 static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(
         available_parallelism().map_or(1, |cores| cores.get().min(8).max(cores.get() / 3)),
     )
 });
 
+type Place = OnceCell<SemaphorePermit<'static>>;
+
+thread_local! {
+    /// A test's clusters share one place. Tests that each held one and awaited another would hang.
+    static PLACE: RefCell<Weak<Place>> = RefCell::default();
+}
+
 /// When dropped, it fails the test if a node has died by itself.
 pub struct Kore {
     pub nodes: Cluster,
     pub client: Client,
-    _room: SemaphorePermit<'static>,
+    _room: Arc<Place>,
 }
 
 impl Kore {
@@ -38,8 +46,11 @@ impl Kore {
     }
 
     /// A test that runs a cluster by itself holds this meanwhile.
-    pub async fn room() -> SemaphorePermit<'static> {
-        ROOM.acquire().await.unwrap()
+    pub async fn room() -> Arc<Place> {
+        let place = PLACE.with_borrow(Weak::upgrade).unwrap_or_default();
+        PLACE.set(Arc::downgrade(&place));
+        place.get_or_init(async || ROOM.acquire().await.unwrap()).await;
+        place
     }
 
     pub async fn start(nodes: usize) -> Self {
@@ -62,7 +73,7 @@ impl Kore {
     }
 
     /// Takes over nodes that run already.
-    pub async fn connect(nodes: Cluster, room: SemaphorePermit<'static>) -> Self {
+    pub async fn connect(nodes: Cluster, room: Arc<Place>) -> Self {
         let client = as_root(&nodes).connect(nodes.addresses()).await.unwrap();
         Self { nodes, client, _room: room }
     }
