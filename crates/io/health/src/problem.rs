@@ -299,7 +299,10 @@ impl Display for Problem {
                  Further nodes will add little. `kore restore --raft-groups` makes a cluster with more."
             ),
             ProblemCause::SmallRack { rack, replicas_each, others_each } => {
-                write!(f, "Rack {rack} is small: its nodes hold {replicas_each} replicas each, ")?;
+                write!(
+                    f,
+                    "Rack {rack} is small: its nodes hold {replicas_each} Raft groups each, "
+                )?;
                 write!(f, "and others {others_each}.\n  They will fill up first. Add nodes to it.")
             }
             ProblemCause::NearLimit { node, resource } => {
