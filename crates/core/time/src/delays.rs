@@ -100,3 +100,22 @@ impl DeletionDelays {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_takes_its_delay_along_to_each_new_version() {
+        let (expires, by) = (Timestamp(1000), Duration::from_secs(30));
+        let range =
+            DelayedRows { after: Version(0), through: Version(1), last_expiry: expires, by };
+        let mut delays = DeletionDelays { ranges: vec![range], ..DeletionDelays::default() };
+        for old in 1..4 {
+            let new = Version(old + 1);
+            assert_eq!(delays.end_of(expires, new), expires);
+            delays.note_add(expires, Version(old), new);
+            assert_eq!(delays.end_of(expires, new), expires + by);
+        }
+    }
+}

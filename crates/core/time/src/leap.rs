@@ -35,6 +35,8 @@ pub(crate) enum UnconfirmedKeys {
     Aged,
     /// Their expiries stay, and their deletions are delayed by it.
     Delayed,
+    /// The log has had no time yet, so no lifetime has begun.
+    Absent,
 }
 
 /// Says that a majority of the nodes has agreed with the times at which some lifetimes began.
@@ -172,7 +174,9 @@ impl Leap {
         let passed_ms = self.unmeasured_ms.saturating_sub(set_ms).max(0);
         let believed_ms = millis(self.leaps.believed.saturating_sub(old.believed)).min(passed_ms);
         let is_disputed = self.is_disputed || self.leaps.disputed > old.disputed;
-        if is_disputed {
+        if self.keys == UnconfirmedKeys::Absent {
+            starts.confirmed.starts = starts.count;
+        } else if is_disputed {
             (starts.count, starts.confirmed) = (starts.count + 1, Confirm::default());
         } else if starts.is_confirmed() {
             starts.confirmed.version = version;
@@ -182,6 +186,7 @@ impl Leap {
         let irreplaceable_ms = set_ms.saturating_add(believed_ms + unchecked_ms);
         let (unchecked_ms, delay_ms) = match self.keys {
             UnconfirmedKeys::Delayed => (0, unchecked_ms),
+            UnconfirmedKeys::Absent => (0, 0),
             UnconfirmedKeys::Aged if !is_disputed => (0, 0),
             UnconfirmedKeys::Aged | UnconfirmedKeys::Moved => (unchecked_ms, 0),
         };

@@ -142,3 +142,20 @@ impl NodeTime {
             .then(|| agreed.min(elapsed).moved(leaps.set_ms - leaps.total_ms()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a power cut, a pause that nobody had saved would count as part of the stop.
+    #[test]
+    fn a_node_that_woke_waits_until_its_neighbours_can_have_saved_the_jump() {
+        let (wall, jumped) = (Timestamp(1 << 40), Instant::default() + HEARING_TIME);
+        for (later, waits) in [(SAVE_TIME / 2, true), (SAVE_TIME, false)] {
+            let now = jumped + later;
+            let node =
+                NodeTime { jumped: Some(jumped), heard_since: now, ..NodeTime::of_wall(wall, now) };
+            assert_eq!(node.may_have_woken(now, wall, now), waits);
+        }
+    }
+}

@@ -152,6 +152,7 @@ impl SystemWorker {
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
             WalRecord::Clock(_)
             | WalRecord::Companions(_)
+            | WalRecord::CompanionsMet(_)
             | WalRecord::TimeOrigin(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)

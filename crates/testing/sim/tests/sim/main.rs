@@ -9,6 +9,7 @@ mod chosen_ids;
 mod clocks;
 mod clocks_accepted;
 mod clocks_after_a_stop;
+mod clocks_at_founding;
 mod clocks_checked;
 mod clocks_in_doubt;
 mod clocks_outvoted;
