@@ -2,6 +2,7 @@
 
 use kore_control::ClusterMap;
 use kore_model::group::{GroupResult, StreamPartitionRef};
+use kore_model::transaction::ThreadRow;
 use kore_model::{CommittedOffset, Generation, Invalid, Name, Offset, StreamPartition};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -31,8 +32,10 @@ pub struct Changes {
     pub is_changed: bool,
     /// The offsets to commit, or with `None` to delete.
     pub offsets: Vec<(StreamPartitionId, Option<CommittedOffset>)>,
-    /// Those of `offsets` that no member committed.
+    /// Those of `offsets` that no member committed, or that a request deleted.
     pub resets: Vec<StreamPartitionId>,
+    /// The rows of Kafka Streams' threads, each with whether it is to exist. The last word counts.
+    pub threads: Vec<(ThreadRow, bool)>,
     pub replies: Vec<(GroupCaller, GroupResult)>,
 }
 

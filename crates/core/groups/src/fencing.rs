@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use kore_model::transaction::{TransactionKey, TransactionTable};
+use bytes::Bytes;
+use kore_model::transaction::{ThreadRow, TransactionKey, TransactionTable};
 use kore_model::{Key, Name};
 
 use crate::group::Group;
@@ -20,12 +21,13 @@ pub struct Fencing {
     /// knows only the present owners, and fences the rest when they get one.
     last_owners: BTreeMap<StreamPartitionId, Name>,
     due: BTreeSet<StreamPartitionId>,
+    threads: BTreeMap<ThreadRow, bool>,
 }
 
 impl Fencing {
     pub fn of_loaded(group: &Group) -> Self {
         let owners = group.owners().map(|it| (it.stream_partition, it.member.clone()));
-        Self { last_owners: owners.collect(), due: BTreeSet::new() }
+        Self { last_owners: owners.collect(), ..Self::default() }
     }
 
     /// Notes offsets that no member committed. An open transaction must not overwrite those.
@@ -46,11 +48,20 @@ impl Fencing {
         }
     }
 
-    /// The keys of the tokens that the next batch must delete.
-    pub fn take_tokens(&mut self, group: &str) -> impl Iterator<Item = Key> {
-        take(&mut self.due).into_iter().map(|(stream, partition)| {
-            let key = TransactionKey::of_group(TransactionTable::Tokens, group, stream, partition);
-            Key::new(TransactionTable::TOKENS, key.stored())
-        })
+    /// Notes rows of Kafka Streams' threads, each with whether it is to exist.
+    pub fn on_threads(&mut self, rows: impl IntoIterator<Item = (ThreadRow, bool)>) {
+        self.threads.extend(rows);
+    }
+
+    /// The rows that the next batch must write, or with `None` delete.
+    pub fn take_rows(&mut self, group: &str) -> impl Iterator<Item = (Key, Option<Bytes>)> {
+        let tokens = take(&mut self.due).into_iter().map(|(stream, partition)| {
+            (TransactionKey::of_group(TransactionTable::Tokens, group, stream, partition), None)
+        });
+        let threads = take(&mut self.threads).into_iter();
+        let threads = threads.map(|(row, exists)| (row.key(group), exists.then(Bytes::new)));
+        tokens
+            .chain(threads)
+            .map(|(key, value)| (Key::new(TransactionTable::TOKENS, key.stored()), value))
     }
 }

@@ -193,6 +193,7 @@ impl Members {
     pub fn delete(&mut self, cx: &mut GroupContext) {
         let streams = take(&mut cx.metadata.streams);
         cx.delete_offsets_of(&streams);
+        cx.changes.resets.extend(streams.stream_partitions());
         cx.mark_changed();
         *self = Self::default();
     }
@@ -305,6 +306,7 @@ impl Members {
         if self.owners().any(|owner| stream_partitions.contains(&owner.stream_partition)) {
             return Err(GroupError::NotEmpty);
         }
+        cx.changes.resets.extend(&stream_partitions);
         cx.changes
             .offsets
             .extend(stream_partitions.into_iter().map(|stream_partition| (stream_partition, None)));

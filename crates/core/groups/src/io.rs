@@ -93,9 +93,18 @@ pub struct GroupBatchTag {
 pub(crate) enum BatchPurpose {
     Load,
     Save(Name),
-    Read(GroupCaller, Vec<StreamPartitionRef>),
+    Read(GroupCaller, Vec<OffsetRead>),
     /// Finds out whether an idle group has any committed offset.
     CheckForOffsets(Name),
     /// Looks for a dormant group.
     Wake(Name),
+}
+
+/// A committed offset that is being read.
+#[derive(Debug)]
+pub(crate) struct OffsetRead {
+    pub of: StreamPartitionRef,
+    /// Whether the stream gained the partition after the group began to use it. The group then starts
+    /// at offset 0, though it has no row yet.
+    pub is_added: bool,
 }

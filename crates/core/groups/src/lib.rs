@@ -32,6 +32,7 @@ mod native;
 mod partition_coordinator;
 mod reslot;
 mod store;
+mod stream_threads;
 mod streams;
 
 pub use coordinator::GroupCoordinator;

@@ -18,8 +18,8 @@ use std::mem::take;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::{
-    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, PartitionId,
-    RaftGroupId, Receipt, Response, Row, Term, Version, WriteResult,
+    Batch, CommittedOffset, Expect, GroupTable, Invalid, Key, Name, NotAttempted, Offset,
+    PartitionId, RaftGroupId, Receipt, Response, Row, Term, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -239,8 +239,9 @@ impl PartitionCoordinator {
             }
             (BatchPurpose::Read(caller, stream_partitions), Response::Final(Ok(receipt))) => {
                 let rows = stream_partitions.into_iter().zip(receipt.reads);
-                let saved = rows.filter_map(|(stream_partition, row)| {
-                    Some((stream_partition, CommittedOffset::decode(&row?.value)))
+                let saved = rows.filter_map(|(read, row)| {
+                    let first = read.is_added.then(|| CommittedOffset::at(Offset(0)));
+                    Some((read.of, row.map(|it| CommittedOffset::decode(&it.value)).or(first)?))
                 });
                 self.reply(caller, Ok(GroupResponse::Offsets(saved.collect())), cx);
             }

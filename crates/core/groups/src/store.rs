@@ -14,12 +14,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
+use kore_model::transaction::ThreadRow;
 use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name};
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::{Changes, GroupContext};
 use crate::fencing::Fencing;
 use crate::group::{Group, Members};
+use crate::io::OffsetRead;
 use crate::streams::{StreamPartitionId, TrackedStreams};
 use crate::{GroupCaller, OffsetExpiry, TICK, UnusedGroup, footprint, limits};
 
@@ -295,15 +297,20 @@ impl GroupStore {
         &self,
         of: Option<Vec<StreamPartitionRef>>,
         map: &ClusterMap,
-    ) -> (Vec<StreamPartitionRef>, Vec<Key>) {
+    ) -> (Vec<OffsetRead>, Vec<Key>) {
         let mut streams = self.streams.clone();
         streams.take_dropped(map);
+        streams.add_later_partitions(map);
         let stream_partitions = of.map_or_else(
             || streams.stream_partitions().collect(),
             |stream_partitions| streams.find(&stream_partitions),
         );
-        let locate = |stream_partition| {
-            Some((streams.name(stream_partition)?, self.row(GroupTable::Offsets, stream_partition)))
+        let locate = |id @ (stream, partition): StreamPartitionId| {
+            let is_added = partition.0 >= self.streams.partitions_of(stream);
+            Some((
+                OffsetRead { of: streams.name(id)?, is_added },
+                self.row(GroupTable::Offsets, id),
+            ))
         };
         stream_partitions.into_iter().filter_map(locate).unzip()
     }
@@ -353,7 +360,11 @@ impl GroupStore {
 
     /// Adds the changes to the next batch, and holds their replies until everything before them is
     /// saved.
-    fn queue_changes(&mut self, Changes { is_changed, offsets, resets, replies }: Changes) {
+    fn queue_changes(
+        &mut self,
+        Changes { is_changed, offsets, resets, threads, replies }: Changes,
+    ) {
+        self.fencing.on_threads(threads);
         self.fencing.on_reset(resets);
         if is_changed {
             self.bytes = footprint::of_group(&self.group);
@@ -396,8 +407,9 @@ impl GroupStore {
                 changed.map(|it| (self.row(GroupTable::Owners, *it), self.owners.get(it).cloned())),
             );
             self.fencing.on_change(&self.group);
+            self.fencing.on_threads((!self.exists).then_some((ThreadRow::AllListed, false)));
         }
-        rows.extend(self.fencing.take_tokens(&self.group.name).map(|token| (token, None)));
+        rows.extend(self.fencing.take_rows(&self.group.name));
         for (stream_partition, offset) in offsets {
             rows.push((
                 self.row(GroupTable::Offsets, stream_partition),
@@ -456,7 +468,15 @@ mod tests {
         }
         store.take_batch().unwrap();
         store.on_saved();
-        let rows = store.take_batch().unwrap().writes.len();
-        assert!(rows <= limits::STREAM_PARTITIONS + 1, "one batch has {rows} rows");
+        let mut tables = BTreeMap::<Name, usize>::new();
+        for write in store.take_batch().unwrap().writes {
+            *tables.entry(write.key.table).or_default() += 1;
+        }
+        // One deletion's offsets and fencing tokens, the list of its threads, and the group.
+        let (all, tokens) =
+            (limits::STREAM_PARTITIONS, kore_model::transaction::TransactionTable::TOKENS);
+        let expected =
+            [(GroupTable::Offsets.name(), all), (tokens, all + 1), (GroupTable::Groups.name(), 1)];
+        assert_eq!(tables, expected.into());
     }
 }

@@ -56,6 +56,14 @@ impl TrackedStreams {
         Self(dropped)
     }
 
+    /// Adds the partitions that these streams have gained.
+    pub fn add_later_partitions(&mut self, map: &ClusterMap) {
+        for (id, tracked) in &mut self.0 {
+            let stream = map.catalog.streams.get(&tracked.name).filter(|it| it.id == *id);
+            tracked.partitions = tracked.partitions.max(stream.map_or(0, |it| it.partitions));
+        }
+    }
+
     pub fn stream_partitions(&self) -> impl Iterator<Item = StreamPartitionId> {
         self.0
             .iter()

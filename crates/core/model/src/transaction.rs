@@ -95,7 +95,7 @@ pub enum TransactionTable {
     /// The record batches of open transactions. None expires while its head is locked.
     Staged,
     /// The fencing token of each group and stream partition. The group's coordinator deletes it when
-    /// the partition goes to another member.
+    /// the partition goes to another member. The table also has each [`ThreadRow`].
     Tokens,
     /// For each group and stream partition, the transactional IDs that commit its offset.
     Committers,
@@ -103,6 +103,29 @@ pub enum TransactionTable {
     GroupOwners,
     /// [`GroupTable::Offsets`].
     GroupOffsets,
+}
+
+/// A row by which a group's coordinator says which threads of Kafka Streams may commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ThreadRow {
+    /// It exists if every member of the last generation was such a thread, so one with no row has
+    /// been removed.
+    AllListed,
+    /// It exists from when the thread joins a generation until it is removed, or misses another.
+    Member { process: u128, thread: u32 },
+}
+
+impl ThreadRow {
+    pub fn key(self, group: &str) -> TransactionKey {
+        let name = match self {
+            Self::AllListed => "all threads".into(),
+            Self::Member { process, thread } => format!("{process:032x}/{thread}"),
+        };
+        TransactionKey {
+            bytes: name.into(),
+            ..TransactionKey::of_id(TransactionTable::Tokens, group)
+        }
+    }
 }
 
 impl TransactionRequest {
@@ -192,6 +215,18 @@ pub fn head_name(producer: i64, stream: StreamId) -> Bytes {
 pub fn stream_of(staged_row: &[u8]) -> Option<StreamId> {
     let number = head_of(staged_row).rsplit(|&byte| byte == b'/').next()?;
     str::from_utf8(number).ok()?.parse().ok().map(StreamId)
+}
+
+/// The stream that a stored row is for, if it is a staged row or one of a group's for a partition.
+pub fn stream_of_row(table: TableId, key: &[u8]) -> Option<StreamId> {
+    use TransactionTable::{Committers, GroupOffsets, GroupOwners, Staged};
+    if table == Staged.id() {
+        stream_of(key)
+    } else if [GroupOffsets, GroupOwners, Committers].iter().any(|it| it.id() == table) {
+        GroupTable::stream_of(key)
+    } else {
+        None
+    }
 }
 
 impl TransactionBatch {

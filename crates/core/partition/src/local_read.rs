@@ -68,7 +68,9 @@ impl Partition {
         time: ReadTime,
     ) -> LocalRead<Option<Row>> {
         let key = KeyRef::from(key);
-        if self.dropped.contains(&Collection::Table(key.table)) {
+        if self.dropped.contains(&Collection::Table(key.table))
+            || self.dropped_stream_of(key).is_some()
+        {
             return LocalRead::Dropped;
         }
         for (position, mode) in self.pending_writes(LockTarget::row(key)) {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
+use kore_model::transaction::{TransactionTable, stream_of_row};
 use kore_model::{
-    EndOffsets, Event, EventLogId, FinalOutcome, GroupTable, Layout, LogIndex, Offset, PartitionId,
+    EndOffsets, Event, EventLogId, FinalOutcome, Layout, LogIndex, Offset, PartitionId,
     RaftGroupId, Reservations, Row, StreamId, TableId, Term, Timestamp,
 };
 use kore_time::{DeletionDelays, Starts};
@@ -242,21 +243,32 @@ impl Partition {
     /// Whether the sub-batch, which may be for any partition, uses something that this one has dropped.
     pub fn has_dropped_part_of(&self, sub_batch: &SubBatch) -> bool {
         !self.dropped.is_empty()
-            && sub_batch.open().parts().any(|(_, part)| self.has_dropped(part.collection()))
+            && sub_batch.open().parts().any(|(_, part)| match part {
+                BatchPart::Write(row, ChangeRef::Put { .. })
+                    if row.table == TransactionTable::Staged.id() =>
+                {
+                    self.dropped_stream_of(row).is_some()
+                }
+                _ => self.has_dropped(part.collection()),
+            })
     }
 
-    /// A dropped stream in which the sub-batch reads or puts a group's committed offset.
+    /// The stream that one of Kore's own rows is for, if it has been dropped.
+    pub(crate) fn dropped_stream_of(&self, row: KeyRef) -> Option<StreamId> {
+        stream_of_row(row.table, row.bytes).filter(|&it| self.has_dropped(Collection::Stream(it)))
+    }
+
+    /// A dropped stream in which the sub-batch reads or puts a group's committed offset or owner.
     pub fn dropped_stream_of_offsets(&self, sub_batch: &SubBatch) -> Option<StreamId> {
         if self.dropped.is_empty() {
             return None;
         }
-        let mut streams = sub_batch.open().parts().filter_map(|(_, part)| match part {
+        sub_batch.open().parts().find_map(|(_, part)| match part {
             BatchPart::Read(row) | BatchPart::Write(row, ChangeRef::Put { .. }) => {
-                GroupTable::stream_of(row.bytes).filter(|_| row.table == GroupTable::Offsets.id())
+                self.dropped_stream_of(row)
             }
             _ => None,
-        });
-        streams.find(|&it| self.has_dropped(Collection::Stream(it)))
+        })
     }
 
     /// Whether a batch that uses it has this partition's vote, and so may commit even after its drop.

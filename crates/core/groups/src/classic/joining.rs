@@ -8,6 +8,7 @@ use kore_model::group::{
     GroupError, GroupProtocol, GroupResponse, GroupState, JoinGroup, JoinGroupResult, JoinedMember,
 };
 use kore_model::limits::{at_most, check_name_size};
+use kore_model::transaction::ThreadRow;
 use rand::Rng;
 
 use super::ClassicMembers;
@@ -84,11 +85,23 @@ impl ClassicMembers {
         }
         self.protocol = self.choose_protocol();
         cx.next_generation();
+        self.list_threads(cx);
         self.enter(GroupState::Assigning, cx);
         for name in joined {
             let answer = GroupResponse::Joined(self.joined(&name, cx));
             self.members.get_mut(&name).expect("it has joined").answer(Ok(answer), cx);
         }
+    }
+
+    /// Lets the threads of Kafka Streams that have joined this generation commit. A static member that
+    /// has missed it keeps its place, but may lose its tasks.
+    fn list_threads(&self, cx: &mut GroupContext) {
+        let rows = self.members.values().filter_map(|it| Some((it.thread()?, it.parked.is_some())));
+        let mut rows = Vec::from_iter(rows);
+        // A thread that has restarted may be listed twice, and then it has joined.
+        rows.sort();
+        rows.push((ThreadRow::AllListed, rows.len() == self.members.len()));
+        cx.changes.threads.extend(rows);
     }
 
     /// Checks the limits, and that all members would still have a protocol in common.
@@ -161,7 +174,9 @@ impl ClassicMembers {
     ) {
         let mut member = self.members.remove(old).expect("it has the instance");
         member.answer(Err(GroupError::InstanceReplaced), cx);
+        cx.changes.threads.extend(member.thread().map(|it| (it, false)));
         member.update(join);
+        cx.changes.threads.extend(member.thread().map(|it| (it, true)));
         self.members.insert(new.clone(), member);
         cx.mark_changed();
         let leads = self.leader == *old;

@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::Name;
 use kore_model::group::{ClientInfo, GroupError, GroupProtocol, GroupResult, JoinGroup};
+use kore_model::transaction::ThreadRow;
 use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
 use crate::streams::StreamPartitionId;
-use crate::{GroupCaller, limits};
+use crate::{GroupCaller, limits, stream_threads};
 
 /// A member that speaks Kafka's classic protocol.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -43,6 +44,11 @@ impl Member {
 
     pub fn metadata(&self, protocol: &Name) -> Option<&Bytes> {
         self.protocols.iter().find(|it| it.name == *protocol).map(|it| &it.metadata)
+    }
+
+    /// Its row, if it is a thread of Kafka Streams.
+    pub fn thread(&self) -> Option<ThreadRow> {
+        stream_threads::row_of(&self.client.id, &self.protocols)
     }
 
     /// Parks a request. The member has given up on any earlier one, so that fails.

@@ -296,6 +296,7 @@ impl ClassicMembers {
         self.members.retain(|name, member| {
             let stays = !must_leave(name, member);
             cx.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
+            cx.changes.threads.extend((!stays).then(|| Some((member.thread()?, false))).flatten());
             stays
         });
         if self.members.len() < before {
