@@ -20,21 +20,31 @@ pub(crate) enum CommitResult {
 }
 
 impl<H: TransactionHost> TransactionCoordinator<'_, H> {
-    /// `batch` has the condition on the ID's row, and the write to it.
+    /// `batch` has the condition on the ID's row, and the write to it. The first try takes the groups'
+    /// rows to be unchanged, and a later one `rereads` them.
     pub(crate) async fn commit(
         &self,
         open: &Transaction,
         batch: TransactionBatch,
+        rereads: bool,
     ) -> Result<CommitResult> {
         let open = open.without_dropped_streams(self.host);
+        self.host.authorize_commit(&open)?;
         let staged = open.read_staged(self.host).await?;
-        if open.may_have_lost_records(self.host).await? {
+        if staged.iter().any(|it| it.is_disputed()) || open.may_have_lost_records(self.host).await?
+        {
             return Ok(CommitResult::Impossible);
         }
         let batch = staged.iter().fold(batch, |batch, it| it.seal(batch));
+        let Some(batch) = open.write_offsets(self.host, batch, rereads).await? else {
+            return Ok(CommitResult::Impossible);
+        };
+        let Some(batch) = self.expect_member(batch, rereads).await? else {
+            return Ok(CommitResult::Impossible);
+        };
         // If one of the later parts fails, it always will.
         let retriable = batch.parts.len() as u32;
-        let batch = open.commit_offsets(batch.expect(self.lease_key(), Expect::Present));
+        let batch = open.expect_tokens(batch.expect(self.lease_key(), Expect::Present));
         let batch = staged.iter().fold(batch, |batch, it| it.publish(batch));
         Ok(match self.host.call(TransactionRequest::Batch(batch)).await {
             Response::Final(Ok(_)) => CommitResult::Done,

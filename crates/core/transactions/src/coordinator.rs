@@ -17,11 +17,13 @@ use kore_model::transaction::{TransactionBatch, TransactionKey, TransactionTable
 
 use crate::commit::CommitResult;
 use crate::data_loss::TermEpoch;
-use crate::host::{Result, encode, get, try_batch, unchanged};
+use crate::host::{Result, get, try_batch, unchanged};
+use crate::late::Asked;
 use crate::state::Bump;
+use crate::stream_threads::StreamThread;
 use crate::{
-    ProducerEpoch, StagingTarget, Transaction, TransactionError, TransactionHost, TransactionState,
-    limits,
+    ProducerConnection, ProducerEpoch, StagingTarget, Transaction, TransactionError,
+    TransactionHost, TransactionState, limits,
 };
 
 /// How often a request starts again because a row has changed. Each time, another has succeeded.
@@ -32,6 +34,7 @@ pub struct TransactionCoordinator<'a, H> {
     pub(crate) host: &'a H,
     pub(crate) id: &'a str,
     pub(crate) key: TransactionKey,
+    pub(crate) thread: Option<StreamThread>,
 }
 
 /// The row as it was read.
@@ -43,13 +46,14 @@ pub(crate) struct Loaded {
 impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
     pub fn new(host: &'a H, id: &'a str) -> Result<Self> {
         at_most("a transactional ID's size in bytes", id.len(), limits::ID_BYTES)?;
-        Ok(Self { host, id, key: TransactionKey::of_id(TransactionTable::Ids, id) })
+        Ok(Self { host, id, key: TransactionKey::of_id(TransactionTable::Ids, id), thread: None })
     }
 
     /// Gives the ID to a producer with a new epoch, and aborts any open transaction. `current` is
     /// set if the producer had the ID already.
     pub async fn init(
         &self,
+        from: &ProducerConnection,
         current: Option<ProducerEpoch>,
         timeout: Duration,
     ) -> Result<ProducerEpoch> {
@@ -57,7 +61,10 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
             let now = self.host.now();
             let Some(loaded) = self.load_intact().await? else {
                 let term_epoch = self.term_epoch().await?;
-                let new = Transaction::new(self.host.new_producer_id(), timeout, now, term_epoch);
+                let mut new =
+                    Transaction::new(self.host.new_producer_id(), timeout, now, term_epoch);
+                new.senders.name_instance(self.host);
+                new.senders.name_coordinator(from);
                 if try_batch(self.host, self.batch(Expect::Absent, &new)).await? {
                     return Ok(new.producer);
                 }
@@ -69,10 +76,15 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
                     return Ok(old.producer);
                 }
                 Some(it) if it != old.producer => return Err(TransactionError::Fenced),
-                _ => {}
+                Some(_) => {}
+                None => self.check_init(from, &old.senders)?,
             }
             let new = Transaction { timeout, ..old.closed(TransactionState::Empty) };
-            let new = new.bumped(current.map(|_| Bump::Asked), self.host);
+            let mut new = new.bumped(current.map(|_| Bump::Asked), self.host);
+            if current.is_none() {
+                new.senders.name_instance(self.host);
+            }
+            new.senders.name_coordinator(from);
             if self.abort(&loaded, &new).await? {
                 return Ok(new.producer);
             }
@@ -83,29 +95,64 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
     /// Adds partitions to the transaction, which begins if none is open.
     pub async fn add_partitions(
         &self,
+        from: &ProducerConnection,
         producer: ProducerEpoch,
         partitions: &[StagingTarget],
     ) -> Result<Transaction> {
-        self.update(producer, partitions, |_| Ok(())).await
+        let take_over = |old: &Loaded, new: &mut Transaction| {
+            if *new != old.transaction {
+                let asked = partitions
+                    .iter()
+                    .map(|it| Asked::AddPartition(it.stream.clone(), it.partition));
+                self.check_change(
+                    from,
+                    old,
+                    asked.chain(partitions.is_empty().then_some(Asked::Begin)),
+                )?;
+                new.senders.name_coordinator(from);
+            }
+            Ok(())
+        };
+        self.update(producer, partitions, take_over).await
     }
 
-    /// Returns the producer's open transaction.
-    pub async fn open_transaction(&self, producer: ProducerEpoch) -> Result<Transaction> {
-        let transaction = self.load_for(producer).await?.transaction;
-        transaction.is_open().then_some(transaction).ok_or(TransactionError::WrongState)
+    /// Returns the producer's open transaction, for records that go to `targets`. The producer added
+    /// its partitions by name, so a stream that has been made again takes the place of its namesake.
+    pub async fn open_transaction(
+        &self,
+        producer: ProducerEpoch,
+        targets: &[StagingTarget],
+    ) -> Result<Transaction> {
+        let open = self.load_for(producer).await?.transaction;
+        if !open.is_open() {
+            return Err(TransactionError::WrongState);
+        }
+        let has_namesake = |it: &&StagingTarget| {
+            open.partitions().any(|old| (old.partition, &old.stream) == (it.partition, &it.stream))
+        };
+        let lacking = targets.iter().filter(|it| !open.partitions.contains_key(it));
+        let namesakes = Vec::from_iter(lacking.filter(has_namesake).cloned());
+        if namesakes.is_empty() {
+            return Ok(open);
+        }
+        let is_same = |_: &Loaded, new: &mut Transaction| {
+            (new.serial == open.serial).then_some(()).ok_or(TransactionError::WrongState)
+        };
+        self.update(producer, &namesakes, is_same).await
     }
 
     /// Commits or aborts the open transaction, and returns the producer's epoch for the next. That
     /// is a new one if `bumps`, as in version 2 of Kafka's protocol.
     pub async fn end(
         &self,
+        from: &ProducerConnection,
         producer: ProducerEpoch,
         commits: bool,
         bumps: bool,
     ) -> Result<ProducerEpoch> {
         let outcome = if commits { TransactionState::Committed } else { TransactionState::Aborted };
         let mut first_serial = None;
-        for _ in 0..TRIES_MAX {
+        for tries in 0..TRIES_MAX {
             let loaded = self.load_intact().await?.ok_or(TransactionError::UnknownId)?;
             let old = &loaded.transaction;
             let is_open = old.is_open();
@@ -117,10 +164,17 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
                 }
                 false => old.producer == producer && !is_open,
             };
-            if is_retry {
-                return (old.state == outcome)
-                    .then_some(old.producer)
-                    .ok_or(TransactionError::WrongState);
+            if is_retry && old.state != outcome {
+                return Err(TransactionError::WrongState);
+            } else if is_retry {
+                // A get sees the row before the records have offsets. A write waits for them.
+                let mut same = old.clone();
+                same.senders.note_retry(from);
+                if try_batch(self.host, self.closing_batch(&loaded, &same)).await? {
+                    return Ok(old.producer);
+                }
+                first_serial.get_or_insert(old.serial);
+                continue;
             } else if old.producer != producer {
                 return Err(TransactionError::Fenced);
             }
@@ -128,12 +182,18 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
             if *first_serial.get_or_insert(old.serial) != old.serial || (commits && !is_open) {
                 return Err(TransactionError::WrongState);
             }
+            if let Err(late) = self.check_change(from, &loaded, [Asked::End { commits }])
+                && !old.read_staged(self.host).await?.iter().any(|it| it.is_of_kafkajs())
+            {
+                return Err(late);
+            }
             let mut new = old.closed(outcome);
+            new.senders.name_coordinator(from);
             if bumps {
                 new = new.bumped(Some(Bump::Ended), self.host);
             }
             let result = match commits {
-                true => self.commit(old, self.closing_batch(&loaded, &new)).await?,
+                true => self.commit(old, self.closing_batch(&loaded, &new), tries > 0).await?,
                 false if self.abort(&loaded, &new).await? => CommitResult::Done,
                 false => CommitResult::Changed,
             };
@@ -158,22 +218,23 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
         &self,
         producer: ProducerEpoch,
         partitions: &[StagingTarget],
-        change: impl Fn(&mut Transaction) -> Result<()>,
+        change: impl Fn(&Loaded, &mut Transaction) -> Result<()>,
     ) -> Result<Transaction> {
         for _ in 0..TRIES_MAX {
-            let Loaded { transaction: old, unchanged } = self.load_for(producer).await?;
+            let loaded = self.load_for(producer).await?;
+            let old = &loaded.transaction;
             let mut new = old.opened(self.host.now());
             let added = partitions.iter().filter(|it| !new.partitions.contains_key(it));
             let added: Vec<_> = added.collect();
             let term_epochs = TermEpoch::of_targets(self.host, &added).await?;
             new.partitions.extend(added.into_iter().cloned().zip(term_epochs));
-            change(&mut new)?;
-            let count = new.partitions.len() + new.offsets.len();
+            change(&loaded, &mut new)?;
+            let count = new.partitions.len() + new.offsets.len().max(new.senders.groups());
             at_most("a transaction's number of partitions and offsets", count, limits::PARTITIONS)?;
-            if new == old {
+            if new == *old {
                 return Ok(new);
             }
-            let mut batch = self.batch(unchanged, &new);
+            let mut batch = self.batch(loaded.unchanged.clone(), &new);
             batch.is_cleanup = old.is_open() && partitions.is_empty();
             if !old.is_open() {
                 batch = batch.put_with_ttl(self.lease_key(), "", new.timeout);
@@ -237,6 +298,6 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
 
     fn batch(&self, unchanged: Expect, new: &Transaction) -> TransactionBatch {
         let batch = TransactionBatch::default().expect(self.key.clone(), unchanged);
-        batch.put_with_ttl(self.key.clone(), encode(new), limits::ID_LIFETIME)
+        batch.put_with_ttl(self.key.clone(), new.encode(), limits::ID_LIFETIME)
     }
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordinator::{Loaded, TRIES_MAX};
 use crate::host::{Result, call_each};
+use crate::late::Senders;
 use crate::state::Bump;
 use crate::{
     ProducerEpoch, StagingTarget, Transaction, TransactionCoordinator, TransactionError,
@@ -69,6 +70,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 previous: Some((old.producer, Bump::Forced)),
                 epoch_began: self.host.now(),
                 term_epoch,
+                senders: Senders::default(),
                 ..old.closed(TransactionState::Aborted)
             };
             self.abort(&loaded, &new).await?;

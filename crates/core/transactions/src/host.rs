@@ -8,6 +8,8 @@ use kore_model::{
 };
 use thiserror::Error;
 
+use crate::Transaction;
+
 /// How many gets are in flight at once.
 const GETS_MAX: usize = 128;
 
@@ -24,6 +26,9 @@ pub trait TransactionHost: Sync {
 
     /// Whether the stream is known to have been dropped. One that is new to this node has not.
     fn has_dropped(&self, stream: StreamId) -> bool;
+
+    /// Checks that the user may still write to the transaction's streams and groups.
+    fn authorize_commit(&self, transaction: &Transaction) -> std::result::Result<(), Invalid>;
 
     /// Runs the request wherever its leader is. A batch is given a new request ID.
     fn call(&self, request: TransactionRequest) -> impl Future<Output = Response> + Send;
@@ -44,6 +49,8 @@ pub enum TransactionError {
     UnknownId,
     #[error("the transaction is not in a state that allows this")]
     WrongState,
+    #[error("this may be a late copy of a request, so send it again")]
+    MayBeLate,
     #[error("an earlier record batch has yet to arrive")]
     Early,
     #[error("these records were not staged, and their sequence numbers have been passed")]

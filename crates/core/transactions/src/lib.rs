@@ -19,13 +19,16 @@ mod commit;
 mod coordinator;
 mod data_loss;
 mod host;
+mod late;
 mod offsets;
 mod stability;
 mod staging;
 mod state;
+mod stream_threads;
 
 pub use self::coordinator::TransactionCoordinator;
 pub use self::host::{TransactionError, TransactionHost};
+pub use self::late::{DeferredRequest, ProducerConnection};
 pub use self::offsets::TransactionOffset;
 pub use self::stability::unstable_offsets;
 pub use self::staging::{SequencedEvents, StagedPosition, StagingTarget};
@@ -53,6 +56,8 @@ pub mod limits {
 #[expect(dead_code, reason = "only the layout is wanted")]
 pub struct EncodedTypes {
     id: Transaction,
+    id_rest: state::Rest,
     head: staging::Head,
+    head_rest: staging::HeadRest,
     committers: stability::Committers,
 }

@@ -9,6 +9,9 @@
 //!
 //! A rebalance that leaves the partition with its member, only revokes it, or gives it back to the
 //! same member keeps the token.
+//!
+//! A member may commit a later offset while the transaction is open, by itself or with another
+//! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
@@ -18,13 +21,15 @@ use kore_model::transaction::TransactionTable::{
 use kore_model::transaction::{TransactionBatch, TransactionKey};
 use kore_model::{
     CommittedOffset, Expect, GroupTable, Name, Offset, Row, StreamId, StreamPartition, Timestamp,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::coordinator::TRIES_MAX;
+use crate::coordinator::{Loaded, TRIES_MAX};
 use crate::host::{Result, get_all, try_batch, unchanged};
 use crate::{
-    ProducerEpoch, Transaction, TransactionCoordinator, TransactionError, TransactionHost, limits,
+    ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
+    TransactionHost, limits,
 };
 
 /// Kafka's -1, which every client takes to mean that no offset has been committed.
@@ -50,6 +55,9 @@ pub(crate) struct PendingOffset {
     value: Bytes,
     /// The fencing token when the transaction first got an offset for the partition.
     pub token: Bytes,
+    /// The version that the offset's row had then. A row from before cluster version 7 has none.
+    #[serde(skip)]
+    pub replaces: Option<Version>,
 }
 
 /// An [`OffsetRow`]'s rows as they were read.
@@ -57,7 +65,7 @@ struct GroupRows {
     row: OffsetRow,
     token: Option<Row>,
     owner: Option<Row>,
-    has_offset: bool,
+    offset: Option<Version>,
     committers: Option<Row>,
 }
 
@@ -65,6 +73,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
     /// Adds offsets to the transaction, which `may_begin` with them in version 2 of Kafka's protocol.
     pub async fn add_offsets(
         &self,
+        from: &ProducerConnection,
         producer: ProducerEpoch,
         may_begin: bool,
         group: Name,
@@ -74,10 +83,12 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         if group.is_empty() {
             return Err(GroupError::InvalidName.into());
         }
-        let current = self.load_for(producer).await?.transaction;
+        let loaded = self.load_for(producer).await?;
+        let current = &loaded.transaction;
         if !current.is_open() && !may_begin {
             return Err(TransactionError::WrongState);
         }
+        self.check_offsets(from, &loaded, &group)?;
         let serial = current.opened(self.host.now()).serial;
         let partitions = offsets.iter().map(|it| it.partition.clone()).collect();
         let prepare = GroupRequest::PrepareOffsets { identity: identity.clone(), partitions };
@@ -88,7 +99,8 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 self.check_owners(&group, identity, &found).await?;
             }
             self.host.call_group(group.clone(), prepare.clone()).await?;
-            let mut missing = TransactionBatch::default();
+            let mut missing =
+                TransactionBatch { is_cleanup: current.is_open(), ..TransactionBatch::default() };
             for rows in &found {
                 if missing.parts.len() < WRITE_PARTS_MAX {
                     missing.parts.extend(self.write_missing(rows, now).await?.parts);
@@ -100,14 +112,16 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 now = Timestamp(0);
                 continue;
             }
-            let add = |transaction: &mut Transaction| {
+            let add = |old: &Loaded, transaction: &mut Transaction| {
                 // A copy of this request may have been answered, and its transaction ended.
                 if transaction.serial != serial {
                     return Err(TransactionError::WrongState);
                 }
-                for (GroupRows { row, token, .. }, it) in found.iter().zip(offsets) {
+                self.check_offsets(from, old, &group)?;
+                transaction.senders.name_for_group(group.clone(), from);
+                for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
-                    let first = PendingOffset { value: Bytes::new(), token };
+                    let first = PendingOffset { value: Bytes::new(), token, replaces: *offset };
                     let pending = transaction.offsets.entry(row.clone()).or_insert(first);
                     pending.value = it.offset.encode().into();
                 }
@@ -135,7 +149,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 row,
                 token,
                 owner: owner.clone(),
-                has_offset: offset.is_some(),
+                offset: offset.as_ref().map(|it| it.version),
                 committers: committers.clone(),
             };
         Ok(rows.into_iter().zip(tokens).zip(others.as_chunks().0).map(gather).collect())
@@ -168,7 +182,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
     async fn write_missing(&self, found: &GroupRows, now: Timestamp) -> Result<TransactionBatch> {
         let mut batch = TransactionBatch::default();
         // A group with no offsets would be deleted as idle, and the commit could not tell.
-        if !found.has_offset {
+        if found.offset.is_none() {
             let (key, none) = (found.row.key(GroupOffsets), CommittedOffset::at(NO_OFFSET));
             batch = batch.expect(key.clone(), Expect::Absent).put(key, none.encode());
         }
@@ -190,13 +204,37 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
 }
 
 impl Transaction {
-    /// Adds the offsets to the transaction's commit. If one of their conditions fails, it always will.
-    pub(crate) fn commit_offsets(&self, batch: TransactionBatch) -> TransactionBatch {
-        self.offsets.iter().fold(batch, |batch, (row, PendingOffset { value, token })| {
-            batch
-                .expect(row.key(Tokens), Expect::Value(token.clone()))
-                .expect(row.key(GroupOffsets), Expect::Present)
-                .put(row.key(GroupOffsets), value.clone())
+    /// Adds the offsets to the transaction's commit, or returns `None` if one has been deleted. If one of
+    /// these conditions fails, try again with `rereads`.
+    pub(crate) async fn write_offsets(
+        &self,
+        host: &impl TransactionHost,
+        mut batch: TransactionBatch,
+        rereads: bool,
+    ) -> Result<Option<TransactionBatch>> {
+        let keys = self.offsets.keys().filter(|_| rereads).map(|it| it.key(GroupOffsets));
+        let mut found = get_all(host, keys.collect()).await?.into_iter();
+        for (row, PendingOffset { value, replaces, .. }) in &self.offsets {
+            let found = found.next();
+            let expect = match &found {
+                Some(None) => return Ok(None),
+                Some(found) => unchanged(found),
+                None => replaces.map_or(Expect::Absent, Expect::Version),
+            };
+            let rank = |value: &Bytes| CommittedOffset::decode(value).valid_offset();
+            let changed = found.flatten().filter(|it| Some(it.version) != *replaces);
+            let greater = changed.map(|it| it.value).filter(|it| rank(it) > rank(value));
+            let (key, value) = (row.key(GroupOffsets), greater.unwrap_or_else(|| value.clone()));
+            batch = batch.expect(key.clone(), expect).put(key, value);
+        }
+        Ok(Some(batch))
+    }
+
+    /// Adds to the commit the conditions that no offset has been deleted, or is now another member's.
+    /// If one fails, it always will.
+    pub(crate) fn expect_tokens(&self, batch: TransactionBatch) -> TransactionBatch {
+        self.offsets.iter().fold(batch, |batch, (row, PendingOffset { token, .. })| {
+            batch.expect(row.key(Tokens), Expect::Value(token.clone()))
         })
     }
 }

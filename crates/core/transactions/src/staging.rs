@@ -6,6 +6,10 @@
 //! - A record batch is acknowledged once it is on a majority's disks, so no failover loses it.
 //! - The commit is conditional on every head, and *seals* it. So each record batch that is
 //!   acknowledged for a transaction that commits is part of that commit.
+//! - A record batch is taken for a retry only if it has the sequence numbers and the digest of one of
+//!   this transaction's last five.
+//! - One that leaves a gap is deferred until its producer goes back to it, which shows that nothing
+//!   earlier will come. A partition with no head then takes it, and any other refuses it.
 //! - Every batch that changes staged rows locks their head.
 //! - Staged rows have a TTL. If one is gone, the commit fails as a whole.
 
@@ -13,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::limits::{BATCH_PARTS, STAGED_ROWS, at_most};
+use kore_model::producer_offsets::RECENT_MAX;
 use kore_model::transaction::{
     Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionTable, head_name,
     staged_row,
@@ -22,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordinator::TRIES_MAX;
 use crate::host::{Result, call_each, encode, get, get_all, try_batch, unchanged};
-use crate::{Transaction, TransactionError, TransactionHost, limits};
+use crate::{ProducerConnection, Transaction, TransactionError, TransactionHost, limits};
 
 /// How long staged rows outlast their transaction's timeout, so that a commit that began in time
 /// finds them.
@@ -50,6 +55,12 @@ pub struct SequencedEvents {
     /// Tells a retry from other events with the same sequence numbers.
     pub digest: u64,
     pub events: Vec<Event>,
+    /// Whether the producer has gone back to it after a failure on the same connection. It is then the
+    /// first of the partition's that is unacknowledged.
+    pub is_resent: bool,
+    /// KafkaJS has one record batch in flight, and takes back the numbers of one that fails. It cannot
+    /// safely be made to repeat one, and it never sends an EndTxn twice.
+    pub is_of_kafkajs: bool,
 }
 
 /// How many of the producer's events were staged for the partition before a record batch.
@@ -73,6 +84,27 @@ pub(crate) struct Head {
     rows: u32,
     events: u32,
     bytes: usize,
+    #[serde(skip)]
+    rest: HeadRest,
+}
+
+/// What follows a [`Head`] in its row, from cluster version 7. It describes the same transaction.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HeadRest {
+    /// The last record batches, newest first.
+    recent: [Option<StagedBatch>; RECENT_MAX],
+    is_of_kafkajs: bool,
+    /// Whether KafkaJS has sent other records under the numbers of staged ones. So those are from a
+    /// send that failed, perhaps in an aborted transaction, and must not commit.
+    is_disputed: bool,
+}
+
+/// What tells a retry of a record batch from other records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct StagedBatch {
+    first_sequence: u32,
+    count: u32,
+    digest: u64,
 }
 
 /// What a transaction has staged for one partition.
@@ -90,8 +122,9 @@ impl Transaction {
     pub async fn stage(
         &self,
         host: &impl TransactionHost,
+        from: &ProducerConnection,
         target: &StagingTarget,
-        SequencedEvents { first_sequence, digest, events }: SequencedEvents,
+        SequencedEvents { first_sequence, digest, events, is_resent, is_of_kafkajs }: SequencedEvents,
         admit: impl Fn(usize) -> std::result::Result<(), Invalid>,
     ) -> Result<StagedPosition> {
         if !self.partitions.contains_key(target) {
@@ -99,19 +132,43 @@ impl Transaction {
         }
         let (count, value) = (events.len() as u32, kore_partition::encode_staged(&events));
         drop(events);
+        let this = Some(StagedBatch { first_sequence, count, digest });
         for _ in 0..TRIES_MAX {
             let staged = self.staged(target, get(host, self.head_key(target)).await?);
             let head = staged.head;
             if head.serial != self.serial || head.is_sealed {
                 return Err(TransactionError::WrongState);
             }
-            let may_have_expired = host.now() > self.epoch_began + HEAD_TTL_MARGIN / 2;
-            let behind = head.behind(self.producer.epoch, first_sequence, may_have_expired)?;
+            let behind = match head.epoch {
+                Some(_) => head.behind(self.producer.epoch, first_sequence)?,
+                None => {
+                    if !is_of_kafkajs {
+                        let may_have_expired = host.now() > self.epoch_began + HEAD_TTL_MARGIN / 2;
+                        self.check_first_records(from, (target, first_sequence), may_have_expired)?;
+                    }
+                    (first_sequence == 0 || is_resent || is_of_kafkajs).then_some(0)
+                }
+            };
+            let Some(behind) = behind else {
+                return Err(if is_resent {
+                    TransactionError::OutOfOrder
+                } else {
+                    TransactionError::Early
+                });
+            };
             if behind > 0 {
-                let is_retry = (count..=head.events).contains(&behind)
-                    && (behind > count || digest == head.last_digest);
-                return is_retry.then(|| head.position(behind)).ok_or(TransactionError::OutOfOrder);
+                let is_staged = behind <= head.events;
+                let is_last = (behind, digest) == (count, head.last_digest);
+                if is_staged && (is_last || head.rest.recent.contains(&this)) {
+                    return Ok(head.position(behind));
+                } else if is_staged && is_of_kafkajs && !staged.dispute(host).await? {
+                    continue;
+                }
+                return Err(TransactionError::OutOfOrder);
             }
+            let mut rest = HeadRest { is_of_kafkajs, ..head.rest };
+            rest.recent.rotate_right(1);
+            rest.recent[0] = this;
             let (rows, bytes) = (head.rows as usize + 1, head.bytes + value.len());
             admit(bytes)?;
             let new = Head {
@@ -127,6 +184,7 @@ impl Transaction {
                     bytes,
                     limits::PARTITION_BYTES,
                 )?,
+                rest,
                 ..head
             };
             let (key, ttl) = (staged.row_key(head.rows), self.timeout + TTL_MARGIN);
@@ -160,11 +218,11 @@ impl Transaction {
 
     /// Reads a head row. If it describes an earlier transaction, this one has staged nothing.
     fn staged<'a>(&'a self, target: &'a StagingTarget, row: Option<Row>) -> StagedPartition<'a> {
-        let head = row.as_ref().and_then(|row| postcard::from_bytes(&row.value).ok());
+        let head = row.as_ref().and_then(|row| Head::decode(&row.value));
         let mut head: Head = head.unwrap_or_default();
         if head.serial < self.serial {
-            let serial = self.serial;
-            head = Head { serial, is_sealed: false, rows: 0, events: 0, bytes: 0, ..head };
+            let (serial, rest) = (self.serial, HeadRest::default());
+            head = Head { serial, is_sealed: false, rows: 0, events: 0, bytes: 0, rest, ..head };
         }
         StagedPartition { transaction: self, target, head, unchanged: unchanged(&row) }
     }
@@ -179,20 +237,24 @@ impl Transaction {
 }
 
 impl Head {
-    /// By how many events a record batch starts before the next expected.
-    fn behind(&self, epoch: i16, first: u32, may_have_expired: bool) -> Result<u32> {
+    fn decode(value: &[u8]) -> Option<Self> {
+        let (head, rest) = postcard::take_from_bytes(value).ok()?;
+        if rest.is_empty() {
+            Some(head)
+        } else {
+            Some(Self { rest: postcard::from_bytes(rest).ok()?, ..head })
+        }
+    }
+
+    /// By how many events a record batch starts before the next expected, or `None` if it starts after.
+    fn behind(&self, epoch: i16, first: u32) -> Result<Option<u32>> {
         if self.epoch > Some(epoch) {
             return Err(TransactionError::Fenced);
-        } else if self.epoch.is_none() && first != 0 && may_have_expired {
-            // As in Kafka, any number may come first. An earlier one that is sent again is then out
-            // of order, and its producer aborts.
-            return Ok(0);
         }
-        match self.next_sequence.wrapping_sub(first) % SEQUENCE_MODULUS {
+        Ok(match self.next_sequence.wrapping_sub(first) % SEQUENCE_MODULUS {
             _ if self.epoch < Some(epoch) => (first == 0).then_some(0),
             behind => (behind < SEQUENCE_MODULUS / 2).then_some(behind),
-        }
-        .ok_or(TransactionError::Early)
+        })
     }
 
     fn position(&self, behind: u32) -> StagedPosition {
@@ -202,6 +264,21 @@ impl Head {
 }
 
 impl StagedPartition<'_> {
+    pub fn is_of_kafkajs(&self) -> bool {
+        self.head.rest.is_of_kafkajs
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        self.head.rest.is_disputed
+    }
+
+    /// Keeps the transaction from committing. Returns false if the head has changed.
+    async fn dispute(&self, host: &impl TransactionHost) -> Result<bool> {
+        let new = Head { rest: HeadRest { is_disputed: true, ..self.head.rest }, ..self.head };
+        let batch = TransactionBatch { is_cleanup: true, ..TransactionBatch::default() };
+        try_batch(host, self.replace_head(batch, new)).await
+    }
+
     /// Adds to a transaction's commit the parts that keep any more rows from being staged.
     pub fn seal(&self, batch: TransactionBatch) -> TransactionBatch {
         self.replace_head(batch, Head { is_sealed: true, ..self.head })
@@ -228,7 +305,11 @@ impl StagedPartition<'_> {
     fn replace_head(&self, batch: TransactionBatch, new: Head) -> TransactionBatch {
         let key = self.transaction.head_key(self.target);
         let batch = batch.expect(key.clone(), self.unchanged.clone());
-        batch.put_with_ttl(key, encode(&new), self.transaction.timeout + HEAD_TTL_MARGIN)
+        batch.put_with_ttl(
+            key,
+            encode(&(new, new.rest)),
+            self.transaction.timeout + HEAD_TTL_MARGIN,
+        )
     }
 
     fn rows_key(&self) -> TransactionKey {

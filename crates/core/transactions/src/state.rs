@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_model::Timestamp;
+use kore_model::{Name, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::data_loss::TermEpoch;
+use crate::host::encode;
+use crate::late::Senders;
 use crate::offsets::{OffsetRow, PendingOffset};
 use crate::{StagingTarget, TransactionHost};
 
@@ -45,6 +47,17 @@ pub struct Transaction {
     pub(crate) offsets: BTreeMap<OffsetRow, PendingOffset>,
     /// That of the row's own partition, when the producer got its ID.
     pub(crate) term_epoch: TermEpoch,
+    #[serde(skip)]
+    pub(crate) senders: Senders,
+}
+
+/// What follows a [`Transaction`] in its row, from cluster version 7.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "TransactionRest")]
+pub(crate) struct Rest {
+    senders: Senders,
+    /// Each pending offset's [`PendingOffset::replaces`].
+    replaces: Vec<Option<Version>>,
 }
 
 /// Why an epoch ended.
@@ -76,11 +89,28 @@ impl Transaction {
             partitions: BTreeMap::new(),
             offsets: BTreeMap::new(),
             term_epoch,
+            senders: Senders::default(),
         }
     }
 
     pub fn decode(value: &[u8]) -> Option<Self> {
-        postcard::from_bytes(value).ok()
+        let (mut it, rest): (Self, _) = postcard::take_from_bytes(value).ok()?;
+        if rest.is_empty() {
+            return Some(Self { senders: Senders::unknown(it.serial), ..it });
+        }
+        let Rest { senders, replaces } = postcard::from_bytes(rest).ok()?;
+        it.offsets.values_mut().zip(replaces).for_each(|(it, version)| it.replaces = version);
+        Some(Self { senders, ..it })
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let replaces = self.offsets.values().map(|it| it.replaces).collect();
+        encode(&(self, Rest { senders: self.senders.clone(), replaces }))
+    }
+
+    /// The group of each of its offsets, in order.
+    pub fn groups(&self) -> impl Iterator<Item = &Name> {
+        self.offsets.keys().map(|it| &it.0)
     }
 
     /// With the producer's ID, it tells this transaction from every other.
@@ -123,7 +153,9 @@ impl Transaction {
 
     /// Returns the row with no transaction open.
     pub(crate) fn closed(&self, state: TransactionState) -> Self {
-        Self { state, partitions: BTreeMap::new(), offsets: BTreeMap::new(), ..self.clone() }
+        let senders = self.senders.after(self, state == TransactionState::Committed);
+        let (partitions, offsets) = Default::default();
+        Self { state, senders, partitions, offsets, ..self.clone() }
     }
 
     /// Moves to the next epoch, or to a new producer ID if there is none. `why` is `None` for a new client,
@@ -137,6 +169,7 @@ impl Transaction {
             producer,
             previous: why.map(|why| (self.producer, why)),
             epoch_began: host.now(),
+            senders: self.senders.in_new_epoch(),
             ..self
         }
     }

@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -23,9 +24,11 @@ use crate::fetch::FetchSession;
 use crate::frame::RequestFrames;
 use crate::listing::ListingWriter;
 use crate::produce::{ProduceOrder, UnknownOffset};
+use crate::read_queue::{Turn, keep_unless_delayed};
 use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
 use crate::response::EncodedResponse;
 use crate::topic_partition::partitions_of;
+use crate::transactions::Sender;
 use crate::{Broker, BrokerBackend, cluster};
 
 /// The most produce requests in flight. At this limit the connection is not read.
@@ -50,6 +53,7 @@ struct Connection<H: BrokerBackend, W> {
     producing: FuturesOrdered<JoinHandle<ProduceResult>>,
     produce_order: ProduceOrder,
     unknown_offset: UnknownOffset,
+    sender: Sender,
     session: FetchSession<H>,
 }
 
@@ -68,10 +72,15 @@ impl<H: BrokerBackend> Broker<H> {
             return debug!(%caller, "turned away a Kafka connection, as there are too many");
         };
         let evictor = Evictor::default();
-        let frames = RequestFrames::new(incoming, self.memory.requests.claim(&evictor));
+        let frames = RequestFrames::new(
+            incoming,
+            self.memory.requests.claim(&evictor),
+            self.read_queue.clone(),
+        );
         let unsent = self.memory.responses.claim(&evictor);
 
         let connection = Connection {
+            sender: Sender::new(&*self),
             broker: self,
             caller: caller.ip(),
             outgoing,
@@ -107,24 +116,34 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         mut self,
         mut frames: RequestFrames<impl AsyncRead + Unpin>,
     ) -> Result<(), CloseReason> {
+        let mut was_counted = false;
         loop {
-            let has_room = self.producing.len() < PRODUCING_MAX;
+            let has_room = self.producing.len() < PRODUCING_MAX
+                && (self.producing.is_empty()
+                    || !was_counted
+                    || frames.is_arriving()
+                    || self.broker.read_queue.may_read_ahead());
             tokio::select! {
-                Some(produced) = self.producing.next() => self.acknowledge(produced).await?,
-                frame = frames.next(), if has_room => {
-                    let Some((frame, mut claim)) = frame? else { return self.drain().await };
-                    let frame_bytes = frame.len();
-                    let request = KafkaRequest::decode(frame)?;
-                    let bytes = request.bytes.max(claim.bytes());
-                    if bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX {
-                        claim.set(bytes)?;
-                    }
-                    // Throttle only after the whole request has arrived, or the wait would count as
-                    // the sender's stall.
-                    self.broker.backend.throttle(frame_bytes).await;
-                    self.handle(request, claim).await?;
-                }
-            }
+                            Some(produced) = self.producing.next() => {
+                                let sending = pin!(self.acknowledge(produced));
+                                frames.step_aside_for(sending).await?;
+                            }
+                            frame = frames.next(), if has_room => {
+                                let Some((frame, mut claim, turn)) = frame? else { return self.drain().await };
+                                let frame_bytes = frame.len();
+                                let request = KafkaRequest::decode(frame)?;
+                                let bytes = request.bytes.max(claim.bytes());
+                                was_counted = bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX;
+            if was_counted {
+                                    claim.set(bytes)?;
+                                }
+                                // Throttle only after the whole request has arrived, or the wait would count as
+                                // the sender's stall.
+                                let turn = turn.filter(|_| matches!(request.body, RequestBody::Produce(_)));
+                                let turn = keep_unless_delayed(turn, self.broker.backend.throttle(frame_bytes)).await;
+                                self.handle(request, claim, turn).await?;
+                            }
+                        }
         }
     }
 
@@ -132,6 +151,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         &mut self,
         request: KafkaRequest,
         claim: MemoryClaim,
+        turn: Turn,
     ) -> Result<(), CloseReason> {
         let KafkaRequest { head, body, .. } = request;
         if !matches!(body, RequestBody::Produce(_)) {
@@ -140,28 +160,32 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         if is_harmful_if_late(&body) && (self.has_hung_up)(&self.outgoing) {
             return Err(CloseReason::Abandoned);
         }
-        let (broker, head) = (&self.broker, &head);
+        let (broker, head, sender) = (&self.broker, &head, &self.sender);
         let listing = ListingWriter { head, socket: &mut self.outgoing, claim: &mut self.unsent };
         let response = match body {
-            RequestBody::Produce(it) => return self.produce(head.clone(), it, claim).await,
+            RequestBody::Produce(it) => return self.produce(head.clone(), it, claim, turn).await,
             RequestBody::ApiVersions(unknown_offset) => {
                 self.unknown_offset = unknown_offset;
                 api_versions(head)
             }
-            RequestBody::InitProducerId(it) => {
-                EncodedResponse::new(head, &Box::pin(broker.init_producer_id(head, it)).await)
-            }
-            RequestBody::AddPartitionsToTxn(it) => {
-                EncodedResponse::new(head, &Box::pin(broker.add_partitions_to_txn(head, it)).await)
-            }
-            RequestBody::AddOffsetsToTxn(it) => {
-                EncodedResponse::new(head, &Box::pin(broker.add_offsets_to_txn(head, it)).await)
-            }
-            RequestBody::TxnOffsetCommit(it) => {
-                EncodedResponse::new(head, &Box::pin(broker.txn_offset_commit(head, it)).await)
-            }
+            RequestBody::InitProducerId(it) => EncodedResponse::new(
+                head,
+                &Box::pin(broker.init_producer_id(head, sender, it)).await,
+            ),
+            RequestBody::AddPartitionsToTxn(it) => EncodedResponse::new(
+                head,
+                &Box::pin(broker.add_partitions_to_txn(head, sender, it)).await,
+            ),
+            RequestBody::AddOffsetsToTxn(it) => EncodedResponse::new(
+                head,
+                &Box::pin(broker.add_offsets_to_txn(head, sender, it)).await,
+            ),
+            RequestBody::TxnOffsetCommit(it) => EncodedResponse::new(
+                head,
+                &Box::pin(broker.txn_offset_commit(head, sender, it)).await,
+            ),
             RequestBody::EndTxn(it) => {
-                EncodedResponse::new(head, &Box::pin(broker.end_txn(head, it)).await)
+                EncodedResponse::new(head, &Box::pin(broker.end_txn(head, sender, it)).await)
             }
             RequestBody::ListTransactions(it) => {
                 EncodedResponse::new(head, &Box::pin(broker.list_transactions(it)).await)
@@ -265,13 +289,21 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         head: RequestHead,
         it: ProduceRequest,
         claim: MemoryClaim,
+        turn: Turn,
     ) -> Result<(), CloseReason> {
         let wants_response = it.acks != 0;
         let asked = it.topic_data.iter().map(partitions_of!(partition_data, index));
         let map = self.broker.map_with_topics(asked).await;
         let transaction = match it.transactional_id {
             Some(_) => Some(
-                Box::pin(self.broker.transaction_of(&map, &head, &it, self.unknown_offset)).await,
+                Box::pin(self.broker.transaction_of(
+                    &map,
+                    &head,
+                    &self.sender,
+                    &it,
+                    self.unknown_offset,
+                ))
+                .await,
             ),
             None => None,
         };
@@ -284,6 +316,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         );
         self.producing.push_back(tokio::spawn(async move {
             let response = response.await;
+            drop(turn);
             let mut results =
                 response.responses.iter().flat_map(|topic| &topic.partition_responses);
             if wants_response {

@@ -7,11 +7,14 @@ use std::io::ErrorKind::UnexpectedEof;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_immediate};
 use kore_budget::MemoryClaim;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::CloseReason;
+use crate::read_queue::{ReadQueue, TURN, Turn};
 
 /// This is Kafka's default limit, on which some clients rely.
 const FRAME_BYTES_MAX: usize = 100 << 20;
@@ -27,22 +30,42 @@ pub struct RequestFrames<R> {
     claim: MemoryClaim,
     /// When the frame that has begun to arrive must be complete.
     deadline: Option<Instant>,
+    read_queue: ReadQueue,
+    place: Place,
+}
+
+/// Where the frame that has begun to arrive is in the [`ReadQueue`].
+enum Place {
+    Outside,
+    Waiting(BoxFuture<'static, Turn>),
+    /// It gives up its turn at this time.
+    Arriving(Turn, Instant),
 }
 
 impl<R: AsyncRead + Unpin> RequestFrames<R> {
-    pub fn new(socket: R, claim: MemoryClaim) -> Self {
-        Self { socket, buffer: BytesMut::new(), claim, deadline: None }
+    pub fn new(socket: R, claim: MemoryClaim, read_queue: ReadQueue) -> Self {
+        Self {
+            socket,
+            buffer: BytesMut::new(),
+            claim,
+            deadline: None,
+            read_queue,
+            place: Place::Outside,
+        }
     }
 
-    /// Returns the next frame and its memory claim, or `None` once the client has closed its side.
-    /// It is cancel-safe.
-    pub async fn next(&mut self) -> Result<Option<(Bytes, MemoryClaim)>, CloseReason> {
+    /// Returns the next frame, its memory claim and its turn, or `None` once the client has closed
+    /// its side. It is cancel-safe.
+    pub async fn next(&mut self) -> Result<Option<(Bytes, MemoryClaim, Turn)>, CloseReason> {
         loop {
             let frame_len = self.first_frame_len()?;
             if let Some(frame_len) = frame_len.filter(|&frame_len| frame_len <= self.buffer.len()) {
                 return Ok(Some(self.take(frame_len)));
             }
             if self.buffer.len() == self.buffer.capacity() {
+                if let Some(frame_len) = frame_len.filter(|&it| it > BUFFER_BYTES) {
+                    self.await_turn(frame_len).await;
+                }
                 self.grow(frame_len.unwrap_or(0));
             }
             if self.buffer.capacity() > BUFFER_BYTES {
@@ -53,7 +76,15 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
             let count = if has_begun {
                 let deadline =
                     self.deadline.get_or_insert_with(|| Instant::now() + TRANSFER_TIMEOUT);
-                timeout_at(*deadline, read).await.map_err(|_| CloseReason::Stalled)??
+                if let Place::Arriving(turn @ Some(_), until) = &mut self.place {
+                    let Ok(count) = timeout_at(*until, read).await else {
+                        *turn = None;
+                        continue;
+                    };
+                    count?
+                } else {
+                    timeout_at(*deadline, read).await.map_err(|_| CloseReason::Stalled)??
+                }
             } else {
                 read.await?
             };
@@ -64,6 +95,33 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
                     Ok(None)
                 };
             }
+        }
+    }
+
+    /// Whether a large frame has begun to arrive.
+    pub fn is_arriving(&self) -> bool {
+        !matches!(self.place, Place::Outside)
+    }
+
+    /// Awaits a write to the client. If that blocks, the connection leaves the queue meanwhile, so
+    /// that a client that does not read holds up no other.
+    pub async fn step_aside_for<F: Future + Unpin>(&mut self, mut write: F) -> F::Output {
+        if let Some(done) = poll_immediate(&mut write).await {
+            return done;
+        }
+        self.place = match self.place {
+            Place::Arriving(_, until) => Place::Arriving(None, until),
+            Place::Outside | Place::Waiting(_) => Place::Outside,
+        };
+        write.await
+    }
+
+    async fn await_turn(&mut self, frame_len: usize) {
+        if let Place::Outside = self.place {
+            self.place = Place::Waiting(self.read_queue.clone().turn(frame_len).boxed());
+        }
+        if let Place::Waiting(turn) = &mut self.place {
+            self.place = Place::Arriving(turn.await, Instant::now() + TURN);
         }
     }
 
@@ -83,7 +141,7 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
         self.buffer = larger;
     }
 
-    fn take(&mut self, frame_len: usize) -> (Bytes, MemoryClaim) {
+    fn take(&mut self, frame_len: usize) -> (Bytes, MemoryClaim, Turn) {
         let mut frame = self.buffer.split_to(frame_len).freeze();
         if self.buffer.capacity() == 0 {
             self.buffer = BytesMut::new();
@@ -91,6 +149,10 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
         frame.advance(LENGTH_BYTES);
         self.deadline = None;
         let next = self.claim.sibling();
-        (frame, std::mem::replace(&mut self.claim, next))
+        let turn = match std::mem::replace(&mut self.place, Place::Outside) {
+            Place::Arriving(turn, _) => turn,
+            Place::Outside | Place::Waiting(_) => None,
+        };
+        (frame, std::mem::replace(&mut self.claim, next), turn)
     }
 }

@@ -30,6 +30,7 @@ mod listing;
 mod metadata;
 mod operations;
 mod produce;
+mod read_queue;
 mod request;
 mod response;
 mod sasl;
@@ -49,9 +50,11 @@ pub use self::backend::{BrokerBackend, PartitionWatcher};
 use self::leaders::LeaderCache;
 pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};
 use self::produce::{ProducerIdIssuer, RoutingKeys};
+use self::read_queue::ReadQueue;
 pub use self::sasl::log_in;
 use self::session_budget::SessionBudget;
 pub use self::topic_partition::TopicPartition;
+use self::transactions::DeferredInits;
 
 /// The most memory for all fetch sessions together, which is enough for some three million
 /// partitions.
@@ -102,10 +105,12 @@ pub struct Broker<H> {
 pub struct BrokerShared {
     config: BrokerConfig,
     memory: ClientMemory,
+    read_queue: ReadQueue,
     session_budget: SessionBudget,
     unpack_budget: Semaphore,
     leader_cache: LeaderCache,
     producer_ids: ProducerIdIssuer,
+    deferred_inits: DeferredInits,
     routing_keys: OnceLock<RoutingKeys>,
 }
 
@@ -118,10 +123,12 @@ impl<H: BrokerBackend> Broker<H> {
             unpack_budget: Semaphore::new(
                 memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX),
             ),
+            read_queue: ReadQueue::new(memory.requests.clone()),
             config,
             memory,
             leader_cache: LeaderCache::default(),
             producer_ids: ProducerIdIssuer::new(),
+            deferred_inits: DeferredInits::default(),
             routing_keys: OnceLock::new(),
         });
         Arc::new(Self { backend, shared })

@@ -42,6 +42,13 @@ pub struct RequestHead {
     pub client: StrBytes,
 }
 
+impl RequestHead {
+    /// Whether the client's ID is one that Kafka Streams gives to its producers.
+    pub fn is_from_streams_producer(&self) -> bool {
+        self.client.contains("-StreamThread-") && self.client.ends_with("-producer")
+    }
+}
+
 macro_rules! served {
     ($($key:ident($request:ty) $versions:expr,)*) => {
         /// A request's body, with one variant for each API that is served.

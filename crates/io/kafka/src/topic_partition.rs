@@ -6,6 +6,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 use kore_control::{ClusterMap, Permission, Right};
+use kore_model::group::{GroupError, StreamPartitionRef};
 use kore_model::{Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition, TopicConfigs};
 use uuid::Uuid;
 
@@ -128,6 +129,22 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) fn authorize_describe(&self, topic: &str) -> Result<(), Code> {
         if self.may_describe(topic) { Ok(()) } else { self.authorize(Right::Read, topic) }
+    }
+
+    /// Returns a map that has all of these partitions that exist, or else the error on which a client
+    /// asks a group's coordinator again. The coordinator's map is then at least as new.
+    pub(crate) async fn map_for_group(
+        &self,
+        partitions: &[StreamPartitionRef],
+    ) -> Result<Arc<ClusterMap>, GroupError> {
+        let map = self.backend.map();
+        if partitions
+            .iter()
+            .all(|it| TopicPartition::find(&map, &it.stream, it.partition.0 as i32).is_ok())
+        {
+            return Ok(map);
+        }
+        self.backend.latest_map().await.ok_or(GroupError::UnknownOutcome)
     }
 
     /// Returns a map that has all these topics and partitions, if they exist. They may have just been

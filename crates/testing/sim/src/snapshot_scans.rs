@@ -89,7 +89,7 @@ impl SnapshotScans {
         world.expect("the bank is in the map", |it| {
             it.cluster.map().catalog.stream(&STREAM).is_ok()
         })?;
-        world.changes.other_stream = Some(world.cluster.map().catalog.streams[&STREAM].id);
+        world.changes.other_streams.push(world.cluster.map().catalog.streams[&STREAM].id);
         Ok(Self {
             rng: SimRng::new(seed.rotate_left(40) ^ 7),
             banks: Bank::pair(&TABLE, &STREAM, partitions),

@@ -1,6 +1,9 @@
 //! Transactions on real partitions, with the races and the delays that random runs seldom meet.
 
+mod late;
+mod offsets;
 mod rig;
+mod sequences;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -20,20 +23,47 @@ type Outcome = Result<(), TransactionError>;
 struct Producer<'a> {
     host: &'a Host,
     coordinator: TransactionCoordinator<'a, Host>,
+    connection: ProducerConnection,
     epoch: ProducerEpoch,
 }
 
 impl<'a> Producer<'a> {
     fn new(host: &'a Host, id: &'a str) -> Self {
         let coordinator = TransactionCoordinator::new(host, id).unwrap();
-        Self { host, epoch: run(coordinator.init(None, TIMEOUT)).unwrap(), coordinator }
+        let connection = ProducerConnection::new(host);
+        let epoch = repeated(|| run(coordinator.init(&connection, None, TIMEOUT))).unwrap();
+        Self { host, coordinator, connection, epoch }
+    }
+
+    /// The same client, which must have the ID `a`, on another connection.
+    fn elsewhere(&self) -> Self {
+        let coordinator = TransactionCoordinator::new(self.host, "a").unwrap();
+        Self { coordinator, connection: ProducerConnection::new(self.host), ..*self }
+    }
+
+    fn add(&self, partition: u32) -> Outcome {
+        let target = [self.host.target(partition)];
+        run(self.coordinator.add_partitions(&self.connection, self.epoch, &target)).map(drop)
+    }
+
+    /// Does what a broker does for a Produce request.
+    fn stage(&self, to: StagingTarget, events: SequencedEvents) -> Outcome {
+        let open = run(self.coordinator.open_transaction(self.epoch, std::slice::from_ref(&to)))?;
+        if !events.is_of_kafkajs {
+            open.check_records(&self.connection, [(&to, events.first_sequence)])?;
+        }
+        run(open.stage(self.host, &self.connection, &to, events, |_| Ok(()))).map(drop)
+    }
+
+    /// Sends to partition 0 an event for each letter.
+    fn put(&self, first_sequence: usize, letters: &str) -> Outcome {
+        self.stage(self.host.target(0), lettered(first_sequence, letters))
     }
 
     fn send(&self, partition: u32, first_sequence: usize, events: &[Event]) -> Outcome {
-        let (target, first_sequence) = ([self.host.target(partition)], first_sequence as u32);
-        let open = run(self.coordinator.add_partitions(self.epoch, &target))?;
-        let events = SequencedEvents { first_sequence, digest: 0, events: events.into() };
-        run(open.stage(self.host, &target[0], events, |_| Ok(()))).map(drop)
+        self.add(partition)?;
+        let events = SequencedEvents { events: events.into(), ..lettered(first_sequence, "") };
+        self.stage(self.host.target(partition), events)
     }
 
     /// Sends numbered events of this size to each partition, in ten record batches.
@@ -50,19 +80,45 @@ impl<'a> Producer<'a> {
     }
 
     async fn send_offset(&self, may_begin: bool) -> Outcome {
+        self.send_offset_of(1, may_begin).await
+    }
+
+    async fn send_offset_of(&self, offset: u64, may_begin: bool) -> Outcome {
         let partition = StreamPartitionRef { stream: "out".into(), partition: INPUT };
-        let offset = CommittedOffset::at(Offset(1));
+        let offset = CommittedOffset::at(Offset(offset));
         let offsets = [TransactionOffset { partition, stream_id: STREAM, offset }];
-        self.coordinator.add_offsets(self.epoch, may_begin, "group".into(), None, &offsets).await
+        self.coordinator
+            .add_offsets(&self.connection, self.epoch, may_begin, "group".into(), None, &offsets)
+            .await
     }
 
     fn begin(&self) {
-        run(self.coordinator.add_partitions(self.epoch, &[])).unwrap();
+        run(self.coordinator.add_partitions(&self.connection, self.epoch, &[])).unwrap();
     }
 
     async fn end(&self, commits: bool) -> Outcome {
-        self.coordinator.end(self.epoch, commits, false).await.map(drop)
+        self.coordinator.end(&self.connection, self.epoch, commits, false).await.map(drop)
     }
+}
+
+/// Sends a request again if it is deferred.
+fn repeated<T>(send: impl Fn() -> Result<T, TransactionError>) -> Result<T, TransactionError> {
+    send().or_else(|it| if it == TransactionError::MayBeLate { send() } else { Err(it) })
+}
+
+fn lettered(first_sequence: usize, letters: &str) -> SequencedEvents {
+    SequencedEvents {
+        first_sequence: first_sequence as u32,
+        digest: letters.bytes().fold(0, |digest, it| digest << 8 | u64::from(it)),
+        events: letters.chars().map(|it| Event::new("key", it.to_string())).collect(),
+        is_resent: false,
+        is_of_kafkajs: false,
+    }
+}
+
+/// The letters that were published.
+fn letters(host: &Host) -> String {
+    published(host).iter().map(|it| char::from(it.value.as_ref().unwrap()[0])).collect()
 }
 
 fn is_stable(host: &Host) -> bool {
@@ -210,7 +266,11 @@ fn a_producer_goes_on_in_a_partition_that_has_forgotten_it() {
     let (host, event) = (Host::new(), [Event::new("k", "v")]);
     let producer = Producer::new(&host, "a");
     for sequence in 0..2 {
-        producer.send(0, sequence, &event).unwrap();
+        let expected = if sequence == 0 { Ok(()) } else { Err(TransactionError::Early) };
+        assert_eq!(producer.send(0, sequence, &event), expected);
+        let resent =
+            SequencedEvents { is_resent: true, events: event.to_vec(), ..lettered(sequence, "") };
+        producer.stage(host.target(0), resent).unwrap();
         run(producer.end(true)).unwrap();
         host.rig().pass(1000 * TIMEOUT);
     }

@@ -14,7 +14,7 @@ use kore_model::*;
 use kore_partition::{
     ApplyOutput, EntryBuilder, LocalRead, Partition, PartitionCommand, ReadTime, RowKey, TimeBounds,
 };
-use kore_transactions::{StagingTarget, TransactionHost};
+use kore_transactions::{StagingTarget, Transaction, TransactionHost};
 
 pub const STREAM: StreamId = StreamId(1);
 pub const PARTITIONS: u32 = 4;
@@ -78,7 +78,12 @@ impl Host {
             |key: &String| self.rig().catalog.partition_of_key(key.as_bytes()).0 == partition;
         let routing_key = (0..).map(|it: u32| it.to_string()).find(is_there).unwrap().into();
         let partition = StreamPartition(partition);
-        StagingTarget { stream: "out".into(), stream_id: STREAM, partition, routing_key }
+        StagingTarget {
+            stream: "out".into(),
+            stream_id: self.rig().catalog.streams["out"].id,
+            partition,
+            routing_key,
+        }
     }
 
     /// Runs a request until it has done its reads, and is about to send its first batch.
@@ -126,8 +131,12 @@ impl TransactionHost for Host {
         self.rig().new_id() as i64
     }
 
-    fn has_dropped(&self, _: StreamId) -> bool {
-        false
+    fn has_dropped(&self, stream: StreamId) -> bool {
+        self.rig().catalog.streams.values().any(|it| it.id > stream)
+    }
+
+    fn authorize_commit(&self, _: &Transaction) -> Result<(), Invalid> {
+        Ok(())
     }
 
     async fn call(&self, request: TransactionRequest) -> Response {
@@ -159,6 +168,15 @@ impl Rig {
         std::mem::swap(&mut self.catalog.streams, &mut with.streams);
     }
 
+    /// Drops the stream, and makes another with its name.
+    pub fn make_stream_again(&mut self) {
+        let id = &mut self.catalog.streams.get_mut("out").unwrap().id;
+        let old = Collection::Stream(std::mem::replace(id, StreamId(id.0 + 1)));
+        for nth in 0..self.groups.len() {
+            self.apply(self.groups[nth].0.id(), &PartitionCommand::Drop(old));
+        }
+    }
+
     fn new_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
@@ -182,6 +200,7 @@ impl Rig {
                 );
                 match state.get(&key, state.position(), ReadTime::default()) {
                     LocalRead::Found(row) => Ok(Response::Row(row)),
+                    LocalRead::Dropped => Err(NotAttempted::Contended),
                     other => panic!("{other:?}"),
                 }
             }
@@ -192,6 +211,9 @@ impl Rig {
     fn commit(&mut self, plan: BatchPlan) -> Result<Response, NotAttempted> {
         if self.is_full && plan.adds_to().next().is_some() {
             return Err(NotAttempted::DiskFull);
+        }
+        if plan.uses_dropped(&self.groups[plan.home().0 as usize].0) {
+            return Err(NotAttempted::Contended);
         }
         let now = self.now;
         self.act(plan.home(), |leader, cx| leader.submit((), plan, now, Instant(1), cx));

@@ -86,8 +86,16 @@ impl<H: BrokerBackend> Broker<H> {
             protocol: request.protocol_name.as_deref().map(name),
             assignments: assignments.collect(),
         };
-        let result =
-            self.backend.call_coordinator(name(&request.group_id), GroupRequest::Sync(sync)).await;
+        // The coordinator gives no owner and no first offset to a partition that its map lacks.
+        let assigned = Vec::from_iter(sync.assignments.iter().flat_map(|it| it.partitions.clone()));
+        let result = match self.map_for_group(&assigned).await {
+            Ok(_) => {
+                self.backend
+                    .call_coordinator(name(&request.group_id), GroupRequest::Sync(sync))
+                    .await
+            }
+            Err(error) => Err(error),
+        };
         let response = SyncGroupResponse::default().with_error_code(code_of(&result));
         let Ok(GroupResponse::Synced(synced)) = result else { return response };
         response

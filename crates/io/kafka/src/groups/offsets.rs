@@ -29,8 +29,12 @@ const MANY_GROUPS_SINCE: i16 = 8;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
-        let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
-        let map = self.map_with_topics(asked).await;
+        let asked =
+            last_partitions(request.topics.iter().map(partitions_of!(partitions, partition_index)));
+        let (map, is_sure) = match self.map_for_group(&asked).await {
+            Ok(map) => (map, true),
+            Err(_) => (self.backend.map(), false),
+        };
         let offsets = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().filter_map(|it| committed_offset(&map, &topic.name, it).ok())
         });
@@ -54,6 +58,9 @@ impl<H: BrokerBackend> Broker<H> {
                 let error = match committed_offset(&map, &topic.name, it) {
                     Ok((it, _)) if refused.as_ref().is_some_and(|all| !all.contains(&it)) => 0,
                     Ok(_) => error,
+                    Err(Code::UnknownTopicOrPartition) if !is_sure => {
+                        Code::CoordinatorNotAvailable.code()
+                    }
                     Err(code) => code.code(),
                 };
                 let response = OffsetCommitResponsePartition::default().with_error_code(error);
@@ -112,14 +119,16 @@ impl<H: BrokerBackend> Broker<H> {
             let all = topics.into_iter().flat_map(|(name, all)| partition_refs(&name, all));
             all.sorted().dedup().collect_vec()
         });
-        let unstable = match requires_stable {
+        let map = self.map_for_group(asked.as_deref().unwrap_or_default()).await;
+        let unstable = match requires_stable && map.is_ok() {
             true => Box::pin(self.unstable_offsets(group, asked.as_deref())).await,
             false => Some(BTreeSet::new()),
         };
-        let result = self
-            .backend
-            .call_coordinator(name(group), GroupRequest::FetchOffsets(asked.clone()))
-            .await;
+        let fetch = GroupRequest::FetchOffsets(asked.clone());
+        let result = match map {
+            Ok(_) => self.backend.call_coordinator(name(group), fetch).await,
+            Err(error) => Err(error),
+        };
         let error = code_of(&result);
         let mut offsets = BTreeMap::new();
         if error == 0 || head.version < TOP_LEVEL_ERROR_SINCE {
@@ -155,8 +164,14 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     pub(crate) async fn offset_delete(&self, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
-        let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
-        let map = self.map_with_topics(asked).await;
+        let asked =
+            last_partitions(request.topics.iter().map(partitions_of!(partitions, partition_index)));
+        let map = match self.map_for_group(&asked).await {
+            Ok(map) => map,
+            Err(error) => {
+                return OffsetDeleteResponse::default().with_error_code(code(&error).code());
+            }
+        };
         let mut response = OffsetDeleteResponse::default();
         for topic in request.topics {
             let partitions = topic.partitions.iter().map(|it| it.partition_index);
@@ -186,6 +201,13 @@ impl<H: BrokerBackend> Broker<H> {
         }
         response
     }
+}
+
+/// The last partition that a request names of each topic.
+fn last_partitions<'a>(
+    topics: impl Iterator<Item = (&'a TopicName, impl Iterator<Item = i32>)>,
+) -> Vec<StreamPartitionRef> {
+    topics.flat_map(|(name, all)| partition_refs(name, Vec::from_iter(all.max()))).collect()
 }
 
 fn as_one_of_many(fetched: OffsetFetchResponse) -> OffsetFetchResponseGroup {

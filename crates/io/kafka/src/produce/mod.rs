@@ -7,8 +7,7 @@
 //! - An idempotent producer's record batch waits only until the one before it has been submitted,
 //!   so several share a sync. It is then *pipelined*: its condition on the producer's row lets it
 //!   commit only after that one. If it fails, it waits for that one's result and runs again.
-//! - A transaction's record batch is only staged. It is not pipelined, and fails if the one before
-//!   it did.
+//! - A transaction's record batch is only staged. It is not pipelined.
 
 mod describe;
 mod placement;
@@ -64,11 +63,13 @@ const YIELD_AFTER_BYTES: usize = 1 << 20;
 pub struct UnknownOffset {
     base: i64,
     is_java: bool,
+    /// Whether the client has said what software it is.
+    is_named: bool,
 }
 
 impl Default for UnknownOffset {
     fn default() -> Self {
-        Self { base: -(limits::SINGLE_PARTITION_EVENTS as i64), is_java: false }
+        Self { base: -(limits::SINGLE_PARTITION_EVENTS as i64), is_java: false, is_named: false }
     }
 }
 
@@ -76,9 +77,9 @@ impl UnknownOffset {
     /// The Java client and franz-go give -1 to every record, and take no other number for unknown.
     pub(crate) fn of(client_software: &str) -> Self {
         match client_software {
-            "apache-kafka-java" => Self { base: -1, is_java: true },
-            "kgo" => Self { base: -1, is_java: false },
-            _ => Self::default(),
+            "apache-kafka-java" => Self { base: -1, is_java: true, is_named: true },
+            "kgo" => Self { base: -1, is_java: false, is_named: true },
+            other => Self { is_named: !other.is_empty(), ..Self::default() },
         }
     }
 }
@@ -284,16 +285,15 @@ impl<H: BrokerBackend> Broker<H> {
         prior: &mut PriorSequence,
     ) -> Result<Option<i64>, KafkaError> {
         let AppendAttempt { topic_partition, connection, timeout, .. } = *attempt;
+        // Every failure must be noted, or the next record batch could pass for the producer's first.
+        let previous = std::mem::replace(prior, PriorSequence::Unreadable);
+        let (size, produced) = (bytes.len(), ProducedBatch::check(bytes)?);
+        *prior = produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed);
         let map = self.backend.map();
         let topic = Topic::named(&map, &topic_partition.name)?;
         if let Some(limit) = topic.message_bytes_max() {
-            limits::at_most("a record batch's size in bytes", bytes.len(), limit)?;
+            limits::at_most("a record batch's size in bytes", size, limit)?;
         }
-        let produced = ProducedBatch::check(bytes)?;
-        let previous = std::mem::replace(
-            prior,
-            produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed),
-        );
         if let Some(Err(error)) = attempt.transaction {
             return Err(error.clone());
         }

@@ -40,6 +40,8 @@ pub struct ProducedBatch {
     /// This is `None` unless the producer is idempotent.
     pub(super) sequence: Option<ProducerSequence>,
     pub(super) is_transactional: bool,
+    /// Whether the header has a leader epoch of 0, unlike Java's, and a latest time, unlike old Sarama's.
+    pub(super) has_kafkajs_header: bool,
     count: u32,
     time: Timestamp,
     compression: Compression,
@@ -55,10 +57,10 @@ impl ProducedBatch {
         let mut header =
             bytes.get(..RecordBatch::HEADER_BYTES).ok_or(invalid("it is cut short"))?;
         let (_first, rest) = (header.get_i64(), header.get_u32());
-        let (_leader_epoch, _format, checksum) =
+        let (leader_epoch, _format, checksum) =
             (header.get_i32(), header.get_u8(), header.get_u32());
         let (attributes, last_delta) = (header.get_u16(), header.get_u32());
-        let (time, _latest_time) = (Timestamp(header.get_u64()), header.get_u64());
+        let (time, latest_time) = (Timestamp(header.get_u64()), header.get_i64());
         let (producer, epoch, first) = (header.get_i64(), header.get_i16(), header.get_i32());
         let count = header.get_u32();
 
@@ -86,6 +88,7 @@ impl ProducedBatch {
                 count,
             }),
             is_transactional: attributes & TRANSACTIONAL_BIT != 0,
+            has_kafkajs_header: leader_epoch == 0 && latest_time > 0,
             count,
             time,
             compression: Compression::from_id(attributes & COMPRESSION_BITS)

@@ -92,6 +92,8 @@ pub enum PriorSequence {
     /// The previous record batch, which ends at this sequence number, failed or may have. Its
     /// producer will send it again.
     Failed(i64, NextSequence),
+    /// The previous record batch was damaged, so its sequence numbers are unknown.
+    Unreadable,
 }
 
 /// How a record batch's sequence numbers compare with its producer's row.
@@ -173,8 +175,16 @@ impl ProducerSequence {
 
     /// Whether an earlier record batch of this producer has just failed, and will be sent again.
     pub fn follows_failure(&self, prior: PriorSequence) -> bool {
-        matches!(prior, PriorSequence::Failed(producer, NextSequence { epoch, next })
+        prior == PriorSequence::Unreadable
+            || matches!(prior, PriorSequence::Failed(producer, NextSequence { epoch, next })
             if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) <= Some(0))
+    }
+
+    /// Whether the producer has gone back to this record batch after a failure. It goes back to its
+    /// first that is unacknowledged, so no earlier one will come.
+    pub fn is_first_resent(&self, prior: PriorSequence) -> bool {
+        matches!(prior, PriorSequence::Failed(producer, NextSequence { epoch, next })
+            if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) > Some(0))
     }
 
     /// Compares the record batch with the producer's row.

@@ -7,17 +7,21 @@ use kafka_protocol::messages::ProduceRequest;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Batch, Invalid, Offset};
 use kore_transactions::{
-    ProducerEpoch, SequencedEvents, StagedPosition, Transaction, TransactionError,
+    ProducerConnection, ProducerEpoch, SequencedEvents, StagedPosition, Transaction,
+    TransactionError,
 };
 
 use super::sequence::{PriorSequence, ProducerSequence, RETRY_UNCHANGED, digest};
 use super::{AppendAttempt, ProducedBatch, UnknownOffset};
 use crate::error::KafkaError;
 use crate::request::RequestHead;
+use crate::transactions::Sender;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// The first version of Produce that adds its own partitions to the transaction.
 const ADDS_PARTITIONS_SINCE: i16 = 12;
+/// The version of Produce that KafkaJS uses.
+const KAFKAJS_VERSION: i16 = 7;
 /// The first of [`OffsetStyle::Negative`]'s numbers.
 const NEGATIVE_BASE: i64 = -(1 << 62);
 
@@ -28,6 +32,8 @@ pub type FoundTransaction = Result<Arc<TransactionalProduce>, KafkaError>;
 pub struct TransactionalProduce {
     transaction: Transaction,
     style: OffsetStyle,
+    is_of_kafkajs: bool,
+    from: Arc<ProducerConnection>,
 }
 
 /// What a client is told in place of a staged record's offset. See `journal/kafka-transactions.md`.
@@ -44,8 +50,8 @@ enum OffsetStyle {
 }
 
 impl OffsetStyle {
-    fn of(client_id: &str, unknown: UnknownOffset) -> Self {
-        if client_id.contains("-StreamThread-") && client_id.ends_with("-producer") {
+    fn of(head: &RequestHead, unknown: UnknownOffset) -> Self {
+        if head.is_from_streams_producer() {
             Self::LowerBound
         } else if unknown.is_java {
             Self::Unknown
@@ -70,6 +76,7 @@ impl<H: BrokerBackend> Broker<H> {
         &self,
         map: &ClusterMap,
         head: &RequestHead,
+        sender: &Sender,
         request: &ProduceRequest,
         unknown: UnknownOffset,
     ) -> FoundTransaction {
@@ -77,25 +84,39 @@ impl<H: BrokerBackend> Broker<H> {
         let coordinator = self.coordinator(id)?;
         let mut all = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
         let first = all.next().and_then(|it| it.records.clone()).unwrap_or_default();
-        let producer = producer_of(&ProducedBatch::check(first)?)?.0;
+        let first = ProducedBatch::check(first)?;
+        let producer = producer_of(&first)?.0;
+        // KafkaJS does not say what it is, but no other client that we know has all these traits.
+        let is_of_kafkajs =
+            !unknown.is_named && head.version == KAFKAJS_VERSION && first.has_kafkajs_header;
+        let may_write = |name: &str| self.backend.allows(Permission::stream(Right::Write, name));
+        let topics = request.topic_data.iter().filter(|it| may_write(&it.name));
+        let found = topics.flat_map(|topic| {
+            topic.partition_data.iter().filter_map(|it| {
+                let to = TopicPartition::find(map, &topic.name, it.index).ok()?;
+                Some((self.staging_target(map, &to).ok()?, it.records.clone().unwrap_or_default()))
+            })
+        });
+        let (targets, records): (Vec<_>, Vec<_>) = found.unzip();
         let transaction = if head.version >= ADDS_PARTITIONS_SINCE {
-            let may_write =
-                |name: &str| self.backend.allows(Permission::stream(Right::Write, name));
-            let topics = request.topic_data.iter().filter(|it| may_write(&it.name));
-            let found = topics.flat_map(|topic| {
-                topic
-                    .partition_data
-                    .iter()
-                    .flat_map(|it| TopicPartition::find(map, &topic.name, it.index))
-            });
-            let targets: Vec<_> = found.map(|it| self.staging_target(map, &it)).collect();
-            coordinator.add_partitions(producer, &targets).await
+            coordinator.add_partitions(&sender.connection, producer, &targets).await
         } else {
-            coordinator.open_transaction(producer).await
+            coordinator.open_transaction(producer, &targets).await
         };
-        let (transaction, style) =
-            (transaction.map_err(error)?, OffsetStyle::of(&head.client, unknown));
-        Ok(Arc::new(TransactionalProduce { transaction, style }))
+        let transaction = transaction.map_err(error)?;
+        if !is_of_kafkajs {
+            let records = targets.iter().zip(records).filter_map(|(to, records)| {
+                Some((to, ProducedBatch::check(records).ok()?.sequence?.first))
+            });
+            transaction.check_records(&sender.connection, records).map_err(error)?;
+        }
+        let style = OffsetStyle::of(head, unknown);
+        Ok(Arc::new(TransactionalProduce {
+            transaction,
+            style,
+            is_of_kafkajs,
+            from: sender.connection.clone(),
+        }))
     }
 
     /// Stages one record batch, and returns what to report as its base offset.
@@ -112,25 +133,23 @@ impl<H: BrokerBackend> Broker<H> {
                 "the request has no transactional ID",
             ));
         };
-        let TransactionalProduce { transaction, style } = &**found;
+        let TransactionalProduce { ref transaction, style, is_of_kafkajs, ref from } = **found;
         let (producer, first_sequence) = producer_of(produced)?;
         if producer != transaction.producer {
             return Err(Code::InvalidProducerEpoch.into());
         }
-        // A partition that may have forgotten the producer takes any sequence number. librdkafka would
-        // then count the record batch that failed as acknowledged too, and commit without it.
-        if produced.sequence.is_some_and(|it| it.follows_failure(prior)) {
-            return Err(error(TransactionError::Early));
-        }
         self.check_new_records(topic_partition, &batch).await?;
         let events = Vec::from_iter(batch.events.into_iter().map(|it| it.event));
-        let target = self.staging_target(&self.backend.map(), topic_partition);
+        let target = self.staging_target(&self.backend.map(), topic_partition)?;
         let end = self.backend.retained_offsets(topic_partition).end;
-        let events = SequencedEvents { first_sequence, digest: digest(events.iter()), events };
+        let is_resent = produced.sequence.is_some_and(|it| it.is_first_resent(prior));
+        let digest = digest(events.iter());
+        let events = SequencedEvents { first_sequence, digest, events, is_resent, is_of_kafkajs };
         let limit = self.config.transaction_bytes;
         let admit =
             |bytes| connection.staged.lock().admit(transaction, topic_partition, bytes, limit);
-        let position = transaction.stage(self, &target, events, admit).await.map_err(error)?;
+        let position =
+            transaction.stage(self, from, &target, events, admit).await.map_err(error)?;
         Ok(style.base_offset(position, end))
     }
 }
@@ -146,7 +165,7 @@ fn producer_of(produced: &ProducedBatch) -> Result<(ProducerEpoch, u32), KafkaEr
 
 fn error(error: TransactionError) -> KafkaError {
     let code = match &error {
-        TransactionError::Contended => RETRY_UNCHANGED,
+        TransactionError::Contended | TransactionError::MayBeLate => RETRY_UNCHANGED,
         TransactionError::Refused(reason) => return reason.clone().into(),
         // The records may have been staged, and a retry will find that out.
         TransactionError::Unavailable(_) => Code::RequestTimedOut,

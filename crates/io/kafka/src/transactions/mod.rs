@@ -4,10 +4,12 @@
 //! sent to the leader of the ID's row only because it is nearest.
 
 mod admin;
+mod sender;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::add_partitions_to_txn_response::*;
 use kafka_protocol::messages::txn_offset_commit_response::*;
@@ -21,10 +23,11 @@ use kore_model::group::{GroupRequest, GroupResponse, GroupResult, StreamPartitio
 use kore_model::transaction::TransactionRequest;
 use kore_model::{Invalid, Name, Response, StreamId, Timestamp};
 use kore_transactions::{
-    ProducerEpoch, StagingTarget, TransactionCoordinator, TransactionError, TransactionHost,
-    TransactionOffset, limits,
+    ProducerEpoch, StagingTarget, Transaction, TransactionCoordinator, TransactionError,
+    TransactionHost, TransactionOffset, limits,
 };
 
+pub use self::sender::{DeferredInits, Sender};
 use crate::error::KafkaError;
 use crate::request::{RequestHead, millis};
 use crate::topic_partition::partitions_of;
@@ -57,6 +60,14 @@ impl<H: BrokerBackend> TransactionHost for Broker<H> {
             && map.catalog.streams.values().all(|it| it.id != stream)
     }
 
+    fn authorize_commit(&self, transaction: &Transaction) -> Result<(), Invalid> {
+        for stream in transaction.partitions().map(|it| &it.stream).dedup() {
+            self.backend.authorize(Permission::stream(Right::Write, stream))?;
+        }
+        let mut groups = transaction.groups().dedup();
+        groups.try_for_each(|it| self.backend.authorize(Permission::group(Right::Write, it)))
+    }
+
     async fn call(&self, request: TransactionRequest) -> Response {
         // The future is boxed, because a commit has many in flight.
         Box::pin(self.backend.call(request.into(), CALL_TIMEOUT)).await
@@ -71,6 +82,7 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn init_producer_id(
         &self,
         head: &RequestHead,
+        sender: &Sender,
         request: InitProducerIdRequest,
     ) -> InitProducerIdResponse {
         let init = async {
@@ -83,8 +95,16 @@ impl<H: BrokerBackend> Broker<H> {
                 return Err(Code::InvalidTransactionTimeout);
             }
             let current = producer(request.producer_id, request.producer_epoch);
-            let init = coordinator.init(Some(current).filter(|it| it.id >= 0), timeout);
-            init.await.map_err(|it| code(&it, head.version >= INIT_FENCED_SINCE))
+            self.deferred_inits.pass_on(id, sender);
+            let current = Some(current).filter(|it| it.id >= 0);
+            match coordinator.init(&sender.connection, current, timeout).await {
+                // Most releases of Sarama give up on the usual code.
+                Err(TransactionError::MayBeLate) => {
+                    self.deferred_inits.note(sender);
+                    Err(Code::CoordinatorLoadInProgress)
+                }
+                result => result.map_err(|it| code(&it, head.version >= INIT_FENCED_SINCE)),
+            }
         };
         let (error, it) = code_and_producer(init.await);
         let response = InitProducerIdResponse::default().with_error_code(error);
@@ -95,6 +115,7 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn add_partitions_to_txn(
         &self,
         head: &RequestHead,
+        sender: &Sender,
         request: AddPartitionsToTxnRequest,
     ) -> AddPartitionsToTxnResponse {
         let topics = &request.v3_and_below_topics;
@@ -103,7 +124,7 @@ impl<H: BrokerBackend> Broker<H> {
             .await;
         let target = |topic: &str, partition| {
             self.authorize(Right::Write, topic)?;
-            Ok(self.staging_target(&map, &TopicPartition::find(&map, topic, partition)?))
+            self.staging_target(&map, &TopicPartition::find(&map, topic, partition)?)
         };
         let targets = topics
             .iter()
@@ -116,7 +137,7 @@ impl<H: BrokerBackend> Broker<H> {
             (Err(code), _) => Err(*code),
             (Ok(_), Err(_)) => Err(Code::OperationNotAttempted),
             (Ok(coordinator), Ok(targets)) => {
-                (coordinator.add_partitions(producer, &targets).await)
+                (coordinator.add_partitions(&sender.connection, producer, &targets).await)
                     .map_err(|it| code(&it, head.version >= FENCED_SINCE))
             }
         };
@@ -138,13 +159,17 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn add_offsets_to_txn(
         &self,
         head: &RequestHead,
+        sender: &Sender,
         request: AddOffsetsToTxnRequest,
     ) -> AddOffsetsToTxnResponse {
         let add = async {
             let coordinator = self.coordinator(&request.transactional_id)?;
             self.authorize_offsets(&request.group_id)?;
-            let add = coordinator
-                .add_partitions(producer(request.producer_id, request.producer_epoch), &[]);
+            let add = coordinator.add_partitions(
+                &sender.connection,
+                producer(request.producer_id, request.producer_epoch),
+                &[],
+            );
             add.await.map_err(|it| code(&it, head.version >= FENCED_SINCE))
         };
         AddOffsetsToTxnResponse::default()
@@ -154,6 +179,7 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn txn_offset_commit(
         &self,
         head: &RequestHead,
+        sender: &Sender,
         request: TxnOffsetCommitRequest,
     ) -> TxnOffsetCommitResponse {
         let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
@@ -194,9 +220,20 @@ impl<H: BrokerBackend> Broker<H> {
                 request.group_id.as_str().into(),
             );
             coordinator
-                .add_offsets(producer, head.version >= BUMPS_SINCE, group, identity, &offsets)
+                .add_offsets(
+                    &sender.connection,
+                    producer,
+                    head.version >= BUMPS_SINCE,
+                    group,
+                    identity,
+                    &offsets,
+                )
                 .await
-                .map_err(|it| code(&it, false))
+                .map_err(|it| match it {
+                    // KafkaJS repeats this request on the same connection after no other code.
+                    TransactionError::MayBeLate => Code::UnknownTopicOrPartition,
+                    other => code(&other, false),
+                })
         };
         let (error, mut refusals) = (add.await.err(), refusals.into_iter());
         let topics = request.topics.iter().map(|topic| {
@@ -214,13 +251,17 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn end_txn(
         &self,
         head: &RequestHead,
+        sender: &Sender,
         request: EndTxnRequest,
     ) -> EndTxnResponse {
         let bumps = head.version >= BUMPS_SINCE;
         let end = async {
-            let coordinator = self.coordinator(&request.transactional_id)?;
+            let mut coordinator = self.coordinator(&request.transactional_id)?;
+            if head.is_from_streams_producer() {
+                coordinator = coordinator.for_kafka_streams();
+            }
             let producer = producer(request.producer_id, request.producer_epoch);
-            let end = coordinator.end(producer, request.committed, bumps);
+            let end = coordinator.end(&sender.connection, producer, request.committed, bumps);
             end.await.map_err(|it| code(&it, head.version >= FENCED_SINCE))
         };
         let (error, next) = code_and_producer(end.await);
@@ -277,14 +318,21 @@ impl<H: BrokerBackend> Broker<H> {
         Some(unstable.iter().filter_map(|it| by_id.remove(it)).collect())
     }
 
-    pub(crate) fn staging_target(&self, map: &ClusterMap, it: &TopicPartition) -> StagingTarget {
-        let routing_key = self.routing_keys(map).of(it.raft_partition);
-        StagingTarget {
+    /// Refuses a change stream, to which the commit could not write.
+    pub(crate) fn staging_target(
+        &self,
+        map: &ClusterMap,
+        it: &TopicPartition,
+    ) -> Result<StagingTarget, Code> {
+        if it.stream.changed_table().is_some() {
+            return Err(Code::InvalidTopicException);
+        }
+        Ok(StagingTarget {
             stream: it.name.clone(),
             stream_id: it.stream,
             partition: it.partition,
-            routing_key,
-        }
+            routing_key: self.routing_keys(map).of(it.raft_partition),
+        })
     }
 }
 
@@ -304,6 +352,8 @@ pub fn code(error: &TransactionError, knows_fenced: bool) -> Code {
         TransactionError::Fenced => Code::InvalidProducerEpoch,
         TransactionError::UnknownId => Code::InvalidProducerIdMapping,
         TransactionError::WrongState => Code::InvalidTxnState,
+        // On this code a client sends the same again, on the same connection.
+        TransactionError::MayBeLate => Code::ConcurrentTransactions,
         TransactionError::Early => Code::NotEnoughReplicas,
         TransactionError::OutOfOrder => Code::OutOfOrderSequenceNumber,
         // On this code a client looks up the coordinator again, and then sends the same.
@@ -312,6 +362,11 @@ pub fn code(error: &TransactionError, knows_fenced: bool) -> Code {
         | TransactionError::Unavailable(_) => Code::CoordinatorNotAvailable,
         TransactionError::Invalid(Invalid::Unauthenticated) => {
             Code::TransactionalIdAuthorizationFailed
+        }
+        TransactionError::Invalid(Invalid::PermissionDenied { needs, .. })
+            if needs.starts_with("write:group:") =>
+        {
+            Code::GroupAuthorizationFailed
         }
         TransactionError::Invalid(invalid) => KafkaError::from(invalid.clone()).code,
         TransactionError::Group(error) => match groups::code(error) {

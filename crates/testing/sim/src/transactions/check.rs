@@ -6,11 +6,12 @@
 //! - Each offset below a committed one was processed by exactly one published transaction, and no
 //!   other offset by any.
 //! - Whoever has read a committed offset then finds its events within the ends of the output.
+//! - So does a later generation's member find those of a transaction that has no offsets.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kore_model::{Event, StreamPartition, limits};
+use kore_model::{Event, Generation, StreamPartition, limits};
 
 /// An offset for each of some partitions of the input.
 pub type Offsets = BTreeMap<StreamPartition, u64>;
@@ -27,9 +28,9 @@ pub struct TransactionHistory {
 struct Sent {
     /// The one offset that it processed in each partition of the input.
     processed: Offsets,
+    generation: Generation,
     events: BTreeMap<StreamPartition, Vec<Event>>,
     told: Told,
-    has_copy: bool,
 }
 
 /// What a producer knows of its transaction's end.
@@ -44,6 +45,7 @@ pub enum Told {
 /// The committed offsets that a member read, and the ends of the output that it read afterwards.
 #[derive(Debug)]
 pub struct Restore {
+    pub generation: Generation,
     pub offsets: Offsets,
     pub ends: Vec<u64>,
 }
@@ -52,9 +54,9 @@ pub struct Restore {
 type Placement = BTreeMap<usize, Range<usize>>;
 
 impl TransactionHistory {
-    pub fn begin(&mut self, processed: Offsets) -> usize {
+    pub fn begin(&mut self, processed: Offsets, generation: Generation) -> usize {
         let events = BTreeMap::new();
-        self.transactions.push(Sent { processed, events, told: Told::Aborted, has_copy: false });
+        self.transactions.push(Sent { processed, generation, events, told: Told::Aborted });
         self.transactions.len() - 1
     }
 
@@ -69,17 +71,6 @@ impl TransactionHistory {
 
     pub fn tell(&mut self, number: usize, told: Told) {
         self.transactions[number].told = told;
-    }
-
-    pub fn note_copy(&mut self, number: usize) {
-        self.transactions[number].has_copy = true;
-    }
-
-    /// A commit was refused. That settles nothing if there is another copy of the request.
-    pub fn refuse(&mut self, number: usize) {
-        if !self.transactions[number].has_copy {
-            self.tell(number, Told::Aborted);
-        }
     }
 
     pub fn acknowledged(&self) -> usize {
@@ -122,10 +113,19 @@ impl TransactionHistory {
             return Err(format!("no published transaction committed {offsets:?}"));
         }
         for restore in &self.restores {
+            let is_covered =
+                |(&nth, range): (&usize, &Range<usize>)| range.end as u64 <= restore.ends[nth];
+            for (&number, placement) in &placements {
+                let Sent { processed, generation, .. } = &self.transactions[number];
+                if processed.is_empty()
+                    && *generation < restore.generation
+                    && !placement.iter().all(is_covered)
+                {
+                    return Err(format!("transaction {number} committed after {restore:?}"));
+                }
+            }
             for (input, offset) in &restore.offsets {
                 let number = processors.get(input).and_then(|it| it.get(&(offset - 1)));
-                let is_covered =
-                    |(&nth, range): (&usize, &Range<usize>)| range.end as u64 <= restore.ends[nth];
                 if !number.is_some_and(|it| placements[it].iter().all(is_covered)) {
                     return Err(format!("{restore:?} does not cover transaction {number:?}"));
                 }

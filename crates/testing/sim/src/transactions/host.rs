@@ -15,11 +15,14 @@ use futures::future::BoxFuture;
 use kore_groups::GroupCaller;
 use kore_model::group::{GroupError, GroupRequest, GroupResult};
 use kore_model::transaction::TransactionRequest;
-use kore_model::{GeneratedId, Name, Request, Response, StreamId, Timestamp, UnknownOutcome};
+use kore_model::{
+    GeneratedId, Invalid, Name, Request, Response, StreamId, Timestamp, UnknownOutcome,
+};
 use kore_node::Caller;
-use kore_transactions::TransactionHost;
+use kore_transactions::{StagingTarget, Transaction, TransactionHost};
 
 use super::check::TransactionHistory;
+use super::remade::RemadeStream;
 use crate::rng::SimRng;
 use crate::world::WorldEvent;
 use crate::{Time, World, wall_clock};
@@ -37,6 +40,7 @@ pub struct Shared {
     /// How often a step is followed by a pause, a death or a repeated request.
     pub fault_percent: u32,
     pub history: TransactionHistory,
+    pub remade: RemadeStream,
     now: Time,
     spawned: Vec<BoxFuture<'static, ()>>,
     asked: Vec<Asked>,
@@ -87,6 +91,19 @@ impl SimHost {
         self.percent(percent)
     }
 
+    /// The pause may be longer than the session, or than the transaction's timeout.
+    pub async fn maybe_pause(&self) {
+        if self.is_unlucky() && self.percent(50) {
+            self.sleep(if self.percent(80) { 1..2500 } else { 2500..5000 }).await;
+        }
+    }
+
+    /// Looks the target up by its name, as a node would.
+    pub fn resolve(&self, target: &StagingTarget) -> StagingTarget {
+        let has_old_map = self.is_unlucky();
+        self.shared().remade.resolve(target, has_old_map)
+    }
+
     pub async fn run(&self, request: Request) -> Response {
         let answer = self.ask(|sender| Asked::Call(request, sender)).await;
         answer.unwrap_or(Response::Unknown(UnknownOutcome::TimedOut))
@@ -115,8 +132,12 @@ impl TransactionHost for SimHost {
         (self.shared().rng.bits() >> 1) as i64
     }
 
-    fn has_dropped(&self, _: StreamId) -> bool {
-        false
+    fn has_dropped(&self, stream: StreamId) -> bool {
+        self.shared().remade.has_dropped(stream)
+    }
+
+    fn authorize_commit(&self, _: &Transaction) -> Result<(), Invalid> {
+        Ok(())
     }
 
     async fn call(&self, request: TransactionRequest) -> Response {
@@ -135,8 +156,9 @@ impl TransactionHost for SimHost {
 
 impl Executor {
     pub fn new(rng: SimRng, fault_percent: u32) -> (Self, SimHost) {
-        let (history, spawned, asked) = Default::default();
-        let shared = Shared { rng, fault_percent, history, now: Time::ZERO, spawned, asked };
+        let (history, remade, spawned, asked) = Default::default();
+        let shared =
+            Shared { rng, fault_percent, history, remade, now: Time::ZERO, spawned, asked };
         let host = SimHost(Arc::new(shared.into()));
         (Self { host: host.clone(), tasks: Vec::new(), waiting: BTreeMap::new(), asked: 0 }, host)
     }

@@ -1,17 +1,19 @@
 //! Kafka's transactions, by the real [`kore_transactions`], next to the usual traffic.
 //!
 //! A group of [`processor`]s turns ranges of offsets into events, exactly once. They pause, die, are
-//! replaced while they still run, and have their requests repeated late. [`check`] then compares what
+//! replaced while they still run, and leave requests to run late. [`check`] then compares what
 //! they were told with what was published.
 
 mod check;
 mod host;
 mod processor;
+mod producer;
+mod remade;
 
 use std::time::Duration;
 
 use kore_control::MetadataChange;
-use kore_model::{Response, Retention, StreamPartition};
+use kore_model::{Catalog, Response, Retention, StreamPartition};
 use kore_transactions::StagingTarget;
 
 use self::host::{Executor, SimHost};
@@ -46,18 +48,15 @@ impl Transactions {
 
         let catalog = world.cluster.map().catalog.clone();
         let (input, output) = (catalog.streams[STREAM], catalog.streams[OUTPUT]);
-        world.changes.other_stream = Some(output.id);
-        let target = |partition| {
-            let at = catalog.raft_partition(&output, partition).expect("it has that many");
-            let mut keys = (0..).map(|it: u32| it.to_string());
-            let routing_key = keys.find(|it| catalog.partition_of_key(it.as_bytes()) == at);
-            let routing_key = routing_key.expect("there is no end").into();
-            StagingTarget { stream: OUTPUT.into(), stream_id: output.id, partition, routing_key }
-        };
+        world.changes.other_streams.push(output.id);
+        let target = |partition| target(&catalog, OUTPUT, partition);
         let targets: Vec<_> = (0..output.partitions).map(StreamPartition).map(target).collect();
         let (executor, host) = Executor::new(rng.fork(), rng.pick(&[0, 2, 5, 15]));
+        host.spawn(remade::produce(host.clone()));
+        let are_threads = rng.percent(30);
         for number in 0..rng.within(1..=3) {
-            let processor = Processor::new(host.clone(), number, input, targets.clone());
+            let processor =
+                Processor::new(host.clone(), number, are_threads, input, targets.clone());
             host.spawn(processor.live());
         }
         Ok(Self { executor, host, targets })
@@ -65,6 +64,10 @@ impl Transactions {
 
     /// Follows every step of the world.
     pub fn act(&mut self, world: &mut World) {
+        let mut shared = self.host.shared();
+        let host::Shared { remade, rng, fault_percent, .. } = &mut *shared;
+        remade.act(world, || *fault_percent > 0 && rng.percent(15));
+        drop(shared);
         self.executor.step(world);
     }
 
@@ -93,6 +96,7 @@ impl Transactions {
             Vec::from_iter(world.changes.events((it.stream_id, at)).iter().map(|it| it.1.clone()))
         };
         let published: Vec<_> = self.targets.iter().map(events).collect();
+        self.host.shared().remade.check(world).map_err(Violation)?;
         self.host.shared().history.check(&published).map_err(Violation)
     }
 
@@ -110,4 +114,13 @@ impl Transactions {
         }
         Ok(())
     }
+}
+
+fn target(catalog: &Catalog, name: &str, partition: StreamPartition) -> StagingTarget {
+    let stream = &catalog.streams[name];
+    let at = catalog.raft_partition(stream, partition).expect("it has that many");
+    let mut keys = (0..).map(|it: u32| it.to_string());
+    let routing_key = keys.find(|it| catalog.partition_of_key(it.as_bytes()) == at);
+    let routing_key = routing_key.expect("there is no end").into();
+    StagingTarget { stream: name.into(), stream_id: stream.id, partition, routing_key }
 }

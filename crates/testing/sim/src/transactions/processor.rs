@@ -12,47 +12,56 @@ use kore_model::{
     StreamPartition,
 };
 use kore_transactions::{
-    ProducerEpoch, SequencedEvents, StagingTarget, TransactionCoordinator, TransactionError,
-    TransactionHost, TransactionOffset, unstable_offsets,
+    StagingTarget, TransactionError, TransactionHost, TransactionOffset, unstable_offsets,
 };
 
 use super::GROUP;
 use super::check::{Offsets, Restore, Told};
 use super::host::SimHost;
+use super::producer::{Ask, Producer, Result};
 use crate::workload::STREAM;
 
 const SESSION_TIMEOUT: Duration = Duration::from_millis(800);
-const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The group follows only this many partitions, so that members often swap the same ones.
 const INPUTS_MAX: u32 = 3;
-
-type Result<T = ()> = std::result::Result<T, TransactionError>;
 
 #[derive(Clone)]
 pub struct Processor {
     host: SimHost,
-    transactional_id: String,
     input: StreamInfo,
     targets: Vec<StagingTarget>,
-    /// Whether it takes a new epoch for each transaction, and adds partitions as it produces.
-    is_new: bool,
-    producer: Option<ProducerEpoch>,
+    /// Its process ID, if it joins as a thread of Kafka Streams. It may then commit with no offsets.
+    process: Option<u128>,
+    producer: Producer,
+    /// Another producer of the same pool.
+    spare: Producer,
     sequences: BTreeMap<StreamPartition, u32>,
     identity: MemberIdentity,
     positions: Offsets,
 }
 
 impl Processor {
-    pub fn new(host: SimHost, number: u32, input: StreamInfo, targets: Vec<StagingTarget>) -> Self {
+    pub fn new(
+        host: SimHost,
+        number: u32,
+        is_thread: bool,
+        input: StreamInfo,
+        targets: Vec<StagingTarget>,
+    ) -> Self {
+        let id = if is_thread {
+            format!("{GROUP}-{number:036x}-1")
+        } else {
+            format!("processor-{number}")
+        };
         let identity =
             MemberIdentity { member: Name::default(), instance: None, generation: Generation(0) };
         Self {
-            is_new: host.percent(50),
+            process: is_thread.then_some(number.into()),
+            producer: Producer::new(host.clone(), id),
+            spare: Producer::new(host.clone(), format!("spare-{number}")),
             host,
-            transactional_id: format!("processor-{number}"),
             input,
             targets,
-            producer: None,
             sequences: BTreeMap::new(),
             identity,
             positions: Offsets::new(),
@@ -63,7 +72,9 @@ impl Processor {
     pub async fn live(mut self) {
         loop {
             match self.work().await {
-                Err(TransactionError::Fenced | TransactionError::UnknownId) => self.producer = None,
+                Err(TransactionError::Fenced | TransactionError::UnknownId) => {
+                    self.producer.epoch = None
+                }
                 Err(TransactionError::Group(GroupError::UnknownMember)) => {
                     self.identity.member = Name::default();
                 }
@@ -74,8 +85,8 @@ impl Processor {
     }
 
     async fn work(&mut self) -> Result {
-        let init = self.coordinator().init(self.producer, TRANSACTION_TIMEOUT).await?;
-        (self.producer, self.sequences) = (Some(init), BTreeMap::new());
+        self.producer.send(Ask::Init).await?;
+        self.sequences.clear();
         let held = self.join().await?;
         self.restore(&held).await?;
         loop {
@@ -93,35 +104,60 @@ impl Processor {
     fn be_replaced(&mut self) {
         let mut zombie = self.clone();
         self.host.spawn(async move { _ = zombie.transact().await });
-        (self.producer, self.identity.member) = (None, Name::default());
+        (self.producer, self.spare) = (self.producer.successor(), self.spare.successor());
+        self.identity.member = Name::default();
     }
 
     async fn transact(&mut self) -> Result {
-        let producer = self.producer.ok_or(TransactionError::Fenced)?;
+        self.producer.epoch.ok_or(TransactionError::Fenced)?;
         if self.positions.is_empty() {
             // The last assignment may have given nobody anything, so ask for another in time.
             return if self.host.percent(5) { Err(GroupError::Rebalancing.into()) } else { Ok(()) };
         }
-        let number = self.host.shared().history.begin(self.positions.clone());
+        let has_offsets = self.process.is_none() || self.host.percent(50);
+        let processed = if has_offsets { self.positions.clone() } else { Offsets::new() };
+        let number = self.host.shared().history.begin(processed, self.identity.generation);
+        let has_spare = self.host.percent(10) && self.begin_spare().await.is_ok();
         for _ in 0..3 {
-            self.produce(producer, number).await?;
-            self.maybe_pause().await;
+            if !self.produce(number).await? {
+                return self.send_end(false).await;
+            }
+            self.host.maybe_pause().await;
         }
-        self.send_offsets(producer).await?;
-        self.maybe_pause().await;
+        if !has_offsets {
+            return self.end(number).await.map(drop);
+        } else if self.host.is_unlucky() {
+            self.producer.abandon(self.offsets(1));
+            return self.send_end(false).await;
+        }
+        self.producer.send(self.offsets(1)).await?;
+        self.host.maybe_pause().await;
         // A consumer may go through a rebalance with its transaction open, and read its offsets again.
         let has_rejoined = self.host.percent(5);
         if has_rejoined {
             let held = self.join().await?;
             self.restore(&held).await?;
         }
-        if self.end(producer, number).await? && !has_rejoined {
+        if self.end(number).await? && !has_rejoined {
             self.positions.values_mut().for_each(|it| *it += 1);
+        }
+        if has_spare {
+            _ = self.spare.send(Ask::End { commits: true }).await;
         }
         Ok(())
     }
 
-    async fn produce(&mut self, producer: ProducerEpoch, number: usize) -> Result {
+    /// Has the spare producer send the offsets that are already committed. It commits them after the
+    /// next ones.
+    async fn begin_spare(&mut self) -> Result {
+        for ask in [Ask::Init, Ask::Add(Vec::new()), self.offsets(0)] {
+            self.spare.send(ask).await.inspect_err(|_| self.spare.epoch = None)?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if it gave up on the record batch, and so must abort.
+    async fn produce(&mut self, number: usize) -> Result<bool> {
         let target = self.host.shared().rng.pick(&self.targets);
         // This many events end a step of publishing.
         let count = match self.host.percent(2) {
@@ -130,106 +166,62 @@ impl Processor {
         };
         let events: Vec<Event> =
             self.host.shared().history.produce(number, target.partition, count);
+        if !self.producer.is_new {
+            self.producer.send(Ask::Add(vec![target.clone()])).await?;
+        }
         let sequence = self.sequences.entry(target.partition).or_default();
-        let events = SequencedEvents { first_sequence: *sequence, digest: number as u64, events };
+        let produce = Ask::produce(target, *sequence, number as u64, events);
+        if self.host.is_unlucky() {
+            // Some clients use its sequence numbers again, and some skip them.
+            *sequence += if self.host.percent(50) { count } else { 0 };
+            self.producer.abandon(produce);
+            return Ok(false);
+        }
         *sequence += count;
-        if !self.is_new {
-            let (coordinator, targets) = (self.coordinator(), [target.clone()]);
-            self.retry(|| coordinator.add_partitions(producer, &targets)).await.1?;
-        }
-        let copy = (target.clone(), events.clone());
-        self.maybe_repeat_late(async move |late| _ = late.stage(producer, &copy.0, &copy.1).await);
-        self.retry(|| self.stage(producer, &target, &events)).await.1
+        self.producer.send(produce).await.and(Ok(true))
     }
 
-    async fn send_offsets(&self, producer: ProducerEpoch) -> Result {
-        // In the old protocol a late copy would join the next transaction, as it does in Kafka.
-        if self.is_new {
-            self.maybe_repeat_late(async move |late| _ = late.add_offsets(producer).await);
-        }
-        self.retry(|| self.add_offsets(producer)).await.1
-    }
-
-    async fn add_offsets(&self, producer: ProducerEpoch) -> Result {
+    /// The request to commit offsets this far past its positions.
+    fn offsets(&self, ahead: u64) -> Ask {
         let offset = |(&partition, offset): (_, &u64)| TransactionOffset {
             partition: input(partition),
             stream_id: self.input.id,
-            offset: CommittedOffset::at(Offset(offset + 1)),
+            offset: CommittedOffset::at(Offset(offset + ahead)),
         };
-        let (offsets, identity) =
-            (Vec::from_iter(self.positions.iter().map(offset)), Some(self.identity.clone()));
-        self.coordinator()
-            .add_offsets(producer, self.is_new, GROUP.into(), identity, &offsets)
-            .await
-    }
-
-    /// Sometimes has a copy of a request arrive later, and returns whether it did.
-    fn maybe_repeat_late<F: Future<Output = ()> + Send>(
-        &self,
-        send: impl FnOnce(Self) -> F + Send + 'static,
-    ) -> bool {
-        let is_repeated = self.host.is_unlucky();
-        if is_repeated {
-            let late = self.clone();
-            self.host.spawn(async move {
-                late.host.sleep(1..300).await;
-                send(late).await;
-            });
-        }
-        is_repeated
-    }
-
-    /// Does what a broker does for a Produce request.
-    async fn stage(
-        &self,
-        producer: ProducerEpoch,
-        to: &StagingTarget,
-        events: &SequencedEvents,
-    ) -> Result {
-        let open = match self.is_new {
-            true => self.coordinator().add_partitions(producer, std::slice::from_ref(to)).await?,
-            false => self.coordinator().open_transaction(producer).await?,
-        };
-        self.maybe_pause().await;
-        open.stage(&self.host, to, events.clone(), |_| Ok(())).await.map(drop)
+        let positions = self.positions.iter().filter(|(_, it)| *it + ahead > 0);
+        Ask::Offsets(self.identity.clone(), positions.map(offset).collect())
     }
 
     /// Returns whether it committed.
-    async fn end(&mut self, producer: ProducerEpoch, number: usize) -> Result<bool> {
-        let (commits, bumps) = (self.host.percent(85), self.is_new);
-        self.host
-            .shared()
-            .history
-            .tell(number, if commits { Told::Nothing } else { Told::Aborted });
-        // In the old protocol a late copy would end the next transaction, as it does in Kafka.
-        let copy =
-            async move |late: Self| _ = late.coordinator().end(producer, commits, bumps).await;
-        if bumps && self.maybe_repeat_late(copy) {
-            self.host.shared().history.note_copy(number);
-            // A producer that tires of waiting for its commit aborts, and either may come first.
-            if commits && self.host.percent(50) {
-                self.host.sleep(1..300).await;
-                self.producer = Some(self.coordinator().end(producer, false, bumps).await?);
-                self.host.shared().history.tell(number, Told::Aborted);
-                self.sequences.clear();
-                return Ok(false);
-            }
+    async fn end(&mut self, number: usize) -> Result<bool> {
+        if self.host.percent(15) {
+            return self.send_end(false).await.and(Ok(false));
         }
-        let coordinator = self.coordinator();
-        let (tries, ended) = self.retry(|| coordinator.end(producer, commits, bumps)).await;
-        match ended {
-            Ok(_) if commits => self.host.shared().history.tell(number, Told::Committed),
-            // An earlier try may have committed before the producer was replaced.
-            Err(TransactionError::Fenced) if tries == 1 => {
-                self.host.shared().history.refuse(number)
-            }
-            _ => {}
+        self.host.shared().history.tell(number, Told::Nothing);
+        // A producer that tires of waiting for its commit aborts, and either may come first.
+        let commits = !(self.host.is_unlucky() && self.host.percent(50));
+        if !commits {
+            self.producer.abandon(Ask::End { commits: true });
+            self.host.sleep(1..300).await;
         }
-        self.producer = Some(ended?);
-        if bumps {
+        let ended = self.send_end(commits).await;
+        let told = match ended {
+            Ok(()) if commits => Told::Committed,
+            Ok(()) => Told::Aborted,
+            // Another copy may have committed before the producer was replaced.
+            Err(TransactionError::Fenced) if commits && !self.producer.is_unsure => Told::Aborted,
+            Err(_) => Told::Nothing,
+        };
+        self.host.shared().history.tell(number, told);
+        ended.and(Ok(commits))
+    }
+
+    async fn send_end(&mut self, commits: bool) -> Result {
+        self.producer.send(Ask::End { commits }).await?;
+        if self.producer.is_new {
             self.sequences.clear();
         }
-        Ok(commits)
+        Ok(())
     }
 
     /// Reads the committed offsets, and then the ends of the output, which must cover them.
@@ -249,20 +241,28 @@ impl Processor {
                 other => return Err(other.into()),
             }
         }
-        self.host.shared().history.restores.push(Restore { offsets, ends });
+        self.host.shared().history.restores.push(Restore {
+            generation: self.identity.generation,
+            offsets,
+            ends,
+        });
         Ok(())
     }
 
     /// Joins the group, and returns its partitions. An assignment has one byte for each.
     async fn join(&mut self) -> Result<Vec<StreamPartition>> {
+        let subscription = self.process.map(|it| [&[0; 18][..], &it.to_be_bytes()].concat());
         let join = JoinGroup {
             member: self.identity.member.clone(),
             instance: None,
-            client: ClientInfo::default(),
+            client: ClientInfo { id: "it-StreamThread-1-consumer".into(), ..ClientInfo::default() },
             session_timeout: SESSION_TIMEOUT,
             rebalance_timeout: SESSION_TIMEOUT,
             protocol_type: "consumer".into(),
-            protocols: vec![GroupProtocol { name: "shuffle".into(), metadata: Default::default() }],
+            protocols: vec![GroupProtocol {
+                name: "stream".into(),
+                metadata: subscription.unwrap_or_default().into(),
+            }],
             needs_id: false,
             can_skip_assignment: false,
         };
@@ -293,34 +293,8 @@ impl Processor {
         Ok(synced.assignment.iter().map(|&it| StreamPartition(it.into())).collect())
     }
 
-    /// Repeats a request whose outcome is unknown a few times. Returns how often it was sent.
-    async fn retry<T, F: Future<Output = Result<T>>>(
-        &self,
-        send: impl Fn() -> F,
-    ) -> (u32, Result<T>) {
-        for tries in 1..5 {
-            match send().await {
-                Err(TransactionError::Unavailable(_)) => {}
-                result => return (tries, result),
-            }
-            self.host.sleep(1..100).await;
-        }
-        (5, send().await)
-    }
-
-    /// The pause may be longer than the session, or than the transaction's timeout.
-    async fn maybe_pause(&self) {
-        if self.host.is_unlucky() && self.host.percent(50) {
-            self.host.sleep(if self.host.percent(80) { 1..2500 } else { 2500..5000 }).await;
-        }
-    }
-
     async fn call_group(&self, request: GroupRequest) -> Result<GroupResponse> {
         Ok(self.host.call_group(GROUP.into(), request).await?)
-    }
-
-    fn coordinator(&self) -> TransactionCoordinator<'_, SimHost> {
-        TransactionCoordinator::new(&self.host, &self.transactional_id).expect("it is short")
     }
 }
 

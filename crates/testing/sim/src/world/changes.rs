@@ -21,13 +21,13 @@ pub(crate) struct Changes {
     pub published_at: BTreeMap<StreamPartitionKey, Vec<Time>>,
     /// The answers that the workload has yet to take.
     pub answers: Vec<(CallId, Response)>,
-    /// One more stream whose events the oracle does not know.
-    pub other_stream: Option<StreamId>,
+    /// More streams whose events the oracle does not know.
+    pub other_streams: Vec<StreamId>,
 }
 
 impl Changes {
     pub(super) fn has_stream(&self, stream: StreamId) -> bool {
-        stream.changed_table().is_some() || self.other_stream == Some(stream)
+        stream.changed_table().is_some() || self.other_streams.contains(&stream)
     }
 
     pub fn events(&self, of: StreamPartitionKey) -> &[(Timestamp, Event)] {

@@ -1,6 +1,7 @@
 //! The Kafka protocol, request by request. Real clients are in `crates/testing/kafka-clients/conformance`.
 
 mod admin;
+mod exactly_once;
 mod fetching;
 mod groups;
 mod hostility;

@@ -385,6 +385,40 @@ async fn a_console_is_told_which_operations_its_user_may_perform() {
 }
 
 #[tokio::test]
+async fn a_transaction_commits_only_while_its_user_may_write_to_its_topics_and_groups() {
+    let kore = Kore::secured(1).await;
+    for (user, right, code) in
+        [("a", "write:stream:payments", TOPIC), ("b", "write:group:own", GROUP)]
+    {
+        let rights =
+            "write:transaction:tx read:stream:payments write:stream:payments write:group:own";
+        let mut wire = SecureWire::log_in(&kore, &kore.create_user(user, rights).await).await;
+        let mut it = InitProducerIdResponse::default();
+        until("it has the ID", async || {
+            it = wire.call(5, &init(600_000)).await;
+            it.error_code == 0
+        })
+        .await;
+        let (id, epoch) = (it.producer_id, it.producer_epoch);
+        let records = produce(0, transactional(id, epoch, 0, &events([1])));
+        let records = records.with_transactional_id(Some(text("tx")));
+        let offsets = offset_commit("own", 1).with_producer_id(id).with_producer_epoch(epoch);
+        let mut codes = async || {
+            let staged =
+                wire.call(12, &records).await.responses[0].partition_responses[0].error_code;
+            [staged, wire.call(5, &offsets).await.topics[0].partitions[0].error_code]
+        };
+        until("both are added", async || codes().await == [0, 0]).await;
+        kore.run(&format!("user revoke {user} {right}")).text();
+        until("the right is gone", async || codes().await.contains(&code)).await;
+        let end = EndTxnRequest::default().with_transactional_id(text("tx"));
+        let end = end.with_producer_id(id).with_producer_epoch(epoch);
+        assert_eq!(wire.call(5, &end.clone().with_committed(true)).await.error_code, code);
+        assert_eq!((wire.call(5, &end).await.error_code, kore.end(0).await), (0, Offset(0)));
+    }
+}
+
+#[tokio::test]
 async fn a_transaction_needs_rights_on_its_id_its_topics_and_its_groups() {
     const ID: i16 = 53;
     let kore = Kore::secured(1).await;

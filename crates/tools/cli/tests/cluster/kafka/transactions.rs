@@ -17,11 +17,11 @@ use crate::clocks::{HOUR, WallClock, until_all_are};
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, until};
 
-const GROUP: &str = "ledger";
+pub const GROUP: &str = "ledger";
 
 /// A transactional producer. It speaks version 2 of the protocol if `is_new`.
-struct Producer {
-    wire: Wire,
+pub struct Producer {
+    pub wire: Wire,
     is_new: bool,
     id: ProducerId,
     epoch: i16,
@@ -30,7 +30,7 @@ struct Producer {
 
 /// A member of [`GROUP`].
 #[derive(Clone, Default)]
-struct Member(StrBytes, i32);
+pub struct Member(pub StrBytes, pub i32);
 
 pub fn init(timeout_ms: i32) -> InitProducerIdRequest {
     let request = InitProducerIdRequest::default().with_transactional_id(Some(text("tx")));
@@ -50,7 +50,7 @@ pub fn offset_commit(group: &str, offset: i64) -> TxnOffsetCommitRequest {
 }
 
 /// Sends a request until its code is final, as a client would.
-async fn insist<R: Request>(
+pub async fn insist<R: Request>(
     wire: &mut Wire,
     version: i16,
     request: &R,
@@ -67,7 +67,7 @@ async fn insist<R: Request>(
 }
 
 impl Producer {
-    async fn new(kore: &Kore, is_new: bool) -> Self {
+    pub async fn new(kore: &Kore, is_new: bool) -> Self {
         Self::with_timeout(kore, is_new, 600_000).await
     }
 
@@ -80,7 +80,7 @@ impl Producer {
         Self { wire, is_new, id: it.producer_id, epoch: it.producer_epoch, sequences: [0; _] }
     }
 
-    async fn add_partition(&mut self, partition: i32) -> Result<(), Code> {
+    pub async fn add_partition(&mut self, partition: i32) -> Result<(), Code> {
         let topic = AddPartitionsToTxnTopic::default().with_name(text(STREAM));
         let request = AddPartitionsToTxnRequest::default()
             .with_v3_and_below_transactional_id(text("tx"))
@@ -93,7 +93,7 @@ impl Producer {
         insist(&mut self.wire, 3, &request, code).await.map(drop)
     }
 
-    async fn send(&mut self, partition: i32, events: &[Event]) -> Result<i64, Code> {
+    pub async fn send(&mut self, partition: i32, events: &[Event]) -> Result<i64, Code> {
         if !self.is_new {
             self.add_partition(partition).await?;
         }
@@ -106,17 +106,17 @@ impl Producer {
     }
 
     /// Sends a record batch once, with any sequence number.
-    async fn send_at(&mut self, first: i32, events: &[Event]) -> Result<i64, Code> {
+    pub async fn send_at(&mut self, first: i32, events: &[Event]) -> Result<i64, Code> {
         let (version, request) = self.produce(0, first, events);
         appended(self.wire.call(version, &request).await)
     }
 
-    fn produce(&self, partition: i32, first: i32, events: &[Event]) -> (i16, ProduceRequest) {
+    pub fn produce(&self, partition: i32, first: i32, events: &[Event]) -> (i16, ProduceRequest) {
         let request = produce(partition, transactional(self.id, self.epoch, first, events));
         (if self.is_new { 12 } else { PRODUCE }, request.with_transactional_id(Some(text("tx"))))
     }
 
-    async fn send_offset(&mut self, member: Option<&Member>, offset: i64) -> Result<(), Code> {
+    pub async fn send_offset(&mut self, member: Option<&Member>, offset: i64) -> Result<(), Code> {
         let Member(member, generation) = member.cloned().unwrap_or(Member(StrBytes::new(), -1));
         let request = offset_commit(GROUP, offset).with_producer_id(self.id);
         let request = request.with_producer_epoch(self.epoch).with_member_id(member);
@@ -126,7 +126,7 @@ impl Producer {
             .map(drop)
     }
 
-    fn end_request(&self, commits: bool) -> EndTxnRequest {
+    pub fn end_request(&self, commits: bool) -> EndTxnRequest {
         let request = EndTxnRequest::default().with_transactional_id(text("tx"));
         request.with_producer_id(self.id).with_producer_epoch(self.epoch).with_committed(commits)
     }
@@ -141,7 +141,7 @@ impl Producer {
         Ok(())
     }
 
-    async fn end(&mut self, commits: bool) -> Result<(), Code> {
+    pub async fn end(&mut self, commits: bool) -> Result<(), Code> {
         self.send_end(&self.end_request(commits)).await
     }
 }
@@ -149,6 +149,10 @@ impl Producer {
 impl Member {
     /// Joins as the only member, and assigns itself these partitions.
     async fn join(&mut self, wire: &mut Wire, partitions: &[i32]) {
+        assert_eq!(self.try_join(wire, partitions).await, Ok(()));
+    }
+
+    pub async fn try_join(&mut self, wire: &mut Wire, partitions: &[i32]) -> Result<(), Code> {
         let join = JoinGroupRequest::default().with_group_id(text(GROUP));
         let join = join.with_member_id(self.0.clone()).with_session_timeout_ms(120_000);
         let protocols = vec![JoinGroupRequestProtocol::default().with_name(text("range"))];
@@ -166,16 +170,16 @@ impl Member {
         let sync = SyncGroupRequest::default().with_group_id(text(GROUP));
         let sync = sync.with_member_id(self.0.clone()).with_generation_id(self.1);
         let sync = sync.with_assignments(vec![share.with_assignment(bytes.into())]);
-        assert_eq!(wire.call(3, &sync).await.error_code, 0);
+        result(wire.call(3, &sync).await.error_code)
     }
 
-    async fn leave(&self, wire: &mut Wire) {
+    pub async fn leave(&self, wire: &mut Wire) {
         let leave = LeaveGroupRequest::default().with_group_id(text(GROUP));
         assert_eq!(wire.call(2, &leave.with_member_id(self.0.clone())).await.error_code, 0);
     }
 }
 
-async fn committed(wire: &mut Wire) -> i64 {
+pub async fn committed(wire: &mut Wire) -> i64 {
     let request = OffsetFetchRequest::default().with_group_id(text(GROUP)).with_topics(None);
     let topics = wire.call(7, &request).await.topics;
     topics.first().map_or(-1, |it| it.partitions[0].committed_offset)

@@ -21,6 +21,8 @@ pub const LONG_AGO: u64 = 1_000_000;
 
 pub struct Wire {
     pub socket: TcpStream,
+    /// The client ID of its requests.
+    pub client: Option<&'static str>,
     offers: ApiVersionsResponse,
 }
 
@@ -32,7 +34,7 @@ impl Wire {
     pub async fn at(address: String) -> Self {
         let socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        let mut wire = Self { socket, offers: ApiVersionsResponse::default() };
+        let mut wire = Self { socket, client: None, offers: ApiVersionsResponse::default() };
         wire.offers = wire.call(3, &ApiVersionsRequest::default()).await;
         wire
     }
@@ -49,7 +51,7 @@ impl Wire {
     }
 
     pub async fn send<R: Request>(&mut self, version: i16, request: &R) {
-        self.socket.write_all(&frame(version, request)).await.unwrap();
+        self.socket.write_all(&frame_from(self.client, version, request)).await.unwrap();
     }
 
     pub async fn receive<R: Request>(&mut self, version: i16) -> R::Response {
@@ -76,7 +78,13 @@ impl Wire {
 }
 
 pub fn frame<R: Request>(version: i16, request: &R) -> Vec<u8> {
-    let header = RequestHeader::default().with_request_api_key(R::KEY);
+    frame_from(None, version, request)
+}
+
+fn frame_from<R: Request>(client: Option<&str>, version: i16, request: &R) -> Vec<u8> {
+    let header = RequestHeader::default()
+        .with_client_id(Some(text(client.unwrap_or_default())))
+        .with_request_api_key(R::KEY);
     let header = header.with_request_api_version(version).with_correlation_id(R::KEY.into());
     let mut body = Vec::new();
     header.encode(&mut body, R::header_version(version)).unwrap();

@@ -1,0 +1,109 @@
+//! A request that was left on one connection changes no transaction that its client began later.
+
+use kore_transactions::TransactionError::{Fenced, MayBeLate, OutOfOrder};
+
+use super::*;
+
+#[test]
+fn a_late_end_txn_ends_no_later_transaction() {
+    for commits in [false, true] {
+        let host = Host::new();
+        let old = Producer::new(&host, "a");
+        old.begin();
+        let new = old.elsewhere();
+        run(new.end(commits)).unwrap();
+        new.add(0).and_then(|()| new.put(0, "d")).unwrap();
+        assert_eq!(run(old.end(commits)), Err(MayBeLate));
+        assert_eq!(letters(&host), "");
+        new.put(1, "c").and_then(|()| run(new.end(true))).unwrap();
+        assert_eq!(letters(&host), "dc");
+    }
+}
+
+#[test]
+fn a_late_repeat_takes_nothing_over_once_its_client_has_gone_on() {
+    let host = Host::new();
+    let home = Producer::new(&host, "a");
+    let away = home.elsewhere();
+    home.begin();
+    run(home.end(false)).unwrap();
+    home.begin();
+    assert_eq!(run(away.end(false)), Err(MayBeLate));
+    run(home.end(false)).unwrap();
+    home.begin();
+    assert_eq!(run(away.end(false)), Err(MayBeLate));
+    // A client that is still there repeats it once more.
+    assert_eq!(run(away.end(false)), Ok(()));
+}
+
+#[test]
+fn a_late_record_batch_of_an_aborted_transaction_joins_no_other() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let (old, new) = (producer.elsewhere(), producer.elsewhere());
+    producer.add(0).and_then(|()| old.put(0, "x")).unwrap();
+    run(producer.end(false)).and_then(|()| producer.add(0)).unwrap();
+    assert_eq!([old.put(1, "y"), old.put(2, "z")], [Err(MayBeLate), Err(MayBeLate)]);
+    repeated(|| new.put(1, "a")).and_then(|()| run(producer.end(true))).unwrap();
+
+    // One repeat is enough until the next abort.
+    producer.add(0).and_then(|()| new.put(2, "x")).unwrap();
+    run(producer.end(false)).and_then(|()| producer.add(0)).unwrap();
+    assert_eq!([new.put(3, "y"), old.put(2, "z")], [Err(MayBeLate), Err(MayBeLate)]);
+    assert_eq!((run(producer.end(true)), &*letters(&host)), (Ok(()), "a"));
+}
+
+#[test]
+fn a_late_add_partitions_begins_no_transaction() {
+    let host = Host::new();
+    let old = Producer::new(&host, "a");
+    old.add(0).and_then(|()| run(old.end(false))).unwrap();
+    // The client gives up on its next AddPartitionsToTxn, and aborts. That looks like a retry.
+    run(old.elsewhere().end(false)).unwrap();
+    assert_eq!(old.add(0), Err(MayBeLate));
+    assert_eq!(old.add(1), Err(MayBeLate), "another request is no repeat");
+    assert!(!run(old.coordinator.describe()).unwrap().unwrap().is_open());
+}
+
+#[test]
+fn a_late_init_producer_id_fences_nobody_but_a_repeated_one_fences_a_busy_producer() {
+    let host = Host::new();
+    let live = Producer::new(&host, "a");
+    let other = live.elsewhere();
+    let init = || run(other.coordinator.init(&other.connection, None, TIMEOUT));
+    assert_eq!(init(), Err(MayBeLate));
+    live.add(0).and_then(|()| run(live.end(true))).unwrap();
+    init().unwrap();
+    assert_eq!(live.add(0), Err(Fenced));
+}
+
+#[test]
+fn late_offsets_replace_no_later_ones_and_outlive_no_abort() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let (old, new) = (producer.elsewhere(), producer.elsewhere());
+    run(new.send_offset_of(20, true)).unwrap();
+    assert_eq!(run(old.send_offset_of(10, true)), Err(MayBeLate));
+    run(producer.end(false)).unwrap();
+    producer.begin();
+    assert_eq!(run(new.send_offset_of(30, false)), Err(MayBeLate));
+    assert!(is_stable(&host));
+}
+
+#[test]
+fn kafkajs_is_never_deferred_and_commits_no_records_whose_numbers_it_took_back() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let put = |first, letters| {
+        let events = SequencedEvents { is_of_kafkajs: true, ..lettered(first, letters) };
+        producer.elsewhere().stage(host.target(0), events)
+    };
+    producer.add(0).and_then(|()| run(producer.end(false))).unwrap();
+    producer.add(0).and_then(|()| put(0, "a")).unwrap();
+    let producer = producer.elsewhere();
+    run(producer.end(true)).unwrap();
+
+    producer.add(0).and_then(|()| put(1, "xy")).unwrap();
+    assert_eq!(put(1, "b"), Err(OutOfOrder));
+    assert_eq!((run(producer.end(true)), &*letters(&host)), (Err(Fenced), "a"));
+}
