@@ -133,6 +133,8 @@ In Kafka's first protocol EndTxn does not say which transaction it ends, so a de
 offers `transaction.version` 2, in which each transaction has its own epoch. Java's client from 4.0 and franz-go use it.
 For other clients the hazard is Kafka's own, and Kore narrows it only once the request has begun to run.
 
+**Since then,** such clients are made to [repeat a request that could be late](late-kafka-requests.md), which also replaced the rule of the next section.
+
 ## A record batch that overtook a failed one
 
 Heads expire, so once an epoch is half an hour old, a partition with no head takes any sequence number. **We wrongly guessed** that
