@@ -11,7 +11,8 @@
 //! `s3://bucket/prefix?endpoint=http://127.0.0.1:9000&region=eu-west-1`. No variable can send the
 //! requests of a location that has an `endpoint` to another server or bucket.
 
-mod missing_keys;
+mod answers;
+mod bucket;
 mod profile;
 mod transport;
 mod unfinished;
@@ -29,7 +30,7 @@ use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 use thiserror::Error;
 use url::Url;
 
-use self::missing_keys::ListsMissingKeys;
+use self::bucket::S3Bucket;
 use self::profile::AwsProfile;
 use self::transport::S3Connector;
 pub use self::unfinished::UnfinishedWrites;
@@ -72,6 +73,8 @@ pub enum OpenError {
         "the AWS profile {0} has no keys. For one that uses SSO, a role or a process, set the variables that `aws configure export-credentials --format env` prints"
     )]
     ProfileWithoutKeys(String),
+    #[error("{0} has a character that no request can carry, such as a space or a line break")]
+    BadCharacter(String),
     #[error("cannot use the directory {}: {cause}", path.display())]
     Directory { path: PathBuf, cause: std::io::Error },
     #[error(transparent)]
@@ -137,7 +140,7 @@ fn open_s3(
     let backoff = BackoffConfig { max_backoff: RETRY_PAUSE_MAX, ..BackoffConfig::default() };
     let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: stall_timeout };
     let bucket = s3_settings(url, variables)?.with_retry(retry).with_http_connector(S3Connector);
-    let bucket = ListsMissingKeys(bucket.build()?);
+    let bucket = S3Bucket::open(bucket)?;
     let prefix = object_store::path::Path::from_url_path(url.path());
     Ok(Arc::new(PrefixStore::new(bucket, prefix.map_err(|_| OpenError::BadUrl)?)))
 }
@@ -156,8 +159,9 @@ fn s3_settings(
     }
     let bucket = url.host_str().ok_or(OpenError::BadUrl)?;
     let mut builder = AmazonS3Builder::new();
-    let variables =
-        BTreeMap::from_iter(variables.into_iter().filter(|(_, value)| !value.is_empty()));
+    // A secret that was read from a file often ends with a line break.
+    let trimmed = variables.into_iter().map(|(name, value)| (name, value.trim().to_owned()));
+    let variables = BTreeMap::from_iter(trimmed.filter(|(_, value)| !value.is_empty()));
     for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("AWS_")) {
         if let Ok(key) = name.to_ascii_lowercase().parse()
             && !(query.contains_key("endpoint") && ADDRESSING.contains(&key))
@@ -176,15 +180,28 @@ fn s3_settings(
         // An operator who wrote `http://` has already chosen to go without TLS.
         Some("http") => builder = builder.with_allow_http(true),
         Some("https") => {}
-        // A bucket with Object Lock refuses a write without this, and some other servers one with it.
+        // Amazon takes a checksum with every write. Another server gets one only if it asks.
         None => builder = builder.with_checksum_algorithm(Checksum::SHA256),
         Some(_) => return Err(OpenError::BadEndpoint),
     }
     // The signature then covers each upload's SHA-256, so the server stores no damaged one.
-    with_profile(
-        builder.with_bucket_name(bucket).with_unsigned_payload(false),
-        AwsProfile::new(&variables),
-    )
+    let builder = builder.with_bucket_name(bucket).with_unsigned_payload(false);
+    check_characters(with_profile(builder, AwsProfile::new(&variables))?)
+}
+
+/// The library panics if it cannot put a setting into a header or a URL.
+fn check_characters(builder: AmazonS3Builder) -> Result<AmazonS3Builder, OpenError> {
+    use AmazonS3ConfigKey::{AccessKeyId, Bucket, Endpoint, Region, S3Endpoint, Token};
+    for key in [AccessKeyId, Token, Endpoint, S3Endpoint, Region, Bucket] {
+        let is_allowed = |it: char| match key {
+            Region | Bucket => it.is_ascii_alphanumeric() || "-_.".contains(it),
+            _ => it.is_ascii_graphic(),
+        };
+        if builder.get_config_value(&key).is_some_and(|value| !value.chars().all(is_allowed)) {
+            return Err(OpenError::BadCharacter(key.as_ref().to_ascii_uppercase()));
+        }
+    }
+    Ok(builder)
 }
 
 /// Takes from the profile what no variable gives, in the order of AWS's own tools.

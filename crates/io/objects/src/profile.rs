@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use configparser::ini::Ini;
 use object_store::CredentialProvider;
@@ -16,6 +16,8 @@ pub struct AwsProfile {
     pub chosen: Option<String>,
     /// Each file, with the profile's section in it.
     sections: Vec<(PathBuf, String)>,
+    /// The keys that it last had. A file that is being rewritten has none.
+    last_keys: Mutex<Option<Arc<AwsCredential>>>,
 }
 
 impl AwsProfile {
@@ -31,7 +33,7 @@ impl AwsProfile {
             file("AWS_SHARED_CREDENTIALS_FILE", "credentials").zip(Some(name.to_owned())),
             file("AWS_CONFIG_FILE", "config").zip(Some(in_config)),
         ];
-        Self { sections: sections.into_iter().flatten().collect(), chosen }
+        Self { sections: sections.into_iter().flatten().collect(), chosen, last_keys: Mutex::default() }
     }
 
     pub fn region(&self) -> Option<String> {
@@ -52,8 +54,13 @@ impl AwsProfile {
         let mut sections = self.sections.iter();
         sections.find_map(|(file, name)| {
             let mut ini = Ini::new_cs();
+            // A secret may have `#` or `;`, so only a space begins a comment after it.
+            ini.set_inline_comment_symbols(Some(&[]));
             ini.load(file).ok()?;
-            read(&|key| ini.get(name, key))
+            read(&|key| {
+                let value = ini.get(name, key)?.split_whitespace().next()?.to_owned();
+                (!value.contains(char::is_control)).then_some(value)
+            })
         })
     }
 }
@@ -64,8 +71,9 @@ impl CredentialProvider for AwsProfile {
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
         let source = "the AWS profile no longer has keys";
-        self.keys()
-            .map(Arc::new)
+        let (keys, mut last) = (self.keys(), self.last_keys.lock().expect("none panics"));
+        *last = keys.map(Arc::new).or(last.take());
+        last.clone()
             .ok_or_else(|| object_store::Error::Generic { store: "S3", source: source.into() })
     }
 }

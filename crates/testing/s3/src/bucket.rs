@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use s3s::dto::*;
 use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
 use s3s_fs::FileSystem;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 /// What a real bucket may do, and `s3s-fs` never does.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +17,11 @@ pub struct Quirks {
     /// It answers 403 for a missing key.
     pub hides_missing_keys: bool,
     pub denies_listing: bool,
+    pub denies_writes: bool,
+    /// It refuses a write that has no checksum.
+    pub has_object_lock: bool,
+    /// It overwrites an object in spite of `If-None-Match`.
+    pub ignores_conditions: bool,
     /// Listings have these keys too, which need not be names that a file can have.
     pub stray_keys: Vec<String>,
 }
@@ -26,6 +31,8 @@ pub struct Bucket {
     pub quirks: watch::Receiver<Quirks>,
     pub files: FileSystem,
     pub root: PathBuf,
+    /// Held from the check of a write's condition until it is done.
+    pub conditional_write: Mutex<()>,
 }
 
 macro_rules! serve {
@@ -43,6 +50,27 @@ macro_rules! serve {
                 let read = tokio::task::spawn_blocking(move || read_range(&path, range));
                 let read = read.await.map_err(|error| s3_error!(error, InternalError))?;
                 read.map(S3Response::new).map_err(|error| s3_error!(error, NoSuchKey))
+            }
+
+            async fn put_object(
+                &self,
+                request: S3Request<PutObjectInput>,
+            ) -> S3Result<S3Response<PutObjectOutput>> {
+                let (quirks, input) = (self.quirks.borrow().clone(), &request.input);
+                if quirks.denies_writes {
+                    return Err(s3_error!(AccessDenied));
+                }
+                if quirks.has_object_lock && input.checksum_sha256.is_none() {
+                    return Err(s3_error!(InvalidRequest, "Content-MD5 or a checksum is required"));
+                }
+                if quirks.ignores_conditions || !request.headers.contains_key("if-none-match") {
+                    return self.files.put_object(request).await;
+                }
+                let _turn = self.conditional_write.lock().await;
+                if self.root.join(&input.bucket).join(&input.key).exists() {
+                    return Err(s3_error!(PreconditionFailed));
+                }
+                self.files.put_object(request).await
             }
 
             async fn head_object(
@@ -72,7 +100,6 @@ macro_rules! serve {
 }
 
 serve! {
-    put_object(PutObjectInput) -> PutObjectOutput;
     delete_object(DeleteObjectInput) -> DeleteObjectOutput;
     delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
 }

@@ -6,7 +6,7 @@ mod bucket;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use s3s::auth::{S3Auth, SecretKey, SimpleAuth};
 use s3s::service::{S3ServiceBuilder, SharedS3Service};
-use s3s::{S3Result, s3_error};
+use s3s::{Body, S3Result, s3_error};
 use s3s_fs::FileSystem;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -28,7 +28,7 @@ pub use self::bucket::Quirks;
 
 const BUCKET: &str = "kore";
 const ACCESS_KEY: &str = "test-access-key";
-const SECRET_KEY: &str = "test-secret-key";
+const SECRET_KEY: &str = "test-secret#key";
 
 /// A running server. It has threads of its own, and stops when it is dropped.
 pub struct S3Server {
@@ -39,6 +39,7 @@ pub struct S3Server {
     condition: watch::Sender<StoreCondition>,
     service: SharedS3Service,
     quirks: watch::Sender<Quirks>,
+    next_answer: Arc<Mutex<Option<hyper::Response<Body>>>>,
 }
 
 /// How the server treats requests.
@@ -86,6 +87,7 @@ impl S3Server {
         let mut service = S3ServiceBuilder::new(Bucket {
             quirks: quirks.subscribe(),
             files,
+            conditional_write: Default::default(),
             root: root.path().into(),
         });
         let (refusals, auth) = (Arc::default(), SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
@@ -98,7 +100,7 @@ impl S3Server {
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let condition = watch::Sender::new(StoreCondition::Well);
         let server =
-            Self { address, runtime: Some(runtime), root, refusals, condition, service, quirks };
+            Self { address, runtime: Some(runtime), root, refusals, condition, service, quirks, next_answer: Arc::default() };
         server.serve(listener).map(|()| server)
     }
 
@@ -106,14 +108,19 @@ impl S3Server {
     pub fn serve(&self, listener: std::net::TcpListener) -> io::Result<()> {
         listener.set_nonblocking(true)?;
         let (service, watched) = (self.service.clone(), self.condition.subscribe());
+        let next_answer = self.next_answer.clone();
         self.runtime.as_ref().expect("it is not being dropped").spawn(async move {
             let listener = TcpListener::from_std(listener).expect("the runtime has an IO driver");
             while let Ok((socket, _)) = listener.accept().await {
                 _ = socket.set_nodelay(true);
                 let (service, watched) = (service.clone(), watched.clone());
+                let next_answer = next_answer.clone();
                 let service = service_fn(move |request| {
                     let (service, watched) = (service.clone(), watched.clone());
-                    under_condition(watched, async move { service.call(request).await })
+                    let given = next_answer.lock().expect("none panics").take();
+                    under_condition(watched, async move {
+                        if let Some(answer) = given { Ok(answer) } else { service.call(request).await }
+                    })
                 });
                 let http = Builder::new(TokioExecutor::new());
                 tokio::spawn(http.serve_connection(TokioIo::new(socket), service).into_owned());
@@ -146,6 +153,12 @@ impl S3Server {
     /// Answers this many requests with `503 SlowDown`.
     pub fn refuse_next(&self, requests: usize) {
         self.refusals.store(requests, SeqCst);
+    }
+
+    /// Gives the next request this answer, and does not carry it out.
+    pub fn answer_next(&self, status: u16, body: &str) {
+        let answer = hyper::Response::builder().status(status).body(body.to_owned().into());
+        *self.next_answer.lock().expect("none panics") = Some(answer.expect("it is a status"));
     }
 
     /// The environment variables that hold the credentials.
