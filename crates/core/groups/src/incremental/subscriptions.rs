@@ -35,6 +35,10 @@ pub struct Subscriptions {
     /// The version of the map in which they were resolved. A new coordinator may have an older map,
     /// and must not take a stream that it has yet to hear of for a dropped one.
     map_version: u64,
+    /// Whether they have been resolved since the row was loaded. Until then, that version may be of
+    /// the cluster from which this one was restored.
+    #[serde(skip)]
+    is_version_ours: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,7 +100,7 @@ impl Subscriptions {
     ) -> Result<SubscriptionId, GroupError> {
         if let Some((&id, _)) = self.by_id.iter().find(|(_, it)| it.subscription == subscription) {
             return Ok(id);
-        } else if cx.map.version < self.map_version {
+        } else if self.is_ahead_of(cx.map) {
             return Err(limits::BUSY);
         }
         let bytes = self.bytes() + subscription.bytes();
@@ -116,12 +120,23 @@ impl Subscriptions {
         self.by_id.retain(|id, _| used.contains(id));
     }
 
+    /// Whether they have a stream or a partition that the map has yet to hear of. A lower version alone
+    /// proves nothing, because a restore begins the versions again.
+    fn is_ahead_of(&self, map: &ClusterMap) -> bool {
+        map.version < self.map_version && {
+            let ours = self.partitions();
+            let has_more = |it: &StreamInfo| ours.get(&it.id) > Some(&it.partitions);
+            ours.keys().any(|id| id.0 > map.last_name_id)
+                || map.catalog.streams.values().any(has_more)
+        }
+    }
+
     /// Resolves them again if the map is newer. Returns whether any stream came, went or grew.
     pub fn refresh(&mut self, cx: &mut GroupContext) -> bool {
-        if cx.map.version <= self.map_version {
+        if self.is_version_ours && cx.map.version <= self.map_version || self.is_ahead_of(cx.map) {
             return false;
         }
-        self.map_version = cx.map.version;
+        (self.map_version, self.is_version_ours) = (cx.map.version, true);
         let mut has_changed = false;
         for Resolved { subscription, partitions } in self.by_id.values_mut() {
             // No member is asking, so none can be told of a stream that passes the group's limit.

@@ -359,6 +359,20 @@ fn a_coordinator_with_an_older_map_revokes_nothing() {
 }
 
 #[test]
+fn a_group_follows_a_restored_map_whose_versions_began_again() {
+    for behind in [0, 2] {
+        let (mut coordinator, mut clients) = pair();
+        let change = StreamChange { partitions: Some(6), ..StreamChange::default() };
+        coordinator.alter(MetadataChange::AlterStream { name: "orders".into(), change });
+        coordinator.map.version -= 1 + behind;
+        coordinator.fail_over();
+        (clients[1].streams, clients[1].sends_all) = (["refunds".into()].into(), true);
+        coordinator.settle(&mut clients);
+        assert_eq!(clients.map(|it| it.using.len()), [6, 4]);
+    }
+}
+
+#[test]
 fn a_pattern_matches_whole_names() {
     for (regex, partitions) in [("orders", Some(4)), ("o.*|refund", Some(8)), ("a)|(b", None)] {
         let mut client = Client { regex: regex.into(), ..Client::new("a", "none") };
