@@ -102,7 +102,8 @@ pub fn start(
     replay.broadcast(wal.replay().map(|chunk| chunk.unwrap_or_else(|error| halt(error))));
     // The workers keep what they salvage in memory, until their replicas have caught up.
     let mut room = options.memory_limit / SALVAGE_SHARE;
-    salvage.broadcast(wal.salvage().take_while(|(_, chunk)| {
+    let salvaged = wal.salvage().map(|chunk| chunk.unwrap_or_else(|error| halt(error)));
+    salvage.broadcast(salvaged.take_while(|(_, chunk)| {
         room = room.saturating_sub(chunk.len() as u64);
         room > 0
     }));

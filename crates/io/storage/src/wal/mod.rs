@@ -126,7 +126,7 @@ impl Wal {
 
     /// Yields the chunks that recovery has set aside because of damage, each with whether something
     /// may be missing before it. The first of them may also be in the log.
-    pub fn salvage(&self) -> impl Iterator<Item = (bool, Bytes)> + use<> {
+    pub fn salvage(&self) -> impl Iterator<Item = Result<(bool, Bytes)>> + use<> {
         let is_damaged = self.health() == WalHealth::Damaged;
         is_damaged.then(|| salvage::chunks(self.pool.disk.clone())).into_iter().flatten()
     }

@@ -39,7 +39,7 @@ impl Log {
     }
 
     pub fn salvage(&self) -> Vec<(bool, Bytes)> {
-        self.wal.salvage().collect()
+        self.wal.salvage().map(|it| it.expect("a simulated read meets only damage")).collect()
     }
 
     pub fn health(&self) -> WalHealth {
