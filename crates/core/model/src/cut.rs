@@ -52,6 +52,22 @@ pub enum FenceChange {
     Lift(PromotionId),
 }
 
+impl FenceChange {
+    /// `fenced_for` has the promotions whose fences are up.
+    pub fn apply_to(self, fenced_for: &mut Vec<PromotionId>) {
+        let (Self::Raise(id) | Self::Lift(id)) = self;
+        fenced_for.retain(|&earlier| !id.supersedes(earlier));
+        fenced_for.extend((self == Self::Raise(id)).then_some(id));
+    }
+
+    pub fn is_applied_to(self, fenced_for: &[PromotionId]) -> bool {
+        match self {
+            Self::Raise(id) => fenced_for.contains(&id),
+            Self::Lift(id) => !fenced_for.iter().any(|&it| id.supersedes(it)),
+        }
+    }
+}
+
 /// The last entry of a leader's log, committed or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogEnd {
@@ -81,6 +97,25 @@ pub enum CutRequest {
     Mark { point: RestorePoint, after: LogEnd },
     /// Read the blocks of the entries between two restore points, from number `first` on.
     ReadLog { from: CutId, to: CutId, first: u32 },
+    /// Change this group's fence, with no cut. It is done once the replica has applied that.
+    Fence(FenceChange),
+}
+
+impl CutRequest {
+    pub fn changes_fence(&self) -> bool {
+        match self {
+            Self::Fence(_) => true,
+            Self::Mark { point, .. } => point.fence.is_some(),
+            Self::Checkpoint(_)
+            | Self::Pause(_)
+            | Self::Cut { .. }
+            | Self::Resume
+            | Self::Describe { .. }
+            | Self::ReadDelta { .. }
+            | Self::Release(_)
+            | Self::ReadLog { .. } => false,
+        }
+    }
 }
 
 /// A replica's answer to a [`CutRequest`].

@@ -65,6 +65,7 @@ pub(crate) enum Item<'a> {
     /// The next offsets of all partitions but the first, whose own are in the [`CheckpointEnd`].
     NextOffsets(EndOffsets),
     Fenced(kore_model::PromotionId),
+    FencePassesReads,
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -114,6 +115,7 @@ pub struct CheckpointLoader {
     next_offsets: EndOffsets,
     reservations: Reservations,
     fenced_for: Vec<kore_model::PromotionId>,
+    fence_passes_reads: bool,
     delays: DeletionDelays,
     is_complete: bool,
 }
@@ -243,6 +245,9 @@ impl Partition {
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
         }
+        if self.fence_passes_reads {
+            slice.push(&Item::FencePassesReads);
+        }
         for &promotion in &self.fenced_for {
             slice.push(&Item::Fenced(promotion));
         }
@@ -268,6 +273,7 @@ impl CheckpointLoader {
             records: SlabMap::default(),
             reservations: Reservations::default(),
             fenced_for: Vec::new(),
+            fence_passes_reads: false,
             delays: DeletionDelays::default(),
             is_complete: true,
         }
@@ -311,6 +317,7 @@ impl CheckpointLoader {
                 Item::EventAging(aging) => self.partition.event_aging = aging,
                 Item::Starts(starts) => self.partition.starts = Some(starts),
                 Item::Delays(delays) => self.delays = delays,
+                Item::FencePassesReads => self.fence_passes_reads = true,
                 Item::Fenced(promotion) => self.fenced_for.push(promotion),
                 Item::End(end) => self.load_end(end),
             }
@@ -350,6 +357,7 @@ impl CheckpointLoader {
         partition.records = take(&mut self.records);
         partition.reservations = take(&mut self.reservations);
         partition.delays = take(&mut self.delays);
+        partition.fence_passes_reads = take(&mut self.fence_passes_reads);
         partition.fenced_for = take(&mut self.fenced_for);
     }
 }

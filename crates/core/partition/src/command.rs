@@ -140,6 +140,8 @@ pub enum PartitionCommand<S = SubBatch> {
     Tier(Box<TierCommand>),
     /// Mark a cut of a continuous backup, which may fence the group. It has an entry to itself.
     RestorePoint(kore_model::RestorePoint),
+    /// Change the fence of this group alone.
+    Fence(kore_model::FenceChange),
 }
 
 /// The command that decides a batch at its home.

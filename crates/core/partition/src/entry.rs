@@ -215,6 +215,7 @@ impl Partition {
                 self.change_fence(point.fence);
                 out.push(ApplyOutput::RestorePoint(point));
             }
+            PartitionCommand::Fence(change) => self.set_fence(change),
             PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
             PartitionCommand::Snapshot(command) => {
                 self.prepare_for(&command);

@@ -1,12 +1,13 @@
 //! Stops a cluster's commits at one restore point, so that its standby can take over with all of them.
 //!
-//! A batch commits only by its Decide, and a fenced state lets none commit. A restore point is in every
+//! A batch commits only by its Decide, and a fenced state lets none commit that writes. A restore point is in every
 //! group's log, so one that raises the fence has every batch that the cluster will ever acknowledge,
 //! whichever nodes lead or restart. Each standby has a fence of its own, which no other can lift.
 
 use kore_model::{FenceChange, Invalid, NotAttempted, RestorePoint};
 
-use crate::Partition;
+use crate::sub_batch::SubBatchRef;
+use crate::{BatchPart, Participants, Partition, SubBatch};
 
 impl Partition {
     pub fn is_fenced(&self) -> bool {
@@ -18,19 +19,59 @@ impl Partition {
         Invalid::Malformed(why.into()).into()
     }
 
+    /// Whether [`crate::PartitionCommand::Fence`] would change nothing.
+    pub fn has_fence(&self, change: FenceChange) -> bool {
+        change.is_applied_to(&self.fenced_for) && (self.fence_passes_reads || !self.is_fenced())
+    }
+
     /// Whether the point must wait, because a standby could take over at it. That standby would give
-    /// the events of a batch that still awaits its offsets other ones than its client is told here.
+    /// the events and changes of an unfinished batch other offsets than they get here.
     pub fn delays_point(&self, point: RestorePoint) -> bool {
         matches!(point.fence, Some(FenceChange::Raise(id)) if self.fenced_for.contains(&id))
-            && self.records.sorted().any(|(_, record)| record.is_awaiting_offsets())
+            && (self.records.sorted().any(|(_, record)| record.is_awaiting_offsets())
+                || self.intents.all.sorted().any(|(_, it)| it.sub_batch.open().writes()))
+    }
+
+    /// Whether the fence stops a batch of which this is home's part. One that writes on another group
+    /// has a request ID.
+    pub(crate) fn fence_stops(&self, own: &SubBatchRef, participants: &Participants) -> bool {
+        let only_reads =
+            || own.id.is_none() && !own.writes() && !participants.iter().any(|it| it.has_id);
+        self.is_fenced() && !(self.fence_passes_reads && only_reads())
     }
 
     pub(crate) fn change_fence(&mut self, change: Option<FenceChange>) {
-        let Some(FenceChange::Raise(id) | FenceChange::Lift(id)) = change else { return };
-        self.fenced_for.retain(|&earlier| !id.supersedes(earlier));
-        if change == Some(FenceChange::Raise(id)) {
-            self.fenced_for.push(id);
-        }
+        change.into_iter().for_each(|it| it.apply_to(&mut self.fenced_for));
+    }
+
+    /// Applies a [`crate::PartitionCommand::Fence`].
+    pub(crate) fn set_fence(&mut self, change: FenceChange) {
+        self.change_fence(Some(change));
+        self.fence_passes_reads = true;
+    }
+}
+
+impl SubBatch {
+    pub fn writes(&self) -> bool {
+        self.open().writes()
+    }
+}
+
+impl SubBatchRef<'_> {
+    fn writes(&self) -> bool {
+        self.parts().any(|(_, part)| match part {
+            BatchPart::Write(..)
+            | BatchPart::Event(..)
+            | BatchPart::EventIn(..)
+            | BatchPart::CommitOffset(..)
+            | BatchPart::Publish(_)
+            | BatchPart::Bundle(_) => true,
+            BatchPart::Read(_)
+            | BatchPart::Expect(..)
+            | BatchPart::NextOffset(..)
+            | BatchPart::NextOffsetIn(..)
+            | BatchPart::CheckOwner(..) => false,
+        })
     }
 }
 

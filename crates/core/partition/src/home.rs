@@ -67,7 +67,7 @@ impl Partition {
                 DecideResult::Conflict
             };
         }
-        if self.is_fenced() {
+        if self.fence_stops(sub_batch, &participants) {
             self.release(attempt);
             return DecideResult::Conflict;
         }

@@ -49,6 +49,8 @@ pub struct Partition {
     pub(crate) dropped: BTreeSet<Collection>,
     pub(crate) reservations: Reservations,
     pub(crate) fenced_for: Vec<kore_model::PromotionId>,
+    /// It is set by the first Fence. The entries of earlier releases met a fence that stopped reads too.
+    pub(crate) fence_passes_reads: bool,
     pub(crate) request_ids: RequestIds,
     pub(crate) intents: Intents,
     pub(crate) locks: Locks,
@@ -105,6 +107,7 @@ impl Partition {
             dropped: BTreeSet::new(),
             reservations: Reservations::default(),
             fenced_for: Vec::new(),
+            fence_passes_reads: false,
             request_ids: RequestIds::new(id_window),
             intents: Intents::default(),
             locks: Locks::default(),

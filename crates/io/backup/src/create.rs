@@ -33,6 +33,7 @@ const CUTS_MAX: usize = 10;
 /// How to take one backup.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// It must begin with a digit, as a date does, or no listing shows the backup.
     pub name: Name,
     /// The backup whose objects an incremental backup reuses.
     pub base: Option<Manifest>,
@@ -74,7 +75,14 @@ pub async fn create(
     repository: &Repository,
     options: &Options,
 ) -> Result<Manifest, Error> {
-    let session = &Session::new(source, map, options);
+    create_in(&Session::new(source, map, options), repository).await
+}
+
+pub(crate) async fn create_in(
+    session: &Session<'_, impl Source>,
+    repository: &Repository,
+) -> Result<Manifest, Error> {
+    let options = session.options;
     let map = session.latest_map().await?;
     let cluster = map.cluster;
     if let Some(base) = &options.base {
@@ -109,6 +117,7 @@ pub async fn create(
         groups,
         cluster_version: cut.map.cluster_version,
         log_start: options.log_start,
+        finished: options.log_start.map(|_| session.dates.last()),
         log: None,
     };
     let used: BTreeSet<_> = manifest.objects().collect();

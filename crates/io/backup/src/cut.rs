@@ -133,9 +133,11 @@ impl<S: Source> Session<'_, S> {
         // That may have waited for a silent node, and a name that changed meanwhile spoils no cut.
         let before = self.latest_map().await?;
         let id = CutId(self.source.random());
-        let (began, taken) = (self.source.now(), self.source.wall_clock());
+        let ((taken, turn), began) = (self.dates.next(self.source).await, self.source.now());
         let append = |after| CutRequest::Cut { id, after };
-        let ends = match self.run_both_rounds(append, &leaders, *pause).await? {
+        let ends = self.run_both_rounds(append, &leaders, *pause).await?;
+        drop(turn);
+        let ends = match ends {
             Ok(ends) => ends,
             Err(group) => {
                 *pause = PAUSE_MAX.min(*pause * 2);

@@ -33,6 +33,20 @@ pub enum Error {
     TakenOver,
     #[error("that location has no continuous backup, or its first base is not complete yet")]
     NotFollowed,
+    #[error("the store no longer shows {0}: is its volume mounted?")]
+    Vanished(String),
+    #[error(
+        "a second site needs to write to the store, with PUTs that obey If-None-Match, but {0}"
+    )]
+    UnfitStore(String),
+    #[error("another command has ended this promotion")]
+    PromotionEnded,
+    #[error("no promotion has been asked for at that location")]
+    NoPromotion,
+    #[error("the standby has been promoted, and may be serving")]
+    Promoted,
+    #[error("node {0} has been promoted in another directory, and may have served from that")]
+    NodePromoted(kore_model::NodeId),
     /// One try at a restore point has failed.
     #[error("{0}")]
     NoPoint(String),

@@ -13,6 +13,7 @@
 mod copy;
 mod create;
 mod cut;
+mod dates;
 mod error;
 mod load;
 mod log;
@@ -29,7 +30,10 @@ mod tiering;
 pub use create::{Options, create};
 pub use error::Error;
 pub use load::{Verified, verify};
-pub use log::{ChosenCut, LogStart, Promotion, Schedule, Window, follow};
+pub use log::{
+    ChosenCut, LogStart, OnDamage, Promoter, Promotion, Schedule, StandbyCursor, StandbyStep,
+    Window, follow,
+};
 pub use manifest::{Manifest, Object};
 pub use regroup::Regrouping;
 pub use repository::Repository;

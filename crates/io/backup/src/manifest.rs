@@ -46,6 +46,9 @@ pub struct Manifest {
     /// Set in the base of a continuous backup.
     #[serde(default)]
     pub log_start: Option<LogStart>,
+    /// The date of the newest restore point when this base was complete.
+    #[serde(default)]
+    pub(crate) finished: Option<Timestamp>,
     /// Set once a base has been made to stand for a later restore point. The times and the metadata are then the point's.
     #[serde(skip)]
     pub(crate) log: Option<LogSinceBase>,
@@ -146,7 +149,10 @@ impl Manifest {
 
     pub(crate) fn decode(name: &str, bytes: &[u8]) -> Result<Self, Error> {
         let damaged = |why: &str| damaged_manifest(name, why);
-        let manifest: Self = unseal(name, bytes)?;
+        let mut manifest: Self = unseal(name, bytes)?;
+        // Earlier releases dated a base by a clock that may have been behind the points.
+        manifest.taken =
+            manifest.log_start.map_or(manifest.taken, |it| it.from.max(manifest.taken));
         check_version(name, manifest.cluster_version)?;
         if manifest.name != name {
             return Err(damaged(&format!("is that of {}. Do not rename a backup", manifest.name)));

@@ -28,8 +28,6 @@ pub enum NodeRequest {
     HoldEvents(HoldEvents),
     /// Asks which offsets of each stream the node can read on this partition. `kore stream gaps` uses it.
     Stored(PartitionId),
-    /// Does nothing, and is refused unless the caller may fence the cluster.
-    MayFence,
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -87,10 +85,13 @@ pub enum HoldEvents {
 impl NodeRequest {
     /// Whether it needs the right to fence the cluster, and not only the right to read it.
     pub fn needs_right_to_fence(&self) -> bool {
-        let changes_fence = |(_, step): &(_, CutRequest)| matches!(step, CutRequest::Mark { point, .. } if point.fence.is_some());
         match self {
-            Self::Steps(steps) => steps.iter().any(changes_fence),
-            other => matches!(other, Self::MayFence),
+            Self::Steps(steps) => steps.iter().any(|(_, step)| step.changes_fence()),
+            Self::Map
+            | Self::ReadFile(_)
+            | Self::ReadEvents(_)
+            | Self::HoldEvents(_)
+            | Self::Stored(_) => false,
         }
     }
 }

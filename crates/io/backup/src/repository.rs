@@ -1,5 +1,7 @@
 //! The backups at one location. Each has a directory of its own, with its objects and its manifest.
-//! Nothing is ever overwritten.
+//!
+//! A directory whose volume is unmounted takes writes too, and hides them later. So a write counts only
+//! once an older object has been found, and after that the new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_model::Name;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 
 use crate::manifest::seal;
 use crate::{Error, Manifest, Object};
@@ -20,22 +22,37 @@ const STARTED: &str = "started";
 
 /// An object store that holds backups.
 #[derive(Clone, Debug)]
-pub struct Repository(Arc<dyn ObjectStore>);
+pub struct Repository {
+    store: Arc<dyn ObjectStore>,
+    /// Is told of damage that a search has passed over.
+    pub(crate) warn: fn(&Error),
+}
 
 impl Repository {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self(store)
+        Self { store, warn: |_| {} }
+    }
+
+    pub fn with_warnings(self, warn: fn(&Error)) -> Self {
+        Self { warn, ..self }
     }
 
     /// The names of all backups, complete or not, in order.
     pub async fn names(&self) -> Result<Vec<Name>, Error> {
         let mut names = Vec::new();
-        for name in self.directories(None).await? {
+        for name in self.backup_directories().await? {
             if self.has(&name, STARTED).await? || self.has(&name, MANIFEST).await? {
                 names.push(name);
             }
         }
         Ok(names)
+    }
+
+    /// The directories that may be backups. Every name begins with a date. Another, such as
+    /// `lost+found`, may not even be ours to read.
+    pub(crate) async fn backup_directories(&self) -> Result<Vec<Name>, Error> {
+        let all = self.directories(None).await?.into_iter();
+        Ok(all.filter(|name| name.starts_with(|it: char| it.is_ascii_digit())).collect())
     }
 
     pub async fn manifest(&self, name: &str) -> Result<Manifest, Error> {
@@ -50,7 +67,7 @@ impl Repository {
     pub async fn check_listing(&self, manifest: &Manifest) -> Result<(), Error> {
         let mut sizes = BTreeMap::new();
         for name in manifest.needs().into_iter().chain([&manifest.name]) {
-            let listed: Vec<_> = self.0.list(Some(&name.as_str().into())).try_collect().await?;
+            let listed: Vec<_> = self.store.list(Some(&name.as_str().into())).try_collect().await?;
             sizes.extend(listed.into_iter().map(|meta| (meta.location, meta.size)));
         }
         manifest
@@ -67,7 +84,20 @@ impl Repository {
 
     /// Completes the backup. All its objects must have been written.
     pub(crate) async fn finish(&self, manifest: &Manifest) -> Result<(), Error> {
-        self.write(&Path::from_iter([&*manifest.name, MANIFEST]), seal(manifest)).await
+        let [started, path] = [STARTED, MANIFEST].map(|it| Path::from_iter([&*manifest.name, it]));
+        self.confirm(&started).await?;
+        self.check_listing(manifest).await.map_err(|error| match error {
+            Error::Damaged { .. } => Error::Vanished(format!("every object of {}", manifest.name)),
+            other => other,
+        })?;
+        self.write(&path, seal(manifest)).await?;
+        self.confirm(&started).await?;
+        self.confirm(&path).await
+    }
+
+    /// Fails unless the store shows an object that has been written.
+    pub(crate) async fn confirm(&self, path: &Path) -> Result<(), Error> {
+        if self.exists(path).await? { Ok(()) } else { Err(Error::Vanished(path.to_string())) }
     }
 
     pub(crate) async fn put(&self, object: &Object, bytes: Bytes) -> Result<(), Error> {
@@ -75,7 +105,7 @@ impl Repository {
     }
 
     pub(crate) async fn delete(&self, object: &Object) -> Result<(), Error> {
-        Ok(self.0.delete(&object.path()).await?)
+        Ok(self.store.delete(&object.path()).await?)
     }
 
     /// Reads one of the manifest's objects, and checks it.
@@ -96,7 +126,8 @@ impl Repository {
         &self,
         paths: impl IntoIterator<Item = Path>,
     ) -> Result<(), Error> {
-        let mut results = self.0.delete_stream(stream::iter(Vec::from_iter(paths)).map(Ok).boxed());
+        let mut results =
+            self.store.delete_stream(stream::iter(Vec::from_iter(paths)).map(Ok).boxed());
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
@@ -107,7 +138,7 @@ impl Repository {
     }
 
     pub(crate) async fn directories(&self, parent: Option<&Path>) -> Result<BTreeSet<Name>, Error> {
-        let listed = self.0.list_with_delimiter(parent).await?;
+        let listed = self.store.list_with_delimiter(parent).await?;
         let depth = parent.map_or(0, |it| it.parts().count());
         // Some S3-compatible servers ignore the delimiter, and list every object.
         let paths = listed.objects.iter().map(|object| &object.location);
@@ -117,7 +148,7 @@ impl Repository {
     }
 
     pub(crate) async fn paths_in(&self, directory: &Path) -> Result<Vec<Path>, Error> {
-        Ok(self.0.list(Some(directory)).map_ok(|it| it.location).try_collect().await?)
+        Ok(self.store.list(Some(directory)).map_ok(|it| it.location).try_collect().await?)
     }
 
     pub(crate) async fn read_range(
@@ -125,7 +156,7 @@ impl Repository {
         path: &Path,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Error> {
-        match self.0.get_range(path, range).await {
+        match self.store.get_range(path, range).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?)),
         }
@@ -136,18 +167,30 @@ impl Repository {
         path: &Path,
         bytes: impl Into<PutPayload>,
     ) -> Result<(), Error> {
-        Ok(self.0.put(path, bytes.into()).await.map(drop)?)
+        Ok(self.store.put(path, bytes.into()).await.map(drop)?)
+    }
+
+    /// Returns whether the store took it. If not, an earlier copy of this request may be why.
+    pub(crate) async fn write_if_absent(&self, path: &Path, bytes: Bytes) -> Result<bool, Error> {
+        match self.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            written => Ok(written.map(|_| true)?),
+        }
     }
 
     pub(crate) async fn read(&self, path: &Path) -> Result<Option<Bytes>, Error> {
-        match self.0.get(path).await {
+        match self.store.get(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),
         }
     }
 
     async fn has(&self, name: &str, file: &str) -> Result<bool, Error> {
-        match self.0.head(&Path::from_iter([name, file])).await {
+        self.exists(&Path::from_iter([name, file])).await
+    }
+
+    pub(crate) async fn exists(&self, path: &Path) -> Result<bool, Error> {
+        match self.store.head(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => Ok(found.map(|_| true)?),
         }

@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use futures::future::join_all;
 use kore_control::ClusterMap;
 use kore_model::{CutRequest, CutResponse, Instant, NodeId, RaftGroupId, Timestamp};
 
+use crate::dates::CutDates;
 use crate::protocol::{HeldEvents, HoldEvents, NodeRequest, NodeResponse};
 use crate::{Error, Options};
 
@@ -67,8 +69,10 @@ pub enum Progress<'a> {
     PointStored { bytes: u64 },
     /// It has stored a base, with this many new bytes.
     BaseStored { name: &'a str, bytes: u64 },
-    /// The cut that it took at this time can be restored.
-    Restorable { taken: Timestamp },
+    /// The cut of this date, which began so long ago, can be restored.
+    Restorable { taken: Timestamp, age: Duration },
+    /// A cut has got a date that is far from this machine's clock.
+    ClockDisagrees { date: Timestamp },
     /// It has missed entries, so no later point can be restored until it has a new base.
     SeriesEnded,
     /// It has stopped the cluster's commits, for a promotion.
@@ -84,6 +88,8 @@ pub type Step = (NodeId, RaftGroupId, CutRequest);
 pub struct Session<'a, S> {
     pub source: &'a S,
     pub options: &'a Options,
+    /// A continuous backup's bases share these with its points.
+    pub dates: Rc<CutDates>,
     map: RefCell<Arc<ClusterMap>>,
     avoided_until: RefCell<BTreeMap<NodeId, Instant>>,
     /// When the rate allows the next read, given the bytes so far.
@@ -93,7 +99,11 @@ pub struct Session<'a, S> {
 impl<'a, S: Source> Session<'a, S> {
     pub fn new(source: &'a S, map: Arc<ClusterMap>, options: &'a Options) -> Self {
         let (avoided_until, clear_at) = (RefCell::default(), Cell::default());
-        Self { source, options, map: map.into(), avoided_until, clear_at }
+        Self { source, options, dates: Rc::default(), map: map.into(), avoided_until, clear_at }
+    }
+
+    pub fn with_dates(self, dates: Rc<CutDates>) -> Self {
+        Self { dates, ..self }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

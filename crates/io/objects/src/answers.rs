@@ -80,7 +80,8 @@ impl RequestKind {
             Self::List => {
                 let is_whole =
                     |it: ListingPage| !it.is_truncated || !it.next_continuation_token.is_empty();
-                has_root(body, "ListBucketResult") && quick_xml::de::from_str(body).is_ok_and(is_whole)
+                has_root(body, "ListBucketResult")
+                    && quick_xml::de::from_str(body).is_ok_and(is_whole)
             }
             Self::Delete(keys) => {
                 let is_ours = |all: Deletions| all.failed.iter().all(|it| keys.contains(&it.key));

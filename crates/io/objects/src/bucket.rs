@@ -60,7 +60,8 @@ impl ObjectStore for S3Bucket {
         match self.client.put_opts(path, bytes.clone(), options.clone()).await {
             // S3's code for this is only `InvalidRequest`.
             Err(refusal) if refusal.to_string().contains("Content-MD5") => {
-                let new = self.settings.clone().with_checksum_algorithm(Checksum::SHA256).build()?;
+                let new =
+                    self.settings.clone().with_checksum_algorithm(Checksum::SHA256).build()?;
                 self.with_checksums.get_or_init(|| new).put_opts(path, bytes, options).await
             }
             answer => answer,

@@ -33,7 +33,11 @@ impl AwsProfile {
             file("AWS_SHARED_CREDENTIALS_FILE", "credentials").zip(Some(name.to_owned())),
             file("AWS_CONFIG_FILE", "config").zip(Some(in_config)),
         ];
-        Self { sections: sections.into_iter().flatten().collect(), chosen, last_keys: Mutex::default() }
+        Self {
+            sections: sections.into_iter().flatten().collect(),
+            chosen,
+            last_keys: Mutex::default(),
+        }
     }
 
     pub fn region(&self) -> Option<String> {

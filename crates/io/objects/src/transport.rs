@@ -39,7 +39,10 @@ impl HttpConnector for S3Connector {
 }
 
 impl S3Transport {
-    async fn exchange(client: &HttpClient, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn exchange(
+        client: &HttpClient,
+        request: HttpRequest,
+    ) -> Result<HttpResponse, HttpError> {
         let kind = RequestKind::of(&request);
         let response = client.execute(request).await?;
         if kind == RequestKind::Read && response.status().is_success() {

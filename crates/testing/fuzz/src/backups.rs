@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 const METADATA_PATH: &str = "log/0000000/data/00000000000020-metadata";
 const PATHS: [&str; 4] = [
-    "first-base/manifest",
+    "1-base/manifest",
     "log/0000000/points/00000000000020-0000000000000001",
     "log/0000000/points/00000000000030-0000000000000001",
     "log/promotion",
@@ -37,6 +37,7 @@ async fn find_cuts(text: &str) -> Result<Manifest, Error> {
         let sealed = format!("kore-backup 2 {}\n{json}", blake3::hash(json.as_bytes()));
         store.put(&path.into(), sealed.into()).await?;
     }
+    store.put(&"log/follower".into(), "claim".into()).await?;
     let repository = Repository::new(Arc::new(store));
     _ = (repository.promotion().await, repository.newest_cut(PromotionId(1)).await);
     let base = repository.newest_base().await?.ok_or(Error::NotFollowed)?;
@@ -57,7 +58,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         json!({"after": after(10), "file": {"node": 1, "objects": []}, "delta": [], "streams": []});
     let metadata = json!({"catalog": catalog, "last_name_id": 0, "users": users});
     let base = json!({
-        "name": "first-base", "cluster": 1, "cluster_version": ClusterVersion::LATEST, "taken": 10,
+        "name": "1-base", "cluster": 1, "cluster_version": ClusterVersion::LATEST, "taken": 10,
         "settings": settings, "catalog": catalog, "last_name_id": 0, "users": users,
         "partitions": [group], "log_start": {"series": 1, "from": 0},
     });

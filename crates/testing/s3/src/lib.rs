@@ -6,9 +6,9 @@ mod bucket;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hyper::service::{Service, service_fn};
@@ -99,8 +99,16 @@ impl S3Server {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let condition = watch::Sender::new(StoreCondition::Well);
-        let server =
-            Self { address, runtime: Some(runtime), root, refusals, condition, service, quirks, next_answer: Arc::default() };
+        let server = Self {
+            address,
+            runtime: Some(runtime),
+            root,
+            refusals,
+            condition,
+            service,
+            quirks,
+            next_answer: Arc::default(),
+        };
         server.serve(listener).map(|()| server)
     }
 
@@ -119,7 +127,11 @@ impl S3Server {
                     let (service, watched) = (service.clone(), watched.clone());
                     let given = next_answer.lock().expect("none panics").take();
                     under_condition(watched, async move {
-                        if let Some(answer) = given { Ok(answer) } else { service.call(request).await }
+                        if let Some(answer) = given {
+                            Ok(answer)
+                        } else {
+                            service.call(request).await
+                        }
                     })
                 });
                 let http = Builder::new(TokioExecutor::new());

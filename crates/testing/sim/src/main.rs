@@ -50,6 +50,9 @@ struct Args {
     /// The same, and switch to a standby in the middle of the faults
     #[arg(long, requires = "backups")]
     switch: bool,
+    /// Promote a standby, and cancel that, through a store that misbehaves
+    #[arg(long, requires = "backups")]
+    promotions: bool,
     /// End every run with `trust-disk` or `recover`
     #[arg(long, conflicts_with_all = ["timers", "compaction", "backups"])]
     recovery: bool,
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
     let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
         _ if args.bundles => (kore_sim::run_with_bundles, " --bundles"),
         _ if args.tier => (kore_sim::run_with_tier, " --tier"),
+        _ if args.promotions => (kore_sim::run_with_promotions, " --backups --promotions"),
         _ if args.switch => (kore_sim::run_with_switch, " --backups --switch"),
         _ if args.follow => (kore_sim::run_with_follower, " --backups --follow"),
         _ if args.backups => (kore_sim::run_with_backups, " --backups"),

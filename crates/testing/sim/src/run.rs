@@ -160,6 +160,11 @@ pub fn run_with_switch(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |_| crate::backup::switch::simulate(seed))
 }
 
+/// Like [`run`], for promotions through a store that misbehaves.
+pub fn run_with_promotions(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |_| crate::backup::promotions::simulate(seed))
+}
+
 /// Like [`run`], with a tier. Every fourth seed ends with a recovery, and every fourth takes backups.
 pub fn run_with_tier(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| match seed % 4 {

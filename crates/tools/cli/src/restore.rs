@@ -27,7 +27,7 @@ Examples:
   kore restore s3://backups/kore 20270101T120000Z-5c1e \\
     --nodes 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 --into 10.0.0.2:7420=/var/lib/kore
   kore restore backups --at latest --nodes 127.0.0.1:7420 --into 127.0.0.1:7420=data")]
-#[command(group(clap::ArgGroup::new("cut").args(["name", "at"]).required(true)))]
+#[command(group(clap::ArgGroup::new("cut").args(["name", "at"]).required(true).multiple(true)))]
 // Clap's own line would put the group before the location, in an order that does not work.
 #[command(override_usage = "kore restore [OPTIONS] <LOCATION> <NAME|--at <TIME>> \
     --nodes <HOST:PORT[@RACK],...> --into <HOST:PORT=DIR>")]

@@ -98,6 +98,16 @@ impl PartitionReplica {
             CutRequest::Mark { point, after } => {
                 self.append_cut(&PartitionCommand::RestorePoint(point), after, cx)
             }
+            CutRequest::Fence(change) if self.applier.partition.has_fence(change) => {
+                CutResponse::Done
+            }
+            CutRequest::Fence(change) if self.can_cut() => {
+                let time = self.time_for_cut(cx);
+                self.raft
+                    .propose(EntryBuilder::new(&PartitionCommand::Fence(change)).finish(time), cx);
+                CutResponse::Behind
+            }
+            CutRequest::Fence(_) => CutResponse::Refused,
             CutRequest::ReadLog { from, to, first } => self.backup_log.read(from, to, first),
             CutRequest::Resume => {
                 self.pause_for_cut(Duration::ZERO, now);

@@ -117,7 +117,8 @@ impl LeaderState {
                 }
             }
             JobBody::Batch(plan) => {
-                match (partition.is_fenced().then(Partition::refusal_of_fenced))
+                let is_stopped = partition.is_fenced() && !plan.only_reads();
+                match (is_stopped.then(Partition::refusal_of_fenced))
                     .or_else(|| cx.refusal_for_limits(&plan))
                     // The plan's map is from before the drop, and the name may have been made again since.
                     .or_else(|| plan.uses_dropped(partition).then_some(BUSY))

@@ -7,35 +7,54 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kore_model::{LogEnd, LogIndex, Name, RaftGroupId, SeriesId, Timestamp};
 
 use super::point::{
-    GroupLog, LogSinceBase, LogStart, Metadata, Point, PointName, damaged, point_path,
-    start_of_hour,
+    GroupLog, LogSinceBase, Metadata, Point, PointName, damaged, point_path, start_of_hour,
 };
 use crate::manifest::{FileBackup, GroupBackup};
 use crate::{Error, Manifest, Repository};
 
 /// Ends the name of each base. Pruning touches no other backup.
 pub(super) const BASE_SUFFIX: &str = "-base";
-const READ_AHEAD: usize = 32;
-
-/// The span in which one series has a restore point every few seconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Window {
-    pub from: Timestamp,
-    pub to: Timestamp,
-}
+pub(super) const READ_AHEAD: usize = 32;
 
 impl Repository {
     /// Asks [`Self::at`] for the newest cut of all.
     pub const LATEST: Timestamp = Timestamp(u64::MAX);
 
-    /// The newest cut that was taken by `time`. It is that of a backup by hand only if no continuous
-    /// backup reaches back so far.
+    /// The newest cut that was taken by `time`, whether by a continuous backup or by hand. It passes
+    /// over a backup whose manifest is damaged, or that lacks an object.
     pub async fn at(&self, time: Timestamp) -> Result<Manifest, Error> {
-        let newest = match self.newest_of(self.base_names().await?, time).await? {
-            Some(base) => Some(base),
-            None => self.newest_of(self.names().await?, time).await?,
-        };
-        let base = newest.ok_or(Error::NothingSoOld)?;
+        let mut names = self.backup_directories().await?;
+        names.retain(|name| !Self::is_base(name));
+        let by_hand = self.pop_sound(&mut names, time).await?;
+        let both = self.followed_at(time).await?.into_iter().chain(by_hand);
+        let later =
+            |one: Manifest, other: Manifest| if other.is_later_than(&one) { other } else { one };
+        both.reduce(later).ok_or(Error::NothingSoOld)
+    }
+
+    /// The same, of the continuous backup alone.
+    pub(super) async fn followed_at(&self, time: Timestamp) -> Result<Option<Manifest>, Error> {
+        let names = &mut self.base_names().await?;
+        let Some(base) = self.pop_sound(names, time).await? else { return Ok(None) };
+        let cut = self.extend(base, time).await?;
+        // A restored cluster's ID depends on the base. Another machine may have looked for this cut
+        // before that base was complete, so we prefer the one that it found.
+        if cut.finished.is_some_and(|it| cut.taken <= it)
+            && cut.log.is_some()
+            && let Some(earlier) = self.pop_sound(names, time).await?
+            && let Some(same) = self.unless_damaged(self.extend(earlier, cut.taken).await)?
+            && same.position() == cut.position()
+        {
+            return Ok(Some(same));
+        }
+        Ok(Some(cut))
+    }
+
+    /// The newest cut by `time` to which this backup leads.
+    pub async fn extend(&self, base: Manifest, time: Timestamp) -> Result<Manifest, Error> {
+        if base.taken > time {
+            return Err(Error::NothingSoOld);
+        }
         let Some(start) = base.log_start else { return Ok(base) };
         let names = self.newest_points(start.from..=time, Some(start.series), usize::MAX).await?;
         self.extended(base, names).await
@@ -50,7 +69,10 @@ impl Repository {
     }
 
     /// The time of the newest restore point of any series, if that is later than `time`.
-    pub async fn newest_time_after(&self, time: Timestamp) -> Result<Option<Timestamp>, Error> {
+    pub(super) async fn newest_time_after(
+        &self,
+        time: Timestamp,
+    ) -> Result<Option<Timestamp>, Error> {
         Ok(self.newest_point(time.moved(1)..=Self::LATEST, None).await?.map(|it| it.0))
     }
 
@@ -78,25 +100,9 @@ impl Repository {
         name.ends_with(BASE_SUFFIX)
     }
 
-    /// The windows that these complete backups open. Both are in order.
-    pub async fn windows(
-        &self,
-        bases: impl IntoIterator<Item = (Timestamp, LogStart)>,
-    ) -> Result<Vec<Window>, Error> {
-        let mut firsts = Vec::from_iter(bases);
-        firsts.dedup_by_key(|(_, start)| start.series);
-        let ends = firsts.iter().skip(1).map(|&(taken, _)| taken).chain([Self::LATEST]);
-        let mut windows = Vec::new();
-        for (&(from, start), end) in firsts.iter().zip(ends) {
-            let newest = self.newest_point(from..=end, Some(start.series)).await?;
-            windows.push(Window { from, to: newest.map_or(from, |(taken, _)| taken) });
-        }
-        Ok(windows)
-    }
-
     /// The directories of the bases, in order. Some may be incomplete, or pruned.
     pub(super) async fn base_names(&self) -> Result<Vec<Name>, Error> {
-        let all = self.directories(None).await?;
+        let all = self.backup_directories().await?;
         Ok(all.into_iter().filter(|name| Self::is_base(name)).collect())
     }
 
@@ -112,6 +118,31 @@ impl Repository {
             }
         }
         Ok(None)
+    }
+
+    /// Takes names off the end until one is that of a backup which was taken by `time`, and has all its objects.
+    pub(super) async fn pop_sound(
+        &self,
+        names: &mut Vec<Name>,
+        time: Timestamp,
+    ) -> Result<Option<Manifest>, Error> {
+        while let Some(name) = names.pop() {
+            let found = self.unless_damaged(self.complete(&name).await)?.flatten();
+            if let Some(found) = found.filter(|it| it.taken <= time)
+                && self.unless_damaged(self.check_listing(&found).await)?.is_some()
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn unless_damaged<T>(&self, found: Result<T, Error>) -> Result<Option<T>, Error> {
+        if let Err(error @ Error::Damaged { .. }) = &found {
+            (self.warn)(error);
+            return Ok(None);
+        }
+        found.map(Some)
     }
 
     pub(super) async fn complete(&self, name: &str) -> Result<Option<Manifest>, Error> {
@@ -130,7 +161,7 @@ impl Repository {
     }
 
     /// The points in a span, newest first. It lists no further hour once it has `enough`.
-    async fn newest_points(
+    pub(super) async fn newest_points(
         &self,
         times: RangeInclusive<Timestamp>,
         series: Option<SeriesId>,
@@ -186,9 +217,20 @@ impl Manifest {
     }
 
     /// Whether a standby that cannot go on from the cut `at` must begin again from this base.
-    pub fn replaces(&self, at: &Self, is_log_damaged: bool) -> bool {
+    pub(super) fn replaces(&self, at: &Self, is_log_damaged: bool) -> bool {
         let series = |it: &Self| it.log_start.map(|start| start.series);
         self.taken > at.taken && (is_log_damaged || series(self) != series(at))
+    }
+
+    /// Two machines may have dated these, so one cluster's own time is the better guide.
+    fn is_later_than(&self, other: &Self) -> bool {
+        match self.time.zip(other.time).filter(|_| self.cluster == other.cluster) {
+            Some((ours, theirs)) => {
+                (ours.epoch, ours.reached, self.position())
+                    > (theirs.epoch, theirs.reached, other.position())
+            }
+            None => self.taken > other.taken,
+        }
     }
 
     /// Where the cut is in the first group's log. Two cuts are in the same order in every group.

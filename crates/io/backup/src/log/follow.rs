@@ -1,6 +1,7 @@
-//! Runs a continuous backup: one task stores restore points, and another takes bases and prunes.
+//! Runs a continuous backup: one task stores restore points, one takes bases and prunes, and one keeps the fence.
 //!
-//! A base takes far longer than replicas keep their entries, so neither task waits for the other.
+//! A base takes far longer than replicas keep their entries, and a fence must not need a cut, so no
+//! task waits for another.
 //! All that they need after a restart is in the store.
 //!
 //! A location has one follower, the last to have started. Two would store two series, and a restore
@@ -12,17 +13,19 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use futures::TryFutureExt;
-use futures::future::try_join;
+use futures::FutureExt;
+use futures::future::try_join3;
 use kore_control::ClusterMap;
-use kore_model::{FenceChange, SeriesId, Timestamp};
+use kore_model::{Instant, SeriesId, Timestamp};
 use object_store::path::Path;
 
 use super::find::BASE_SUFFIX;
 use super::point::{LogStart, Point, ROOT};
 use super::ship::Shipper;
+use crate::create::create_in;
+use crate::dates::CutDates;
 use crate::session::{RETRY_PAUSE, Session};
-use crate::{Error, Manifest, Options, Progress, Repository, Source, create};
+use crate::{Error, Manifest, Options, Progress, Repository, Source};
 
 /// Points come later than they are due if their pauses would take more than this share of the time,
 /// but by no more than [`PERIODS_MAX`] periods.
@@ -38,18 +41,20 @@ pub struct Schedule {
     pub keep: Duration,
 }
 
+/// What [`Claim::path`] holds until another follower starts.
+pub(super) struct Claim(Bytes);
+
 struct Follower<'a, S> {
     session: Session<'a, S>,
     repository: &'a Repository,
     schedule: Schedule,
-    /// What [`claim_path`] holds until another follower starts.
-    claim: Bytes,
+    claim: Claim,
     /// What a base that begins now must record, once we have stored a point.
     start: Cell<Option<LogStart>>,
-    /// The time of that point by our clock, and by the cluster's.
-    newest: Cell<(Timestamp, Timestamp)>,
-    /// The series and the time of the newest base.
-    based: Cell<Option<(SeriesId, Timestamp)>>,
+    /// The time of that point by our dates and by the cluster's clock, and when its cut began.
+    newest: Cell<(Timestamp, Timestamp, Instant)>,
+    /// The series and the time of the newest base, and when the next is due.
+    based: Cell<Option<(SeriesId, Timestamp, Instant)>>,
 }
 
 /// Backs the cluster up until it refuses, or another follower starts. It fails at once if the store does,
@@ -63,35 +68,52 @@ pub async fn follow(
 ) -> Result<Infallible, Error> {
     // We must not take over another cluster's location. The last follower may store more until we have.
     newest_stored(source, &map, repository).await?;
-    let claim = Bytes::from(format!("{:016x}", source.random()));
-    repository.write(&claim_path(), claim.clone()).await?;
-    let (base, last) = newest_stored(source, &map, repository).await?;
-    let follower = Follower {
-        session: Session::new(source, map, options),
-        repository,
-        schedule,
-        claim,
-        start: Cell::default(),
-        newest: Cell::default(),
-        based: base.as_ref().and_then(|it| Some((it.log_start?.series, it.taken))).into(),
+    let claim = Claim(format!("{:016x}", source.random()).into());
+    repository.write(&Claim::path(), claim.0.clone()).await?;
+    let (mut base, last) = newest_stored(source, &map, repository).await?;
+    let dated = last.as_ref().map(|it| it.taken).max(base.as_ref().map(|it| it.taken));
+    let dates = CutDates::after(dated.unwrap_or_default()).into();
+    let session = Session::new(source, map, options).with_dates(dates);
+    let (start, newest, based) = Default::default();
+    let follower = Follower { session, repository, schedule, claim, start, newest, based };
+    let take_bases = async {
+        while let Some(found) = &base
+            && let Err(error) = follower.resume_from(found).await
+        {
+            base = base.filter(|_| !matches!(error, Error::Damaged { .. }));
+            follower.tolerate(error)?;
+            source.sleep(schedule.point_every).await;
+        }
+        follower.take_bases(base).await
     };
-    let restorable = last.as_ref().filter(|it| follower.is_restorable(it));
-    if let Some(taken) = restorable.map(|it| it.taken).max(base.as_ref().map(|it| it.taken)) {
-        source.report(Progress::Restorable { taken });
+    let keep_fence = follower.session.keep_fence(repository, schedule.point_every);
+    Ok(try_join3(follower.store_points(last), take_bases, keep_fence.map(Ok)).await?.0)
+}
+
+impl Claim {
+    pub fn path() -> Path {
+        Path::from_iter([ROOT, "follower"])
     }
-    Ok(try_join(follower.store_points(last), follower.take_bases(base)).await?.0)
+
+    /// Fails if another follower has started, or the store is not the one that we claimed.
+    pub async fn check(&self, repository: &Repository) -> Result<(), Error> {
+        match repository.read(&Self::path()).await? {
+            Some(found) if found == self.0 => Ok(()),
+            Some(_) => Err(Error::TakenOver),
+            None => Err(Error::Vanished(Self::path().to_string())),
+        }
+    }
 }
 
 impl<S: Source> Follower<'_, S> {
     async fn store_points(&self, last: Option<Point>) -> Result<Infallible, Error> {
         let (source, period) = (self.session.source, self.schedule.point_every);
-        let mut shipper = Shipper::new(&self.session, self.repository, last);
+        let mut shipper = Shipper::new(&self.session, self.repository, &self.claim, last);
         loop {
             let began = source.now();
-            let stored = self.check_claim().and_then(|()| shipper.store_point());
-            let is_stored = match stored.await {
-                Ok(point) => {
-                    self.note_stored(point);
+            let is_stored = match shipper.store_point().await {
+                Ok((point, began)) => {
+                    self.note_stored(point, began);
                     true
                 }
                 Err(error) => self.tolerate(error).map(|()| false)?,
@@ -102,42 +124,45 @@ impl<S: Source> Follower<'_, S> {
         }
     }
 
-    async fn check_claim(&self) -> Result<(), Error> {
-        let found = self.repository.read(&claim_path()).await?;
-        if found.is_some_and(|it| it != self.claim) { Err(Error::TakenOver) } else { Ok(()) }
+    /// Relies on an earlier follower's base, if its points lead on from it with none missing.
+    async fn resume_from(&self, base: &Manifest) -> Result<(), Error> {
+        let source = self.session.source;
+        self.repository.check_listing(base).await?;
+        let newest = self.repository.extend(base.clone(), Repository::LATEST).await;
+        if let Some(Manifest { taken, .. }) = unless_damaged(source, newest.map(Some))? {
+            let left = self.schedule.base_every.saturating_sub(source.wall_clock() - base.taken);
+            self.based.set(base.log_start.map(|it| (it.series, base.taken, source.now() + left)));
+            source.report(Progress::Restorable { taken, age: source.wall_clock() - taken });
+        }
+        Ok(())
     }
 
     fn is_restorable(&self, point: &Point) -> bool {
         self.based
             .get()
-            .is_some_and(|(series, taken)| series == point.series && taken <= point.taken)
+            .is_some_and(|(series, taken, _)| series == point.series && taken <= point.taken)
     }
 
-    fn note_stored(&self, point: &Point) {
+    fn note_stored(&self, point: &Point, began: Instant) {
         let Point { series, taken, .. } = *point;
         self.start.set(Some(LogStart { series, from: point.metadata.taken }));
-        self.newest.set((taken, point.time.reached));
+        self.newest.set((taken, point.time.reached, began));
         let slices = point.groups.iter().flat_map(|it| &it.slices);
         let bytes = slices.map(|it| it.range.end - it.range.start).sum();
         self.session.source.report(Progress::PointStored { bytes });
-        if let Some(FenceChange::Raise(_)) = point.fence.filter(|_| !point.is_final) {
-            self.session.source.report(Progress::Fenced);
-        }
         if self.is_restorable(point) {
-            self.session.source.report(Progress::Restorable { taken });
+            let age = self.session.source.now() - began;
+            self.session.source.report(Progress::Restorable { taken, age });
         }
     }
 
     async fn take_bases(&self, mut base: Option<Manifest>) -> Result<Infallible, Error> {
-        let (source, Schedule { point_every, base_every, keep }) =
-            (self.session.source, self.schedule);
+        let (source, Schedule { point_every, keep, .. }) = (self.session.source, self.schedule);
         let mut retry_after = point_every;
         loop {
             source.sleep(RETRY_PAUSE).await;
             let Some(start) = self.start.get() else { continue };
-            let is_recent = |(series, taken)| {
-                series == start.series && self.newest.get().0 - taken < base_every
-            };
+            let is_recent = |(series, _, due)| series == start.series && self.newest.get().2 < due;
             if self.based.get().is_some_and(is_recent) {
                 continue;
             }
@@ -153,7 +178,7 @@ impl<S: Source> Follower<'_, S> {
                 }
             }
             // One clock that runs ahead must not delete the history.
-            let (ours, theirs) = self.newest.get();
+            let (ours, theirs, _) = self.newest.get();
             let cutoff = Timestamp(0) + (ours.min(theirs) - Timestamp(0)).saturating_sub(keep);
             self.repository.prune(cutoff).await.or_else(|error| self.tolerate(error))?;
         }
@@ -161,14 +186,20 @@ impl<S: Source> Follower<'_, S> {
 
     async fn take_base(&self, base: Option<Manifest>, start: LogStart) -> Result<Manifest, Error> {
         let Session { source, options, .. } = self.session;
+        if let Some(base) = &base {
+            let turn = (base.taken - Timestamp(0)).div_duration_f64(self.schedule.base_every);
+            self.repository.check_share(base, turn as u64).await?;
+        }
         let time = UNIX_EPOCH + (self.newest.get().0 - Timestamp(0));
         let time = humantime::format_rfc3339_millis(time).to_string().replace(['-', ':'], "");
         let name = format!("{time}-{:04x}{BASE_SUFFIX}", source.random() as u16).into();
         let options = Options { name, base, log_start: Some(start), ..options.clone() };
-        let base = create(source, self.session.map(), self.repository, &options).await?;
-        self.based.set(Some((start.series, base.taken)));
+        let session = Session::new(source, self.session.map(), &options);
+        let (session, began) = (session.with_dates(self.session.dates.clone()), source.now());
+        let base = create_in(&session, self.repository).await?;
+        self.based.set(Some((start.series, base.taken, began + self.schedule.base_every)));
         source.report(Progress::BaseStored { name: &base.name, bytes: base.new_bytes() });
-        source.report(Progress::Restorable { taken: base.taken });
+        source.report(Progress::Restorable { taken: base.taken, age: source.now() - began });
         Ok(base)
     }
 
@@ -197,10 +228,6 @@ async fn newest_stored(
         return Err(Error::LocationInUse);
     }
     Ok((base, last))
-}
-
-fn claim_path() -> Path {
-    Path::from_iter([ROOT, "follower"])
 }
 
 /// Damage to what is stored is a reason to store more, and not to stop.

@@ -4,23 +4,32 @@
 //! entry between them, and a *base* is an ordinary backup that was taken during a series. The state at
 //! a point is that of an earlier base, with the entries since then applied.
 //!
-//! - `follow` runs the two tasks: storing points (`ship`), and taking bases and pruning (`prune`).
+//! - `follow` runs the three tasks: storing points (`ship`), taking bases and pruning (`prune`), and
+//!   telling the cluster of a promotion (`fence`).
 //! - `point` has the stored form, `find` chooses a base and points for a time, and `replay` applies them.
-//! - `promotion` has a standby take over at one point.
+//! - `windows` says which times can be restored, and `hashes` checks what a cut needs.
+//! - `promotion` is the record by which a standby takes over. `promoter` writes it, and `cursor` obeys it.
 //!
 //! See `journal/continuous-backup.md`.
 
+mod cursor;
+mod fence;
 mod find;
 mod follow;
+mod hashes;
 mod point;
+mod promoter;
 mod promotion;
 mod prune;
 mod replay;
 mod ship;
+mod windows;
 
-pub use find::Window;
+pub use cursor::{StandbyCursor, StandbyStep};
 pub use follow::{Schedule, follow};
 pub(crate) use point::LogSinceBase;
 pub use point::LogStart;
+pub use promoter::{OnDamage, Promoter};
 pub use promotion::{ChosenCut, Promotion};
 pub(crate) use replay::replay;
+pub use windows::Window;

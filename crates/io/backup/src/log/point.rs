@@ -70,7 +70,7 @@ pub(crate) struct Slice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogStart {
     pub(super) series: SeriesId,
-    pub(super) from: Timestamp,
+    pub(crate) from: Timestamp,
 }
 
 /// The entries that take each group from a base to one point.
@@ -82,6 +82,12 @@ pub(crate) struct LogSinceBase {
 
 /// A point's time and series, which its name shows.
 pub(super) type PointName = (Timestamp, SeriesId);
+
+impl Point {
+    pub(super) fn slices(&self) -> impl Iterator<Item = &Slice> {
+        self.groups.iter().flat_map(|it| &it.slices).chain([&self.metadata])
+    }
+}
 
 impl Slice {
     pub(super) fn path(&self) -> Path {
@@ -122,12 +128,8 @@ impl Repository {
 
     /// The points of the hour that has this time, in order.
     pub(super) async fn points_in(&self, hour: Timestamp) -> Result<Vec<PointName>, Error> {
-        let name = |path: &Path| {
-            let (taken, series) = split_name(path)?;
-            Some((taken, SeriesId(u64::from_str_radix(series, 16).ok()?)))
-        };
         let paths = self.paths_in(&hour_directory(hour).join("points")).await?;
-        let mut names = Vec::from_iter(paths.iter().filter_map(name));
+        let mut names = Vec::from_iter(paths.iter().filter_map(point_name));
         names.sort_unstable();
         Ok(names)
     }
@@ -145,6 +147,12 @@ pub(super) fn start_of_hour(time: Timestamp) -> Timestamp {
 pub(super) fn split_name(path: &Path) -> Option<(Timestamp, &str)> {
     let (taken, rest) = path.filename()?.split_once('-')?;
     Some((Timestamp(taken.parse().ok()?), rest))
+}
+
+/// It is `None` for any object but a point.
+pub(super) fn point_name(path: &Path) -> Option<PointName> {
+    let (taken, series) = split_name(path)?;
+    Some((taken, SeriesId(u64::from_str_radix(series, 16).ok()?)))
 }
 
 pub(super) fn point_path((taken, series): PointName) -> Path {

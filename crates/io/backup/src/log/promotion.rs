@@ -1,17 +1,26 @@
 //! The record by which the two sites agree that the standby takes over, and at which cut.
 //!
-//! 1. `promote` stores a request. The continuous backup reads it before each point, and from then on
-//!    its points fence the old cluster.
+//! 1. `promote` stores a request. The continuous backup reads it, and fences the old cluster.
 //! 2. `promote` then chooses the newest cut, and stores that. In a planned switch it waits for a fenced one.
-//! 3. Each machine of the standby goes to exactly that cut.
+//! 3. Each machine of the standby goes to exactly that cut, and records that its nodes have.
 //!
-//! No machine is ever past it, because each looks for a request *after* it has listed the points that it
-//! is about to apply. That needs a store whose listings show every finished write, as S3's do.
+//! ```text
+//! log/promotion-N              step N, from 1 on
+//! log/promotion                a copy of the last step, which counts only while there is no step 1
+//! log/standby/CLUSTER-NODE     names the one directory in which that node was promoted
+//! ```
+//!
+//! The record only grows: a step is written only if it is absent, and is found with no listing. So a
+//! decision and a cancellation compete for one key, and no late or repeated request undoes either.
+//! See `journal/one-cut.md`.
 
-use kore_model::{FenceChange, LogEnd, PromotionId, Timestamp};
+use bytes::Bytes;
+use kore_control::ClusterId;
+use kore_model::{FenceChange, LogEnd, Name, NodeId, PromotionId, Timestamp};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
+use super::follow::Claim;
 use super::point::ROOT;
 use crate::manifest::{seal, unseal};
 use crate::{Error, Manifest, Repository};
@@ -43,6 +52,10 @@ impl Promotion {
 }
 
 impl ChosenCut {
+    pub(super) fn of(manifest: &Manifest) -> Self {
+        Self { taken: manifest.taken, is_final: false, position: manifest.position() }
+    }
+
     pub fn is_that_of(&self, manifest: &Manifest) -> bool {
         (self.taken, self.position) == (manifest.taken, manifest.position())
     }
@@ -50,36 +63,146 @@ impl ChosenCut {
 
 impl Repository {
     pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
-        self.read(&path()).await?.map(|bytes| unseal(path().as_ref(), &bytes)).transpose()
+        Ok(self.last_step().await?.1)
     }
 
-    pub async fn set_promotion(&self, promotion: Promotion) -> Result<(), Error> {
-        self.write(&path(), seal(&promotion)).await
-    }
-
-    /// The newest cut that a standby can reach. Choose it only once the request is stored.
-    pub async fn newest_cut(&self, request: PromotionId) -> Result<ChosenCut, Error> {
-        let base = self.newest_base().await?.ok_or(Error::NotFollowed)?;
-        let mut cut = ChosenCut { taken: base.taken, is_final: false, position: base.position() };
-        let series = base.log_start.map(|it| it.series);
-        if let Some(name) = self.newest_point(Timestamp(0)..=Self::LATEST, series).await? {
-            // A standby reaches a point by replay, so that is better than a base of a moment later.
-            let base = self.newest_of(self.base_names().await?, name.0).await?;
-            let point = self.point(name).await?;
-            if let Some(base) = base.filter(|it| it.log_start.map(|it| it.series) == series) {
-                let is_final = point.is_final && point.fence == Some(FenceChange::Raise(request));
-                let position = point.groups.first().map_or(base.position(), |it| it.after);
-                cut = ChosenCut {
-                    taken: point.taken,
-                    is_final,
-                    position: position.max(base.position()),
-                };
+    /// Gives up a promotion that has no cut yet. Once this has succeeded, no earlier `promote` has any effect.
+    /// `unused` must be drawn at random.
+    pub async fn cancel_promotion(&self, unused: PromotionId) -> Result<(), Error> {
+        if !self.exists(&Claim::path()).await? {
+            return Err(Error::NotFollowed);
+        }
+        self.check_conditional_writes().await?;
+        loop {
+            let (number, last) = self.last_step().await?;
+            // It takes a step even if there is nothing to cancel, since a request may be on its way.
+            let cancelled = Promotion::Cancelled(match last {
+                Some(Promotion::Decided(..)) => return Err(Error::Promoted),
+                Some(Promotion::Requested(id) | Promotion::Cancelled(id)) => id,
+                None => unused,
+            });
+            if self.take_step(number + 1, cancelled).await? == cancelled {
+                return last.map(drop).ok_or(Error::NoPromotion);
             }
         }
-        Ok(cut)
+    }
+
+    /// The last step, with its number.
+    pub(super) async fn last_step(&self) -> Result<(u32, Option<Promotion>), Error> {
+        let (mut number, mut last) = (0, self.read(&step_path(0)).await?);
+        while let Some(next) = self.read(&step_path(number + 1)).await? {
+            (number, last) = (number + 1, Some(next));
+        }
+        self.confirm(&Claim::path()).await?;
+        Ok((number, last.map(|it| unseal(step_path(number).as_ref(), &it)).transpose()?))
+    }
+
+    /// Returns the step of this number, which is `wanted` unless another was first.
+    pub(super) async fn take_step(
+        &self,
+        number: u32,
+        wanted: Promotion,
+    ) -> Result<Promotion, Error> {
+        let step = self.write_once(&step_path(number), seal(&wanted)).await?;
+        let promotion = unseal(step_path(number).as_ref(), &step)?;
+        self.write(&step_path(0), step).await.map(|()| promotion)
+    }
+
+    /// Fails unless we may write, and the store refuses to create an object twice.
+    pub async fn check_conditional_writes(&self) -> Result<(), Error> {
+        let path = Path::from_iter([ROOT, "standby", "probe"]);
+        for _ in 0..2 {
+            let written = self.write_if_absent(&path, "probe".into()).await;
+            if !written.map_err(|error| Error::UnfitStore(error.to_string()))? {
+                return Ok(());
+            }
+        }
+        Err(Error::UnfitStore("this one has overwritten an object".into()))
+    }
+
+    /// Fails if the node has been promoted in a directory that had another token.
+    pub async fn check_node(
+        &self,
+        cluster: ClusterId,
+        node: NodeId,
+        token: &str,
+    ) -> Result<(), Error> {
+        let found = self.read(&node_path(cluster, node)).await?;
+        if found.is_none_or(|it| it == token) { Ok(()) } else { Err(Error::NodePromoted(node)) }
+    }
+
+    /// Makes the directory that has this token the only one in which the node is ever promoted.
+    pub async fn claim_node(
+        &self,
+        cluster: ClusterId,
+        node: NodeId,
+        token: &str,
+    ) -> Result<(), Error> {
+        let found = self.write_once(&node_path(cluster, node), token.to_owned().into()).await?;
+        if found == token { Ok(()) } else { Err(Error::NodePromoted(node)) }
+    }
+
+    /// Returns what the object holds for good. The store's answer to the write does not show that.
+    async fn write_once(&self, path: &Path, bytes: Bytes) -> Result<Bytes, Error> {
+        self.write_if_absent(path, bytes).await?;
+        self.confirm(&Claim::path()).await?;
+        self.read(path).await?.ok_or_else(|| Error::Vanished(path.to_string()))
+    }
+
+    /// The newest cut that a standby may have reached. It is chosen only once the request is stored.
+    pub async fn newest_cut(&self, request: PromotionId) -> Result<ChosenCut, Error> {
+        // One listing that lacks the newest objects must not cost their batches.
+        let first = self.look_for_newest_cut(request).await?;
+        self.confirm(&Claim::path()).await?;
+        let second = self.look_for_newest_cut(request).await?;
+        Ok(std::cmp::max_by_key(first, second, |it| it.taken))
+    }
+
+    async fn look_for_newest_cut(&self, request: PromotionId) -> Result<ChosenCut, Error> {
+        // A base whose manifest is damaged may be of any series.
+        let base = self.unless_damaged(self.newest_base().await)?;
+        let base = base.map(|it| it.ok_or(Error::NotFollowed)).transpose()?;
+        let series = base.as_ref().and_then(|it| Some(it.log_start?.series));
+        let name = self.newest_point(Timestamp(0)..=Self::LATEST, series).await?;
+        let point = self.point(name.ok_or(Error::Vanished("any restore point".into()))?).await?;
+        let first = point.groups.first().ok_or(Error::damaged(ROOT, "a point has no groups"))?;
+        let is_final = point.is_final && point.fence == Some(FenceChange::Raise(request));
+        let cut = ChosenCut { taken: point.taken, is_final, position: first.after };
+        let Some(base) = base.filter(|it| it.taken > cut.taken || it.position() > cut.position)
+        else {
+            return Ok(cut);
+        };
+        // A base after a final point has no further batch, and a standby reaches the point with no new copy.
+        if is_final && self.unless_damaged(self.find_cut(cut, &[]).await)?.is_some() {
+            return Ok(cut);
+        }
+        let (taken, position) = (cut.taken.max(base.taken), cut.position.max(base.position()));
+        Ok(ChosenCut { taken, is_final, position })
+    }
+
+    /// The way to exactly this cut, from the newest base that leads there and is not one of `unfit`.
+    pub(super) async fn find_cut(&self, cut: ChosenCut, unfit: &[Name]) -> Result<Manifest, Error> {
+        let names = &mut self.base_names().await?;
+        names.retain(|it| !unfit.contains(it));
+        while let Some(base) = self.pop_sound(names, cut.taken).await? {
+            let found = self.extend(base, cut.taken).await?;
+            if cut.is_that_of(&found) {
+                return Ok(found);
+            } else if found.position() < cut.position {
+                break;
+            }
+        }
+        Err(Error::damaged(ROOT, "no sound base leads to the cut"))
     }
 }
 
-fn path() -> Path {
-    Path::from_iter([ROOT, "promotion"])
+fn step_path(number: u32) -> Path {
+    match number {
+        0 => Path::from_iter([ROOT, "promotion"]),
+        _ => Path::from_iter([ROOT, &format!("promotion-{number}")]),
+    }
+}
+
+fn node_path(cluster: ClusterId, node: NodeId) -> Path {
+    Path::from_iter([ROOT, "standby", &format!("{cluster}-{node}")])
 }

@@ -9,19 +9,20 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_control::ClusterMap;
 use kore_model::{
-    CutId, CutRequest, CutResponse, FenceChange, LogEnd, NodeId, RaftGroupId, RestorePoint,
-    SeriesId, Timestamp,
+    CutId, CutRequest, CutResponse, LogEnd, NodeId, RaftGroupId, RestorePoint, SeriesId,
+    TimeOrigin, Timestamp,
 };
+use object_store::path::Path;
 
-use super::point::{GroupLog, Metadata, Point, Slice};
+use super::follow::Claim;
+use super::point::{GroupLog, Metadata, Point, Slice, point_path};
 use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
-use crate::protocol::{HoldEvents, NodeRequest};
+use crate::protocol::HoldEvents;
 use crate::session::{READ_TIMEOUT, STEP_TIMEOUT, Session};
-use crate::{Error, Progress, Promotion, Repository, Source};
+use crate::{Error, Progress, Repository, Source};
 
 /// How long leaders wait for the second round. It doubles after each failure, and halves after a success.
 const PAUSE_MIN: Duration = Duration::from_millis(25);
@@ -37,10 +38,9 @@ const METADATA_PERIOD: Duration = Duration::from_secs(60);
 pub(super) struct Shipper<'a, S> {
     session: &'a Session<'a, S>,
     repository: &'a Repository,
+    claim: &'a Claim,
     /// The last stored point of the series, unless the next must begin another.
     last: Option<Point>,
-    /// No point that may have been stored has a later time.
-    newest: Timestamp,
     /// The version of the map that the last point's metadata is from.
     map_version: Option<u64>,
     pause: Duration,
@@ -48,6 +48,8 @@ pub(super) struct Shipper<'a, S> {
     lost_since: Option<kore_model::Instant>,
     /// How long writes were held up by the last try, at most.
     pub paused: Duration,
+    /// When the last cut began.
+    began: kore_model::Instant,
 }
 
 /// For each group, the replicas that have its entries.
@@ -67,26 +69,31 @@ impl<'a, S: Source> Shipper<'a, S> {
     pub fn new(
         session: &'a Session<'a, S>,
         repository: &'a Repository,
+        claim: &'a Claim,
         last: Option<Point>,
     ) -> Self {
         Self {
             session,
             repository,
-            newest: last.as_ref().map(|it| it.taken).unwrap_or_default(),
+            claim,
             last,
             map_version: None,
             pause: PAUSE_MIN,
             lost_since: None,
             paused: Duration::ZERO,
+            began: session.source.now(),
         }
     }
 
+    /// Returns the point, and when its cut began.
     /// A failure loses nothing, because the next point has all the entries since the last stored one.
-    pub async fn store_point(&mut self) -> Result<&Point, Error> {
+    pub async fn store_point(&mut self) -> Result<(&Point, kore_model::Instant), Error> {
         let Self { session, repository, .. } = *self;
         self.paused = Duration::ZERO;
-        let fence = self.fence().await?;
+        self.claim.check(repository).await?;
+        // This waits for a cluster that is down, so the promotion is read afterwards.
         let before = session.latest_map().await?;
+        let fence = session.fence_for_point(repository).await?;
         let id = CutId(session.source.random());
         let (series, stored) =
             self.last.as_ref().map_or((SeriesId(id.0), id), |it| (it.series, it.id));
@@ -99,11 +106,7 @@ impl<'a, S: Source> Shipper<'a, S> {
                 "a table or stream was created, altered or dropped at the same time",
             ));
         }
-        // The point holds no events, so this only asks for the time.
-        let nodes = holders.values().flatten().copied().collect();
-        let answers = session.hold_events(nodes, HoldEvents::Release(id), STEP_TIMEOUT).await?;
-        let time = answers.values().map(|it| it.time).max_by_key(|it| (it.epoch, it.reached));
-        let time = time.ok_or_else(|| failed("no node knows the time"))?;
+        let time = self.ask_time(holders.values().flatten().copied().collect(), id).await?;
 
         let (object_bytes, open) = (session.options.object_bytes, RefCell::default());
         let packer = &Packer { repository, taken, id, object_bytes, open };
@@ -129,31 +132,39 @@ impl<'a, S: Source> Shipper<'a, S> {
             metadata,
             groups: groups.into_values().collect(),
         };
+        self.confirm(BTreeSet::from_iter(point.slices().map(Slice::path))).await?;
         repository.put_point(&point).await?;
+        self.confirm([point_path((taken, series))]).await?;
         self.map_version = Some(map.version);
-        Ok(self.last.insert(point))
+        Ok((self.last.insert(point), self.began))
     }
 
-    /// What the next point does to the fence. Without the right to change that, the backup still goes on.
-    async fn fence(&self) -> Result<Option<FenceChange>, Error> {
-        let Some(wanted) = self.repository.promotion().await?.map(Promotion::fence) else {
-            return Ok(None);
-        };
-        let session = self.session;
-        let nodes = BTreeSet::from_iter(session.groups().flat_map(|it| session.replicas(it)));
-        let ask = |node| session.ask(node, NodeRequest::MayFence, STEP_TIMEOUT);
-        let may_fence = try_join_all(nodes.into_iter().map(ask)).await.is_ok();
-        if !may_fence && matches!(wanted, FenceChange::Raise(_)) {
-            session.source.report(Progress::MayNotFence);
-        }
-        Ok(may_fence.then_some(wanted))
+    /// Asks these nodes for the time. A point holds no events, so its release does nothing else.
+    async fn ask_time(&self, nodes: BTreeSet<NodeId>, id: CutId) -> Result<TimeOrigin, Error> {
+        let answers =
+            self.session.hold_events(nodes, HoldEvents::Release(id), STEP_TIMEOUT).await?;
+        let time = answers.values().map(|it| it.time).max_by_key(|it| (it.epoch, it.reached));
+        let time = time.ok_or_else(|| failed("no node knows the time"))?;
+        self.session.dates.note(time, self.session.source.now());
+        Ok(time)
+    }
+
+    /// Fails unless these new objects are where our claim is.
+    async fn confirm(&self, paths: impl IntoIterator<Item = Path>) -> Result<(), Error> {
+        self.claim.check(self.repository).await?;
+        let confirm = async |path| self.repository.confirm(&path).await;
+        let all = stream::iter(paths).map(confirm);
+        all.buffer_unordered(self.session.options.concurrency).try_collect().await
     }
 
     /// Returns a time by which the cut had not begun, and the entry before it in each group.
     async fn cut(&mut self, point: RestorePoint) -> Result<(Timestamp, Vec<LogEnd>), Error> {
         let Session { source, .. } = self.session;
         let leaders = self.session.find_leaders().await?.map_err(failed)?;
-        self.newest = source.wall_clock().max(self.newest.moved(1));
+        if !self.session.dates.knows_nodes() {
+            self.ask_time(leaders.iter().map(|&(node, _)| node).collect(), point.id).await?;
+        }
+        let (taken, _turn) = self.session.dates.next(*source).await;
         let (began, mark) = (source.now(), |after| CutRequest::Mark { point, after });
         let ends = self.session.run_both_rounds(mark, &leaders, self.pause).await?;
         self.paused = self.pause.min(source.now() - began);
@@ -163,7 +174,8 @@ impl<'a, S: Source> Shipper<'a, S> {
         let slow = |group| failed(format!("the leader of Raft group {group} was slow, or changed"));
         let ends = ends.map_err(slow)?;
         source.report(Progress::Cut { pause: self.paused });
-        Ok((self.newest, ends))
+        self.began = began;
+        Ok((taken, ends))
     }
 
     /// Waits until some replica of each group has all the entries up to the point.

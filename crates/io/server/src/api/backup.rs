@@ -66,7 +66,6 @@ impl Api {
                 let run = |(partition, step)| self.run_step(partition, step);
                 NodeResponse::Steps(join_all(steps.into_iter().map(run)).await)
             }
-            NodeRequest::MayFence => NodeResponse::Steps(Vec::new()),
             NodeRequest::ReadFile(read) => {
                 let one_block =
                     move |node: &Node, from| checkpointer::read(read.group, from, 1, node);

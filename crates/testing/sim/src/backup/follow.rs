@@ -24,8 +24,8 @@ pub(super) struct Follower {
     pub backups: Backups,
     schedule: Schedule,
     next_kill: Time,
-    /// The cuts that it has said can be restored.
-    pub restorable: Vec<Timestamp>,
+    /// The cuts that it has said can be restored, each with a time by which it had not begun.
+    pub restorable: Vec<(Timestamp, Time)>,
 }
 
 pub fn simulate(seed: u64) -> Judgement<Report> {
@@ -52,18 +52,18 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     let (backups, mut hash) = (follower.restorable.len() as u64, world.cluster.hash());
     let mut chosen = follower.restorable.clone();
     let last = follower.await_point(&mut world)?;
-    chosen.retain(|&taken| taken + schedule.keep >= wall_clock(world.now()));
+    chosen.retain(|&(taken, _)| taken + schedule.keep >= wall_clock(world.now()));
     while chosen.len() > RESTORES_MAX {
         chosen.remove(rng.within(0..chosen.len()));
     }
-    for taken in chosen.into_iter().chain([last]) {
+    for (taken, began) in chosen.into_iter().chain([last]) {
         let found = block_on(follower.backups.repository.at(taken));
         let manifest = found.map_err(|why| Violation(format!("{taken:?} is lost: {why}")))?;
         require!(manifest.taken == taken, "{taken:?} is restored as {:?}", manifest.taken);
         let earlier =
             if rng.percent(40) { follower.cuts_before(&manifest, &mut rng) } else { vec![] };
         let mut restored = follower.backups.restore_by_way_of(&earlier, &manifest, &world)?;
-        let began = taken - wall_clock(Time::ZERO);
+        let began = began.max(taken - wall_clock(Time::ZERO));
         world.history.judge_restore(began, &restored.read_state(&world.history)?)?;
         follower.backups.check_request_ids(&mut restored)?;
         hash ^= restored.cluster.hash();
@@ -106,8 +106,8 @@ impl Follower {
     /// Some earlier cuts from which entries lead to this one, in order. From any other, a standby would
     /// begin again.
     pub fn cuts_before(&self, last: &Manifest, rng: &mut SimRng) -> Vec<Manifest> {
-        let times = self.restorable.iter().filter(|&&it| it < last.taken && rng.percent(70));
-        let cuts = times.filter_map(|&it| block_on(self.backups.repository.at(it)).ok());
+        let times = self.restorable.iter().filter(|it| it.0 < last.taken && rng.percent(70));
+        let cuts = times.filter_map(|&(it, _)| block_on(self.backups.repository.at(it)).ok());
         let leads_to_last = |from: &Manifest| {
             let step = block_on(self.backups.repository.step(from, last.taken));
             step.expect("nothing is damaged").is_some_and(|it| it.position() == last.position())
@@ -134,14 +134,14 @@ impl Follower {
     }
 
     /// Restarts the backup of a cluster that is well, and returns its second new cut.
-    pub fn await_point(&mut self, world: &mut World) -> Judgement<Timestamp> {
+    pub fn await_point(&mut self, world: &mut World) -> Judgement<(Timestamp, Time)> {
         let began = world.now();
         self.next_kill = began;
         loop {
             self.act(world, None)?;
             self.next_kill = Time::MAX;
-            if let [.., before, last] = self.restorable[..]
-                && before > wall_clock(began)
+            if let [.., (_, before), last] = self.restorable[..]
+                && before > began
             {
                 return Ok(last);
             }

@@ -2,7 +2,9 @@
 //! are then restored, each to a cluster of another size, and checked against the history.
 
 pub mod follow;
+pub mod promotions;
 mod source;
+mod store;
 pub mod switch;
 
 use std::sync::Arc;

@@ -36,7 +36,9 @@ struct SimSource {
     schedule: RefCell<Schedule<Due>>,
     /// Whether a cut has been begun since this was last taken.
     has_begun_cut: Cell<bool>,
-    restorable: RefCell<Vec<Timestamp>>,
+    restorable: RefCell<Vec<(Timestamp, Time)>>,
+    /// How many milliseconds its machine's clock is ahead.
+    clock_error: Cell<i64>,
 }
 
 /// Where a request's answer goes. The first of the answers and the timeout wins.
@@ -70,6 +72,7 @@ impl BackupRun {
             schedule,
             has_begun_cut: Cell::default(),
             restorable: RefCell::default(),
+            clock_error: Cell::default(),
         });
         let (mut pool, (finished, result), ours) =
             (LocalPool::new(), oneshot::channel(), source.clone());
@@ -88,9 +91,13 @@ impl BackupRun {
         Self { began, pool, source, result, steps: BTreeMap::new() }
     }
 
-    /// The cuts that it has said can be restored, since the last call.
-    pub fn take_restorable(&self) -> Vec<Timestamp> {
+    /// The cuts that it has said can be restored, since the last call, and when each began.
+    pub fn take_restorable(&self) -> Vec<(Timestamp, Time)> {
         self.source.restorable.take()
+    }
+
+    pub fn set_clock_error(&self, millis: i64) {
+        self.source.clock_error.set(millis);
     }
 
     /// Whether the backup has begun the first round of a cut since the last call.
@@ -162,7 +169,6 @@ impl BackupRun {
                 Some(NodeResponse::Map(ClusterMap::clone(world.cluster.map()).into()))
             }
             (_, NodeRequest::HoldEvents(hold)) => Some(world.cluster.hold_events(host, hold)),
-            (_, NodeRequest::MayFence) => Some(NodeResponse::Steps(Vec::new())),
             (_, NodeRequest::Stored(_)) => unreachable!("no backup asks that"),
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),
             (_, NodeRequest::ReadEvents(read)) => Some(world.cluster.read_events(host, read)),
@@ -219,7 +225,7 @@ impl Source for SimSource {
     }
 
     fn wall_clock(&self) -> Timestamp {
-        wall_clock(self.schedule.borrow().now())
+        wall_clock(self.schedule.borrow().now()).moved(self.clock_error.get())
     }
 
     fn random(&self) -> u64 {
@@ -229,7 +235,10 @@ impl Source for SimSource {
     fn report(&self, progress: Progress<'_>) {
         match progress {
             Progress::Checkpointing { .. } | Progress::State { .. } | Progress::Events { .. } => {}
-            Progress::Restorable { taken } => self.restorable.borrow_mut().push(taken),
+            Progress::Restorable { taken, age } => self
+                .restorable
+                .borrow_mut()
+                .push((taken, self.schedule.borrow().now().saturating_sub(age))),
             _ => info!("backup: {progress:?}"),
         }
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::executor::block_on;
-use kore_backup::{ChosenCut, Promotion, Schedule};
+use kore_backup::{ChosenCut, OnDamage, Promoter, Schedule};
 use kore_commit::Message;
 use kore_model::PromotionId;
 
@@ -30,7 +30,8 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     let schedule = Schedule { point_every: rng.millis(100..700), base_every, keep };
     let mut follower = Follower::new(rng.fork(), schedule);
     let repository = follower.backups.repository.clone();
-    let store = |promotion| block_on(repository.set_promotion(promotion)).expect("it is in memory");
+    let mut promoter = Promoter::new(repository.clone(), PROMOTION, true, OnDamage::Refuse);
+    let mut request = || block_on(promoter.request()).expect("it is in memory");
     let final_cut = || block_on(repository.newest_cut(PROMOTION)).ok().filter(|it| it.is_final);
 
     let (end, after_points) = (world.now() + FAULT_PHASE, rng.within(1..6));
@@ -44,7 +45,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         nemesis.act(&mut world, &mut traffic);
         let points = follower.restorable.len();
         if std::mem::replace(&mut seen, points) < points && points >= after_points {
-            store(Promotion::Requested(PROMOTION));
+            request();
             chosen = chosen.or_else(final_cut);
             if strands_batches {
                 world.cluster.network.intercept(|packet| match packet.envelope.commit_message() {
@@ -56,7 +57,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     }
     let backups = u64::from(chosen.is_some());
     nemesis.finish(&mut world.cluster);
-    store(Promotion::Requested(PROMOTION));
+    request();
     world.end_faults()?;
     for _ in 0..2 {
         follower.await_point(&mut world)?;
@@ -66,7 +67,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     traffic.run_for(Duration::from_millis(300), &mut world)?;
 
     let lifted = world.now();
-    store(Promotion::Cancelled(PROMOTION));
+    block_on(repository.cancel_promotion(PROMOTION)).expect("no cut has been decided");
     follower.await_point(&mut world)?;
     world.recover_and_judge()?;
 

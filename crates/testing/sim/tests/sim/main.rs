@@ -42,6 +42,7 @@ mod near_limit;
 mod old_disk;
 mod order;
 mod overload;
+mod promotions;
 mod queues;
 mod quotas;
 mod restarts;

@@ -2,16 +2,17 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use kore_backup::Progress;
+use kore_model::Timestamp;
 use kore_server::exposition::{self, Exposition};
 use tokio::net::TcpListener;
 
@@ -24,8 +25,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Metrics {
-    /// The time of the newest cut that can be restored, or 0.
-    restorable_ms: AtomicU64,
+    /// The date of the newest cut that can be restored, and its age at some instant.
+    restorable: Mutex<Option<(Timestamp, Duration, Instant)>>,
     points: AtomicU64,
     bytes: AtomicU64,
     gaps: AtomicU64,
@@ -35,16 +36,19 @@ pub struct Metrics {
 impl Metrics {
     pub fn note(&self, progress: Progress<'_>) {
         match progress {
-            Progress::Restorable { taken } => self.restorable_ms.fetch_max(taken.0, Relaxed),
+            Progress::Restorable { taken, age } => {
+                let mut newest = self.restorable.lock().expect("none panics");
+                *newest = newest.filter(|it| taken <= it.0).or(Some((taken, age, Instant::now())));
+            }
             Progress::PointStored { bytes } => {
                 self.points.fetch_add(1, Relaxed);
-                self.bytes.fetch_add(bytes, Relaxed)
+                self.bytes.fetch_add(bytes, Relaxed);
             }
-            Progress::BaseStored { bytes, .. } => self.bytes.fetch_add(bytes, Relaxed),
-            Progress::SeriesEnded => self.gaps.fetch_add(1, Relaxed),
-            Progress::Cut { pause } => self.pause_micros.swap(pause.as_micros() as u64, Relaxed),
-            _ => return,
-        };
+            Progress::BaseStored { bytes, .. } => _ = self.bytes.fetch_add(bytes, Relaxed),
+            Progress::SeriesEnded => _ = self.gaps.fetch_add(1, Relaxed),
+            Progress::Cut { pause } => self.pause_micros.store(pause.as_micros() as u64, Relaxed),
+            _ => {}
+        }
     }
 
     /// Answers every request at this address with the metrics, from now on.
@@ -72,10 +76,10 @@ impl Metrics {
 
     fn response(&self) -> hyper::Response<String> {
         let mut out = Exposition::default();
-        let restorable = UNIX_EPOCH + Duration::from_millis(self.restorable_ms.load(Relaxed));
-        let lag = restorable.elapsed().unwrap_or_default().as_secs_f64().to_string();
+        let restorable = *self.restorable.lock().expect("none panics");
+        let lag = restorable.map(|(_, age, at)| (age + at.elapsed()).as_secs_f64().to_string());
         out.gauge("kore_backup_lag_seconds", "The age of the newest cut that can be restored.")
-            .value(if restorable == UNIX_EPOCH { "+Inf" } else { &lag });
+            .value(lag.as_deref().unwrap_or("+Inf"));
         out.gauge("kore_backup_pause_seconds", "How long the last cut paused writes, at most.")
             .value(Duration::from_micros(self.pause_micros.load(Relaxed)).as_secs_f64());
         out.counter("kore_backup_points_total", "Restore points.").value(self.points.load(Relaxed));

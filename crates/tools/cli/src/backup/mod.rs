@@ -192,7 +192,8 @@ impl Location {
         stall_timeout: Duration,
     ) -> Result<Repository, Failure> {
         let store = kore_objects::open(&self.location, if_missing, stall_timeout);
-        Ok(Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?))
+        let repository = Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?);
+        Ok(repository.with_warnings(|damage| note(format!("warning: {damage}"))))
     }
 }
 
@@ -452,6 +453,14 @@ impl From<Error> for Failure {
             Error::CannotRegroup { .. } => (
                 Kind::Failed,
                 "Leave out --raft-groups. To end a doubt, run `kore cluster accept-clocks`, and take a new backup.",
+            ),
+            Error::UnfitStore(_) => (
+                Kind::Failed,
+                "Grant s3:PutObject, or use a store that has conditional writes. `kore restore --at latest` needs neither.",
+            ),
+            Error::NodePromoted(_) => (
+                Kind::Failed,
+                "Mount its volume, or replace the node. If the second site has never served, empty every machine's directory and give all a new --label.",
             ),
             Error::Stalled(_) => (Kind::Failed, CHECK_NODES),
             _ => return Self::new(Kind::Failed, error),

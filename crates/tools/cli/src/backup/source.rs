@@ -109,6 +109,10 @@ impl Source for ClientSource {
             Progress::BaseStored { name, bytes } => {
                 self.line.say(format!("stored {name}, of which {} is new", size(bytes)));
             }
+            Progress::ClockDisagrees { date } => self.line.say(format!(
+                "warning: cuts are now dated {}, because this machine's clock is ahead of the nodes' or behind the last cut",
+                crate::output::Time(date)
+            )),
             Progress::Fenced => self
                 .line
                 .say("warning: the standby is taking over, so this cluster now refuses writes"),

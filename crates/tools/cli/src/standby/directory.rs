@@ -6,13 +6,18 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use kore_control::ClusterId;
+use kore_model::NodeId;
+use kore_server::formats::Identity;
+use kore_storage::{RealDisk, identity};
 
 use crate::failure::{Failure, Kind};
 use crate::new_cluster::{data_in, require_only};
 
 const CLAIM: &str = "standby";
+/// A random text, by which the store tells this directory from any other of the same node.
+const TOKEN: &str = "standby-token";
 /// All that a standby writes before the identity. A directory that has one may have served.
-const WRITTEN: [&str; 6] = [CLAIM, "checkpoints", "events", "secured", "synced", "wal"];
+const WRITTEN: [&str; 7] = [CLAIM, TOKEN, "checkpoints", "events", "secured", "synced", "wal"];
 
 /// Fails unless the directory is empty, or has only what some standby wrote.
 pub fn check(dir: &Path) -> Result<(), Failure> {
@@ -20,10 +25,13 @@ pub fn check(dir: &Path) -> Result<(), Failure> {
 }
 
 /// Deletes what this cluster's standby has written, and claims the directory. It must be locked.
-pub fn empty_for(dir: &Path, cluster: ClusterId) -> Result<(), Failure> {
+/// Returns its token.
+pub fn empty_for(dir: &Path, cluster: ClusterId) -> Result<String, Failure> {
     check(dir)?;
     let is_ours = fs::read_to_string(dir.join(CLAIM)).is_ok_and(|it| it == cluster.to_string());
-    for path in data_in(dir).filter(|name| name != CLAIM).map(|name| dir.join(name)) {
+    for path in
+        data_in(dir).filter(|name| name != CLAIM && name != TOKEN).map(|name| dir.join(name))
+    {
         if !is_ours {
             let why =
                 format!("{} has the standby of another cluster, or of other flags", dir.display());
@@ -33,14 +41,52 @@ pub fn empty_for(dir: &Path, cluster: ClusterId) -> Result<(), Failure> {
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
     if !is_ours {
-        let mut claim = File::create(dir.join(CLAIM))?;
-        write!(claim, "{cluster}")?;
-        claim.sync_all()?;
+        write_synced(dir, CLAIM, &cluster.to_string())?;
     }
-    Ok(File::open(dir)?.sync_all()?)
+    if !is_ours || fs::metadata(dir.join(TOKEN)).map_or(0, |it| it.len()) == 0 {
+        write_synced(dir, TOKEN, &format!("{:032x}", rand::random::<u128>()))?;
+    }
+    Ok(fs::read_to_string(dir.join(TOKEN))?)
+}
+
+fn write_synced(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+    let mut file = File::create(dir.join(name))?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    File::open(dir)?.sync_all()
+}
+
+pub fn has_identity(dir: &Path) -> bool {
+    data_in(dir).any(|name| name == "identity")
+}
+
+/// Fails unless the directory, which has an identity, is that of this node.
+pub fn require_promoted(
+    dir: &Path,
+    cluster: ClusterId,
+    node: Option<NodeId>,
+) -> Result<(), Failure> {
+    let Some(node) = node else { return require_only(dir, &[]) };
+    let disk = RealDisk::open(dir).map_err(kore_backup::Error::Disk)?;
+    let found = Identity::load(&disk).map_err(|error| Failure::new(Kind::Failed, error))?;
+    if found
+        .and_then(|it| it.membership)
+        .is_none_or(|it| (it.map.cluster, it.node) != (cluster, node))
+    {
+        return require_only(dir, &[]);
+    }
+    // The run that promoted it may have been killed just after that.
+    if dir.join(identity::RESTORE_MARK).exists() {
+        identity::end_restore(&disk).map_err(kore_backup::Error::Disk)?;
+    }
+    Ok(release(dir)?)
 }
 
 /// Ends the claim, once the directory has its identity.
 pub fn release(dir: &Path) -> io::Result<()> {
-    fs::remove_file(dir.join(CLAIM))
+    [TOKEN, CLAIM]
+        .map(|it| dir.join(it))
+        .iter()
+        .filter(|it| it.exists())
+        .try_for_each(fs::remove_file)
 }

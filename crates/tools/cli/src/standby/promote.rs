@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use kore_backup::{ChosenCut, Promotion};
+use kore_backup::{ChosenCut, Error, OnDamage, Promoter};
 use kore_model::PromotionId;
 use kore_objects::IfMissing;
 use serde::Serialize;
@@ -22,6 +22,9 @@ pub struct Promote {
     /// Do not wait for the old cluster to stop. What it acknowledged after its last restore point is lost
     #[arg(long)]
     site_is_lost: bool,
+    /// What to do if the backup is damaged before its newest cut
+    #[arg(long, value_enum, value_name = "WHAT", default_value = "refuse")]
+    on_damage: IfDamaged,
     /// How long to wait for the old cluster to stop
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     wait: Duration,
@@ -30,6 +33,16 @@ pub struct Promote {
     yes: bool,
     #[command(flatten)]
     outages: Outages,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum IfDamaged {
+    /// Fail, and choose no cut
+    Refuse,
+    /// With --site-is-lost, choose the last sound cut, and lose what came after it
+    FallBack,
+    /// Check nothing. Only machines that have passed any damage can be promoted
+    Ignore,
 }
 
 #[derive(clap::Args)]
@@ -56,7 +69,7 @@ impl Promote {
     /// It may be run again, and then goes on from where it stopped.
     pub async fn run(self) -> Result<Kept, Failure> {
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
-        let mut id = PromotionId(rand::random());
+        let id = PromotionId(rand::random());
         let newest = Time(repository.newest_cut(id).await?.taken);
         if !self.yes {
             let loss = format!(" What it has acknowledged since {newest} may be lost.");
@@ -64,26 +77,24 @@ impl Promote {
             let warning = format!("The old cluster will never commit again.{loss}");
             confirm("a promotion", &warning, "promote")?;
         }
-        match repository.promotion().await? {
-            Some(Promotion::Decided(_, cut)) => return Ok(cut.into()),
-            Some(Promotion::Requested(earlier)) => id = earlier,
-            // The old cluster may not have heard of that cancellation.
-            Some(Promotion::Cancelled(earlier)) => {
-                id = earlier.next();
-                repository.set_promotion(Promotion::Requested(id)).await?;
-            }
-            None => repository.set_promotion(Promotion::Requested(id)).await?,
-        }
+        let on_damage = match self.on_damage {
+            IfDamaged::Refuse => OnDamage::Refuse,
+            IfDamaged::FallBack => OnDamage::FallBack,
+            IfDamaged::Ignore => OnDamage::Ignore,
+        };
+        let mut promoter = Promoter::new(repository, id, self.site_is_lost, on_damage);
+        promoter.request().await.map_err(|error| self.explain(error))?;
         let began = Instant::now();
         loop {
-            let cut = repository.newest_cut(id).await?;
-            if repository.promotion().await? != Some(Promotion::Requested(id)) {
-                return Err(Failure::new(Kind::Failed, "another command has ended this promotion"));
-            }
-            if cut.is_final || self.site_is_lost {
-                repository.set_promotion(Promotion::Decided(id, cut)).await?;
-                return Ok(cut.into());
-            }
+            let cut = match promoter.try_to_decide().await {
+                Ok(Ok(decided)) => return Ok(decided.into()),
+                Ok(Err(newest)) => newest,
+                Err(error @ Error::PromotionEnded) => return Err(error.into()),
+                Err(error) => {
+                    let advice = "The request stays. Run this again, or run `kore standby cancel`.";
+                    return Err(self.explain(error).advise(advice));
+                }
+            };
             if began.elapsed() > self.wait {
                 let why = format!(
                     "the old cluster is not known to have stopped: its last cut is of {}",
@@ -98,20 +109,26 @@ impl Promote {
             tokio::time::sleep(POLL_PERIOD).await;
         }
     }
+
+    fn explain(&self, error: Error) -> Failure {
+        let Error::Damaged { .. } = error else { return error.into() };
+        let other = match self.site_is_lost {
+            true => "Otherwise --on-damage fall-back gives up the batches after the damage.",
+            false => {
+                "Otherwise wait for a new base. If an object of a base is damaged, delete it first."
+            }
+        };
+        Failure::new(Kind::Failed, error)
+            .advise("No cut was chosen. If every standby machine has a small lag, add --on-damage ignore.")
+            .advise(other)
+    }
 }
 
 impl Cancel {
     pub async fn run(self) -> Result<Cancelled, Failure> {
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
-        let why = match repository.promotion().await? {
-            Some(Promotion::Requested(id) | Promotion::Cancelled(id)) => {
-                repository.set_promotion(Promotion::Cancelled(id)).await?;
-                return Ok(Cancelled { outcome: "cancelled" });
-            }
-            Some(Promotion::Decided(..)) => "the standby has been promoted, and may be serving",
-            None => "no promotion has been asked for at that location",
-        };
-        Err(Failure::new(Kind::Failed, why).advise("Nothing was changed."))
+        repository.cancel_promotion(PromotionId(rand::random())).await?;
+        Ok(Cancelled { outcome: "cancelled" })
     }
 }
 
@@ -135,6 +152,10 @@ impl fmt::Display for Kept {
 
 impl fmt::Display for Cancelled {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}: the old cluster commits again from its next restore point", self.outcome)
+        writeln!(
+            f,
+            "{}: the old cluster commits again once `kore backup follow` has read that",
+            self.outcome
+        )
     }
 }

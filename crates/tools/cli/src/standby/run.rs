@@ -2,22 +2,31 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use kore_backup::{ChosenCut, Error, Manifest, Progress, Promotion, Repository, Restore, Standby};
+use kore_backup::{
+    ChosenCut, Error, Manifest, Progress, Promotion, Repository, Restore, Standby, StandbyCursor,
+    StandbyStep,
+};
+use kore_control::ClusterMap;
+use kore_model::Timestamp;
 use kore_objects::IfMissing;
+use kore_storage::Disk;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use super::directory;
 use super::promote::Kept;
 use crate::backup::{Location, Metrics, Outages, for_each_group, read_groups};
-use crate::failure::{Failure, Kind};
+use crate::failure::Failure;
 use crate::new_cluster::{NewCluster, give_identities, node_disks};
 use crate::output::{Output, Time, note};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
+/// Bases share most of their objects, so after this many with damage the rest are not tried.
+const UNFIT_BASES_MAX: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -39,135 +48,134 @@ struct Promoted {
     kept: Kept,
 }
 
-/// One machine's standby, from one base on.
-struct Session<'a> {
-    runtime: &'a Runtime,
-    repository: &'a Repository,
-    metrics: &'a Metrics,
-    standby: Standby<'a>,
-    /// The cut that every group has reached.
-    at: Manifest,
-}
-
-/// Why a session ends.
-enum End {
-    Promoted(ChosenCut),
-    NeedsBase,
-}
-
 impl Run {
-    pub fn run(self, runtime: &Runtime, output: Output) -> Result<(), Failure> {
-        let directories = || self.cluster.into.iter().map(|(_, dir)| dir);
-        directories().try_for_each(|dir| directory::check(dir))?;
-        let (disks, metrics) = (self.cluster.mark_directories()?, &Arc::<Metrics>::default());
+    pub fn run(mut self, runtime: &Runtime, output: Output) -> Result<(), Failure> {
+        let all = self.cluster.into.clone();
+        // A supervisor runs this at each start, and so may meet directories that it has promoted.
+        let served =
+            Vec::from_iter(self.cluster.into.extract_if(.., |it| directory::has_identity(&it.1)));
+        self.directories().try_for_each(directory::check)?;
+        let disks = self.cluster.mark_directories()?;
         let repository = &self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
+        let mut cursor = runtime.block_on(StandbyCursor::begin(repository, &[]))?;
+        let decided = match runtime.block_on(repository.promotion())? {
+            Some(Promotion::Decided(_, cut)) => Some(cut),
+            Some(Promotion::Requested(_) | Promotion::Cancelled(_)) | None => None,
+        };
+        let map = self.map(&cursor)?;
+        for (address, dir) in &served {
+            let node = map.node_at(address).filter(|_| decided.is_some());
+            directory::require_promoted(dir, map.cluster, node)?;
+        }
+        let cut = match decided.filter(|_| disks.is_empty()) {
+            Some(cut) => cut,
+            None => self.stand_by(runtime, repository, &mut cursor, &disks)?,
+        };
+        self.cluster.into = all;
+        output.print(&Promoted { cluster: map.cluster.to_string(), kept: cut.into() })?;
+        note(self.cluster.how_to_start(&map, cursor.at().was_secured(), None));
+        Ok(())
+    }
+
+    /// Keeps the directories at the latest cut, and promotes them.
+    fn stand_by(
+        &self,
+        runtime: &Runtime,
+        repository: &Repository,
+        cursor: &mut StandbyCursor,
+        disks: &[Arc<dyn Disk>],
+    ) -> Result<ChosenCut, Failure> {
+        let (metrics, mut unfit) = (&Arc::<Metrics>::default(), Vec::new());
         if let Some(address) = self.metrics {
             runtime.block_on(metrics.clone().serve(address))?;
         }
+        runtime.block_on(repository.check_conditional_writes())?;
         loop {
-            let first = runtime.block_on(first_cut(repository))?;
-            let map = self.cluster.map(&first.for_standby(), None, false)?;
-            let nodes = self.cluster.nodes_of(&map, &disks)?;
-            directories().try_for_each(|dir| directory::empty_for(dir, map.cluster))?;
+            let (first, map) = (cursor.at().clone(), self.map(cursor)?);
+            let (nodes, mut tokens) = (self.cluster.nodes_of(&map, disks)?, Vec::new());
+            for (dir, &(node, _)) in self.directories().zip(&nodes) {
+                let token = directory::empty_for(dir, map.cluster)?;
+                runtime.block_on(repository.check_node(map.cluster, node, &token))?;
+                tokens.push((node, token));
+            }
             let standby =
                 Standby::new(Restore::begin(repository, &first, &map, None, node_disks(&nodes))?);
-            read_groups("restoring", &standby.groups(), |it| runtime.block_on(standby.load(it)))?;
-            note(format!("The standby is at {}, and follows the backup.", Time(first.taken)));
-            let mut session = Session { runtime, repository, metrics, standby, at: first.clone() };
-            let End::Promoted(cut) = session.follow()? else {
-                note(
-                    "warning: the restore points have a gap, so the standby begins again from a base",
-                );
-                continue;
-            };
-            let Session { standby, at, .. } = session;
-            let map = self.cluster.map(&at.for_standby(), None, false)?;
-            for_each_group(&standby.groups(), |group| standby.promote(group))?;
-            standby.finish(&at, &map)?;
-            give_identities(&at, &map, &nodes)?;
-            directories().try_for_each(|dir| directory::release(dir))?;
-            output.print(&Promoted { cluster: map.cluster.to_string(), kept: cut.into() })?;
-            note(self.cluster.how_to_start(&map, at.was_secured(), None));
-            return Ok(());
-        }
-    }
-}
-
-impl Session<'_> {
-    fn follow(&mut self) -> Result<End, Failure> {
-        let mut last_warning = String::new();
-        loop {
-            self.metrics.note(Progress::Restorable { taken: self.at.taken });
-            match self.step() {
-                Ok(Some(end)) => return Ok(end),
-                Ok(None) => {}
-                Err(error @ (Error::Store(_) | Error::Damaged { .. })) => {
-                    if std::mem::replace(&mut last_warning, error.to_string()) != last_warning {
-                        note(format!("warning: {error}"));
+            match read_groups("restoring", &standby.groups(), |it| {
+                runtime.block_on(standby.load(it))
+            }) {
+                // An earlier base may not have that object, but needs the same entries.
+                Err(ref error @ Error::Damaged { ref backup, .. })
+                    if first.name == **backup && unfit.len() < UNFIT_BASES_MAX =>
+                {
+                    note(format!("warning: {error}"));
+                    unfit.push(first.name.clone());
+                }
+                loaded => {
+                    loaded?;
+                    note(format!(
+                        "The standby is at {}, and follows the backup.",
+                        Time(first.taken)
+                    ));
+                    if let Some(cut) = follow(runtime, repository, metrics, &standby, cursor)? {
+                        let map = self.map(cursor)?;
+                        for_each_group(&standby.groups(), |group| standby.promote(group))?;
+                        standby.finish(cursor.at(), &map)?;
+                        for (node, token) in tokens {
+                            runtime.block_on(repository.claim_node(map.cluster, node, &token))?;
+                        }
+                        give_identities(cursor.at(), &map, &nodes)?;
+                        self.directories().try_for_each(directory::release)?;
+                        return Ok(cut);
                     }
-                    std::thread::sleep(POLL_PERIOD);
+                    note(
+                        "warning: the restore points have a gap, so the standby begins again from a base",
+                    );
                 }
-                Err(error) => return Err(error.into()),
             }
+            *cursor = runtime.block_on(StandbyCursor::begin(repository, &unfit))?;
         }
     }
 
-    fn step(&mut self) -> Result<Option<End>, Error> {
-        let Self { runtime, repository, .. } = *self;
-        // The promotion must be read after this, or we could pass the cut that it chooses.
-        let newest = runtime.block_on(repository.newest_time_after(self.at.taken))?;
-        let (until, is_decided) = match runtime.block_on(repository.promotion())? {
-            Some(Promotion::Decided(_, cut)) if cut.is_that_of(&self.at) => {
-                return Ok(Some(End::Promoted(cut)));
-            }
-            Some(Promotion::Decided(_, cut)) => (Some(cut.taken), true),
-            Some(Promotion::Requested(_)) => (None, false),
-            Some(Promotion::Cancelled(_)) | None => (newest, false),
-        };
-        let has_advanced = match until.map(|time| self.advance(time)) {
-            Some(Ok(true)) => return Ok(None),
-            Some(stuck @ (Ok(false) | Err(Error::Damaged { .. }))) => {
-                let base = runtime.block_on(repository.newest_base())?;
-                if is_decided || base.is_some_and(|it| it.replaces(&self.at, stuck.is_err())) {
-                    return Ok(Some(End::NeedsBase));
-                }
-                stuck
-            }
-            other => other.unwrap_or(Ok(false)),
-        };
-        std::thread::sleep(POLL_PERIOD);
-        has_advanced.map(|_| None)
+    fn directories(&self) -> impl Iterator<Item = &Path> {
+        self.cluster.into.iter().map(|(_, dir)| dir.as_path())
     }
 
-    /// Returns whether our series has any further point by that time.
-    fn advance(&mut self, until: kore_model::Timestamp) -> Result<bool, Error> {
-        let Self { runtime, repository, standby, .. } = self;
-        let Some(next) = runtime.block_on(repository.step(&self.at, until))? else {
-            return Ok(false);
-        };
-        for_each_group(&standby.groups(), |group| runtime.block_on(standby.advance(group, &next)))?;
-        standby.expire(&next)?;
-        self.at = next;
-        Ok(true)
+    fn map(&self, cursor: &StandbyCursor) -> Result<ClusterMap, Failure> {
+        self.cluster.map(&cursor.at().for_standby(), None, false)
     }
 }
 
-/// The cut to begin from: the promotion's if there is one, and otherwise the latest.
-async fn first_cut(repository: &Repository) -> Result<Manifest, Failure> {
-    repository.newest_base().await?.ok_or(Error::NotFollowed)?;
-    let mut manifest = repository.at(Repository::LATEST).await;
-    if let Some(Promotion::Decided(_, cut)) = repository.promotion().await? {
-        manifest = repository.at(cut.taken).await;
-        if manifest.as_ref().is_ok_and(|it| !cut.is_that_of(it)) {
-            return Err(Failure::new(
-                Kind::Failed,
-                "the promotion's cut is no longer in the backup",
-            ));
+/// Returns the promotion's cut once every group is there, or `None` if the standby needs a new base.
+fn follow(
+    runtime: &Runtime,
+    repository: &Repository,
+    metrics: &Metrics,
+    standby: &Standby,
+    cursor: &mut StandbyCursor,
+) -> Result<Option<ChosenCut>, Error> {
+    let apply = async |next: &Manifest| {
+        for_each_group(&standby.groups(), |group| runtime.block_on(standby.advance(group, next)))?;
+        standby.expire(next)
+    };
+    let mut last_warning = String::new();
+    loop {
+        let taken = cursor.at().taken;
+        let age = (UNIX_EPOCH + (taken - Timestamp(0))).elapsed().unwrap_or_default();
+        metrics.note(Progress::Restorable { taken, age });
+        match runtime.block_on(cursor.step(repository, apply)) {
+            Ok(StandbyStep::Advanced) => continue,
+            Ok(StandbyStep::Idle) => {}
+            Ok(StandbyStep::NeedsBase) => return Ok(None),
+            Ok(StandbyStep::Promoted(cut)) => return Ok(Some(cut)),
+            Err(error @ (Error::Store(_) | Error::Vanished(_) | Error::Damaged { .. })) => {
+                if std::mem::replace(&mut last_warning, error.to_string()) != last_warning {
+                    note(format!("warning: {error}"));
+                }
+            }
+            Err(error) => return Err(error),
         }
+        std::thread::sleep(POLL_PERIOD);
     }
-    let manifest = manifest?;
-    repository.check_listing(&manifest).await?;
-    Ok(manifest)
 }
 
 impl fmt::Display for Promoted {

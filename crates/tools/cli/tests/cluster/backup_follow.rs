@@ -69,11 +69,11 @@ impl Store {
         )
     }
 
-    fn run(&self, verb: &str, rest: &str) -> Finished {
+    pub fn run(&self, verb: &str, rest: &str) -> Finished {
         finish(&mut command(&format!("backup {verb} {} {rest}", self.location())))
     }
 
-    fn list(&self, what: &str) -> Vec<Value> {
+    pub fn list(&self, what: &str) -> Vec<Value> {
         self.run("list", "--json").json()[what].as_array().unwrap().clone()
     }
 
@@ -90,7 +90,7 @@ impl Store {
     }
 
     /// The log's objects of one kind, in order.
-    fn objects(&self, kind: &str) -> Vec<PathBuf> {
+    pub fn objects(&self, kind: &str) -> Vec<PathBuf> {
         let files_in =
             |dir: &Path| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
         let hours = files_in(&self.0.path().join("log"));

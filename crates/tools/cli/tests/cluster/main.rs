@@ -8,6 +8,7 @@ mod tier;
 
 mod added_partitions;
 mod backup;
+mod backup_choice;
 mod backup_faults;
 mod backup_follow;
 mod bad_input;
@@ -59,6 +60,7 @@ mod scans;
 mod security;
 mod stale_replicas;
 mod standby;
+mod standby_faults;
 mod stored_data;
 mod stream_quotas;
 mod streams;

@@ -17,12 +17,12 @@ use crate::backup_follow::{Running, Store, events};
 use crate::support::command::{Finished, command, finish};
 use crate::support::{Kore, committed, key, until};
 
-fn standby(store: &Store, verb: &str, flags: &str) -> Finished {
+pub fn standby(store: &Store, verb: &str, flags: &str) -> Finished {
     finish(&mut command(&format!("standby {verb} {} {flags}", store.location())))
 }
 
 /// Starts one node's standby, and waits until it has the latest cut.
-async fn stand_by(store: &Store, cluster: &Cluster, node: usize) -> Running {
+pub async fn stand_by(store: &Store, cluster: &Cluster, node: usize) -> Running {
     let (nodes, dir) = (cluster.addresses().join(","), cluster.data_dir(node));
     let flags = format!("--nodes {nodes} --into {}={}", cluster.address(node), dir.display());
     let line = format!("standby run {} {flags} --metrics 127.0.0.1:0", store.location());
@@ -31,7 +31,7 @@ async fn stand_by(store: &Store, cluster: &Cluster, node: usize) -> Running {
     running
 }
 
-async fn catch_up(standby: &Running) {
+pub async fn catch_up(standby: &Running) {
     let since = SystemTime::now();
     until("the standby has caught up", async || {
         let waited = since.elapsed().unwrap().as_secs_f64();
@@ -40,7 +40,7 @@ async fn catch_up(standby: &Running) {
     .await;
 }
 
-async fn take_over(mut machines: Vec<Running>, cluster: &mut Cluster) -> Client {
+pub async fn take_over(mut machines: Vec<Running>, cluster: &mut Cluster) -> Client {
     for machine in &mut machines {
         until("it is promoted", async || machine.child.try_wait().unwrap().is_some()).await;
         assert!(machine.child.wait().unwrap().success());
@@ -49,7 +49,7 @@ async fn take_over(mut machines: Vec<Running>, cluster: &mut Cluster) -> Client 
     backup::connect(cluster).await
 }
 
-async fn is_fenced(client: &Client) -> bool {
+pub async fn is_fenced(client: &Client) -> bool {
     let outcome = client.commit_outcome(kore_model::Batch::new().put(key("probe"), "")).await;
     match outcome {
         Outcome::Committed(_) => false,
@@ -149,7 +149,7 @@ fn request_promotion(store: &Store) {
 }
 
 /// Fences the cluster for an undecided promotion, and leaves no follower running.
-async fn fence(kore: &Kore, store: &Store) {
+pub async fn fence(kore: &Kore, store: &Store) {
     let follower = store.follow(kore, "");
     store.next_point().await;
     drop(follower);

@@ -1,0 +1,344 @@
+//! A run in which an operator promotes a standby, and cancels that, through a [store](super::store) that
+//! misbehaves. The backup's clock jumps, and a Raft group may lose its majority.
+//!
+//! - Every cut that is reported can be restored, unless a bit has flipped, and none is dated far ahead.
+//! - All commands and machines come to one cut, and to none after a `cancel` has succeeded.
+//! - That cut has every point that was reported before the request, and can be restored.
+//! - Every leader of the first site gets fenced, and no node is promoted in a second directory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::executor::block_on;
+use kore_backup::{
+    ChosenCut, Error, Manifest, NodeDisks, OnDamage, Options, Promoter, Promotion, Repository,
+    Restore, Schedule, Standby, StandbyCursor, StandbyStep, restored_map,
+};
+use kore_control::ClusterId;
+use kore_model::{NodeId, PromotionId, Timestamp};
+use kore_storage::{EventStoreConfig, MemoryDisk, WalConfig};
+use object_store::memory::InMemory;
+use tracing::info;
+
+use super::source::BackupRun;
+use super::store::{Mount, StoreFaults, flip_a_bit};
+use crate::oracle::{Judgement, Violation, require};
+use crate::rng::SimRng;
+use crate::traffic::Traffic;
+use crate::{Report, Shape, Time, World, wall_clock};
+
+/// The operator and the standby's machines act once in each round.
+const ROUND: Duration = Duration::from_millis(100);
+const FAULTY_ROUNDS: u32 = 80;
+/// The standby must be promoted within so many rounds in all.
+const ROUNDS_MAX: u32 = 400;
+/// The first site must be fenced so many rounds after that, and a machine that starts only then must finish.
+const LATE_ROUNDS: u32 = 60;
+const DAY_MILLIS: i64 = 86_400_000;
+
+/// The first site, with its continuous backup.
+struct FirstSite {
+    world: World,
+    traffic: Traffic,
+    mount: Arc<Mount>,
+    schedule: Schedule,
+    follower: Option<BackupRun>,
+    /// The store as it really is.
+    truth: Repository,
+    has_flipped_bit: bool,
+    newest_reported: Timestamp,
+}
+
+/// Runs the commands, and remembers what they have said.
+struct Operator {
+    repository: Repository,
+    command: Option<Promoter>,
+    /// The newest cut that had been reported at the first `promote` since the last `cancel` succeeded.
+    asked_at: Option<Timestamp>,
+    decided: Option<ChosenCut>,
+}
+
+pub fn simulate(seed: u64) -> Judgement<Report> {
+    let (rng, volume) = (&mut SimRng::new(seed), &Arc::new(InMemory::new()));
+    let world = World::new(Shape::plain(5, 5), rng.bits())?;
+    let [base_every, keep] = [2, rng.pick(&[2, 3600])].map(Duration::from_secs);
+    let mut site = FirstSite {
+        traffic: Traffic::new(rng.fork(), world.cluster.map().settings.id_window),
+        world,
+        mount: Mount::new(volume, rng.fork()),
+        schedule: Schedule { point_every: rng.millis(100..400), base_every, keep },
+        follower: None,
+        truth: Repository::new(volume.clone()),
+        has_flipped_bit: false,
+        newest_reported: Timestamp(0),
+    };
+    site.world.recover()?;
+    site.restart_follower(rng);
+    site.mount.set_faults(StoreFaults::default());
+    while site.newest_reported == Timestamp(0) {
+        require!(site.world.now() < ROUND * ROUNDS_MAX, "the backup stores nothing");
+        site.run_round()?;
+    }
+    site.mount.set_faults(follower_faults(rng));
+    let mounts = [(); 3].map(|()| Mount::new(volume, rng.fork()));
+    let [ours, first, second] = mounts.each_ref().map(|mount| {
+        mount.set_faults(StoreFaults { late_puts: 300, short_listings: 200, unmounts: 20 });
+        Repository::new(mount.clone())
+    });
+    let mut operator = Operator { repository: ours, command: None, asked_at: None, decided: None };
+    let start = |repository, node| run_machine(repository, NodeId(node)).boxed_local();
+    let (mut machines, mut promoted) = (vec![start(first, 1), start(second, 2)], Vec::new());
+    let (first_command, loses_group) = (rng.within(10..50), rng.percent(40));
+    let mut late_rounds = 0..LATE_ROUNDS;
+    for round in 0.. {
+        site.run_round()?;
+        if round == first_command && loses_group {
+            site.lose_a_majority(rng);
+        } else if round == first_command && rng.percent(40) {
+            flip_a_bit(volume, rng);
+            site.has_flipped_bit = true;
+        }
+        if round < FAULTY_ROUNDS {
+            site.disturb_follower(rng);
+            mounts
+                .iter()
+                .chain([&site.mount])
+                .for_each(|it| _ = rng.percent(15) && it.land_late_put());
+            if round >= first_command && rng.percent(50) {
+                operator.act_at_random(&site, rng)?;
+            }
+        } else {
+            for mount in mounts.iter().chain([&site.mount]) {
+                mount.set_faults(StoreFaults::default());
+                mount.land_late_put();
+            }
+            if operator.command.is_none() || round == FAULTY_ROUNDS {
+                operator.promote(&site, true, rng);
+            }
+            operator.go_on(&site)?;
+        }
+        operator.check_record(&site)?;
+        machines.retain_mut(|it| it.now_or_never().map(|done| promoted.push(done)).is_none());
+        promoted.iter().try_for_each(|&(_, cut)| operator.note_decision(cut, &site))?;
+        if promoted.len() == 2 && late_rounds.next() == Some(LATE_ROUNDS - 1) {
+            machines.push(start(site.truth.clone(), 3));
+        }
+        // A lost site's promotion reads no base, so a machine may find every one damaged.
+        if promoted.len() == 3
+            || round == ROUNDS_MAX && site.has_only_damaged_base(operator.decided)
+        {
+            break;
+        }
+        require!(round < ROUNDS_MAX, "only {} machines were promoted", promoted.len());
+    }
+    for host in site.world.cluster.hosts() {
+        let replicas = site.world.cluster.status(host);
+        let mut leaders =
+            replicas.iter().filter(|it| it.serving && it.group != kore_control::GroupId::Control);
+        require!(leaders.all(|it| it.is_fenced), "{host} leads a group that is not fenced");
+    }
+    if let [.., (cluster, _), _, _] = promoted[..] {
+        let again = block_on(site.truth.claim_node(cluster, NodeId(1), "an emptied directory"));
+        require!(matches!(again, Err(Error::NodePromoted(_))), "a node is promoted twice");
+    }
+    let (simulated, commits) = (site.world.now(), site.world.history.commits() as u64);
+    Ok(Report {
+        runs: 1,
+        simulated,
+        commits,
+        hash: site.world.cluster.hash(),
+        backups: 1,
+        ..Report::default()
+    })
+}
+
+/// At the higher rate, few bases are completed.
+fn follower_faults(rng: &mut SimRng) -> StoreFaults {
+    let rate = rng.pick(&[3, 20]);
+    StoreFaults { late_puts: rate, short_listings: 0, unmounts: rate }
+}
+
+/// What `kore standby run` and its supervisor do. It yields in place of each wait.
+async fn run_machine(repository: Repository, node: NodeId) -> (ClusterId, ChosenCut) {
+    let (repository, mut unfit) = (&repository, Vec::new());
+    loop {
+        match stand_by(repository, node, &unfit).await {
+            Ok(Some(promoted)) => return promoted,
+            Ok(None) => {}
+            Err(Error::Damaged { backup, .. }) if Repository::is_base(&backup) => {
+                unfit.push(backup.into())
+            }
+            Err(error) => {
+                info!("the standby of node {node} fails: {error}");
+                unfit.clear();
+            }
+        }
+        futures::pending!();
+    }
+}
+
+async fn stand_by(
+    repository: &Repository,
+    node: NodeId,
+    unfit: &[kore_model::Name],
+) -> Result<Option<(ClusterId, ChosenCut)>, Error> {
+    let mut cursor = StandbyCursor::begin(repository, unfit).await?;
+    let nodes = ["a:1", "b:1", "c:1"].map(|address| (address.to_owned(), String::new()));
+    let (first, disk) = (cursor.at().clone(), Arc::new(MemoryDisk::new()));
+    let map = restored_map(&first.for_standby(), &nodes, 3, None, "");
+    let (wal, events) = (WalConfig { segment_bytes: 64 << 10 }, EventStoreConfig::default());
+    let disks = vec![NodeDisks { node, disk: disk.clone(), events_disk: disk, wal, events }];
+    let standby = Standby::new(Restore::begin(repository, &first, &map, None, disks)?);
+    for group in standby.groups() {
+        standby.load(group).await?;
+    }
+    let apply = async |next: &Manifest| {
+        for group in standby.groups() {
+            standby.advance(group, next).await?;
+        }
+        standby.expire(next)
+    };
+    loop {
+        match cursor.step(repository, apply).await {
+            Ok(StandbyStep::Promoted(cut)) => {
+                repository.claim_node(map.cluster, node, "its directory").await?;
+                return Ok(Some((map.cluster, cut)));
+            }
+            Ok(StandbyStep::NeedsBase) => return Ok(None),
+            Ok(StandbyStep::Advanced | StandbyStep::Idle) => {}
+            Err(error) => info!("the standby of node {node} waits: {error}"),
+        }
+        futures::pending!();
+    }
+}
+
+async fn verify(repository: &Repository, cut: &Manifest) -> Result<(), Error> {
+    let mut all = Vec::new();
+    for group in cut.settings.layout().groups() {
+        all.push(kore_backup::verify(repository, cut, group).await?);
+    }
+    kore_backup::Verified::check_cut(cut, all)
+}
+
+impl FirstSite {
+    /// The store is well while the follower makes its claim.
+    fn restart_follower(&mut self, rng: &mut SimRng) {
+        self.mount.set_faults(StoreFaults::default());
+        let (repository, schedule) = (Repository::new(self.mount.clone()), Some(self.schedule));
+        let run =
+            BackupRun::start(&mut self.world, repository, Options::new(""), schedule, rng.fork());
+        self.follower = Some(run);
+        self.mount.set_faults(follower_faults(rng));
+    }
+
+    fn disturb_follower(&mut self, rng: &mut SimRng) {
+        if rng.percent(2) {
+            self.restart_follower(rng);
+        }
+        if let Some(follower) = self.follower.as_ref().filter(|_| rng.percent(5)) {
+            follower.set_clock_error(rng.pick(&[0, 0, DAY_MILLIS, -DAY_MILLIS]));
+        }
+    }
+
+    fn lose_a_majority(&mut self, rng: &mut SimRng) {
+        let map = self.world.cluster.map().clone();
+        for node in rng.pick(&map.placements).holders().take(2) {
+            self.world.cluster.kill(self.world.cluster.host_of(node));
+        }
+    }
+
+    fn run_round(&mut self) -> Judgement {
+        let (end, follower): (Time, _) =
+            (self.world.now() + ROUND, self.follower.as_mut().expect("it runs"));
+        while self.world.now() < end {
+            self.world.step()?;
+            self.traffic.act(&mut self.world)?;
+            if let Some(Err(error)) = follower.act(&mut self.world) {
+                return Err(Violation(format!("a continuous backup ended: {error}")));
+            }
+            for (taken, _) in follower.take_restorable() {
+                require!(taken <= wall_clock(end), "{taken:?} is in the future");
+                let restored = block_on(async {
+                    let cut = self.truth.at(taken).await?;
+                    verify(&self.truth, &cut).await.map(|()| cut.taken)
+                });
+                let is_sound = restored.as_ref().is_ok_and(|&it| it == taken);
+                require!(is_sound || self.has_flipped_bit, "{taken:?} is restored as {restored:?}");
+                self.newest_reported = self.newest_reported.max(taken);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_only_damaged_base(&self, decided: Option<ChosenCut>) -> bool {
+        let restore = async {
+            let cursor = StandbyCursor::begin(&self.truth, &[]).await?;
+            verify(&self.truth, cursor.at()).await
+        };
+        let is_base =
+            |error| matches!(error, Error::Damaged { backup, .. } if Repository::is_base(&backup));
+        self.has_flipped_bit && decided.is_some() && block_on(restore).is_err_and(is_base)
+    }
+}
+
+impl Operator {
+    fn act_at_random(&mut self, site: &FirstSite, rng: &mut SimRng) -> Judgement {
+        match rng.within(0..10) {
+            0..3 => self.promote(site, rng.percent(30), rng),
+            3..5 => {
+                let cancelled = block_on(self.repository.cancel_promotion(PromotionId(rng.bits())));
+                info!("cancel: {cancelled:?}");
+                if let Ok(()) | Err(Error::NoPromotion) = cancelled {
+                    require!(self.decided.is_none(), "a decided promotion was cancelled");
+                    self.asked_at = None;
+                }
+            }
+            _ => self.go_on(site)?,
+        }
+        Ok(())
+    }
+
+    fn promote(&mut self, site: &FirstSite, is_site_lost: bool, rng: &mut SimRng) {
+        let on_damage = if site.has_flipped_bit { OnDamage::FallBack } else { OnDamage::Refuse };
+        let id = PromotionId(rng.bits());
+        let mut command = Promoter::new(self.repository.clone(), id, is_site_lost, on_damage);
+        self.asked_at.get_or_insert(site.newest_reported);
+        let requested = block_on(command.request());
+        info!("promote, with the site lost: {is_site_lost}: {requested:?}");
+        self.command = requested.is_ok().then_some(command);
+    }
+
+    fn go_on(&mut self, site: &FirstSite) -> Judgement {
+        let Some(mut command) = self.command.take() else { return Ok(()) };
+        match block_on(command.try_to_decide()) {
+            Ok(Ok(cut)) => self.note_decision(cut, site)?,
+            Ok(Err(_)) => self.command = Some(command),
+            Err(error) => info!("promote fails: {error}"),
+        }
+        Ok(())
+    }
+
+    fn check_record(&mut self, site: &FirstSite) -> Judgement {
+        match block_on(site.truth.promotion()).expect("no bit of it flips") {
+            Some(Promotion::Decided(_, cut)) => self.note_decision(cut, site),
+            other => {
+                require!(self.decided.is_none(), "a decision has become {other:?}");
+                let is_requested = matches!(other, Some(Promotion::Requested(_)));
+                require!(self.asked_at.is_some() || !is_requested, "a request outlives `cancel`");
+                Ok(())
+            }
+        }
+    }
+
+    fn note_decision(&mut self, cut: ChosenCut, site: &FirstSite) -> Judgement {
+        let first = *self.decided.get_or_insert(cut);
+        require!(cut == first, "the promotion is at {first:?}, and at {cut:?}");
+        let asked_at = self.asked_at.ok_or(Violation("a decision outlives `cancel`".into()))?;
+        require!(
+            asked_at <= cut.taken || site.has_flipped_bit,
+            "{cut:?} lacks the cut of {asked_at:?}"
+        );
+        Ok(())
+    }
+}

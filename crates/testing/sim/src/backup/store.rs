@@ -1,0 +1,178 @@
+//! A backup's store that misbehaves. Each process reaches the same volume through a mount of its own.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use futures::executor::block_on;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use tracing::info;
+
+use crate::rng::SimRng;
+
+/// After a short listing or an unmount, so many requests meet neither.
+const CALM_REQUESTS: u32 = 40;
+
+/// One process's way to the volume.
+pub(super) struct Mount {
+    volume: Arc<InMemory>,
+    /// What is beneath the mount point.
+    bare: Arc<InMemory>,
+    state: Mutex<MountState>,
+}
+
+/// The chance of each fault, in thousandths of the requests that could meet it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StoreFaults {
+    pub late_puts: u32,
+    pub short_listings: u32,
+    pub unmounts: u32,
+}
+
+struct MountState {
+    rng: SimRng,
+    faults: StoreFaults,
+    /// The requests until the next fault may begin. The volume is unmounted for all but the calm ones.
+    countdown: u32,
+    late: Vec<(Path, PutPayload, PutOptions)>,
+}
+
+impl Mount {
+    pub fn new(volume: &Arc<InMemory>, rng: SimRng) -> Arc<Self> {
+        let state =
+            MountState { rng, faults: StoreFaults::default(), countdown: 0, late: Vec::new() };
+        Arc::new(Self { volume: volume.clone(), bare: Arc::default(), state: state.into() })
+    }
+
+    /// The volume is then mounted.
+    pub fn set_faults(&self, faults: StoreFaults) {
+        let state = &mut *self.state();
+        (state.faults, state.countdown) = (faults, state.countdown.min(CALM_REQUESTS));
+    }
+
+    /// Lets one of the writes arrive that are still on their way. Returns whether there was any.
+    pub fn land_late_put(&self) -> bool {
+        let MountState { rng, late, .. } = &mut *self.state();
+        if late.is_empty() {
+            return false;
+        }
+        let (path, bytes, options) = late.remove(rng.within(0..late.len()));
+        let is_stored = block_on(self.volume.put_opts(&path, bytes, options)).is_ok();
+        info!("a late write of {path} arrives, and is stored: {is_stored}");
+        true
+    }
+
+    fn state(&self) -> MutexGuard<'_, MountState> {
+        self.state.lock().expect("none panics")
+    }
+
+    /// Where the next request goes.
+    fn target(&self) -> &Arc<InMemory> {
+        let MountState { rng, faults, countdown, .. } = &mut *self.state();
+        *countdown = countdown.saturating_sub(1);
+        if *countdown == 0 && rng.within(0..1000) < faults.unmounts {
+            *countdown = CALM_REQUESTS + rng.pick(&[1, 1, 2, 3, 5, 20]);
+            info!("a volume is unmounted for {} requests", *countdown - CALM_REQUESTS);
+        }
+        if *countdown > CALM_REQUESTS { &self.bare } else { &self.volume }
+    }
+}
+
+/// Flips a bit of one object that a base or a point needs.
+pub(super) fn flip_a_bit(volume: &InMemory, rng: &mut SimRng) {
+    let flip = async {
+        let mut all: Vec<_> = volume.list(None).try_collect().await?;
+        let is_needed =
+            |path: &str| ["-base/", "/data/", "/points/"].iter().any(|it| path.contains(it));
+        all.retain(|it| it.size > 0 && is_needed(it.location.as_ref()));
+        let path = rng.pick(&all).location;
+        info!("a bit of {path} flips");
+        let mut bytes = volume.get(&path).await?.bytes().await?.to_vec();
+        let at = rng.within(bytes.len() / 2..bytes.len());
+        bytes[at] ^= 1;
+        volume.put(&path, bytes.into()).await
+    };
+    flip.now_or_never().expect("it is in memory").expect("it is in memory");
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Mount {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        bytes: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        {
+            let MountState { rng, faults, late, .. } = &mut *self.state();
+            if rng.within(0..1000) < faults.late_puts {
+                late.push((path.clone(), bytes.clone(), options.clone()));
+                // Otherwise a second copy of the request overtakes that one.
+                if rng.percent(50) {
+                    return Err(Error::Generic { store: "simulated", source: "no answer".into() });
+                }
+            }
+        }
+        self.target().put_opts(path, bytes, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("a backup's objects are small")
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.target().get_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.target().delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let all = self.target().list(prefix);
+        let MountState { rng, faults, countdown, .. } = &mut *self.state();
+        if *countdown == 0 && rng.within(0..1000) < faults.short_listings {
+            *countdown = CALM_REQUESTS;
+            info!("a listing is cut short");
+            return if rng.percent(50) {
+                stream::empty().boxed()
+            } else {
+                all.take(rng.within(1..8)).boxed()
+            };
+        }
+        all
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.target().list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("a backup copies no object")
+    }
+}
+
+impl fmt::Display for Mount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a simulated mount")
+    }
+}
+
+impl fmt::Debug for Mount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self}")
+    }
+}

@@ -1,0 +1,13 @@
+//! Promotions through a store that misbehaves.
+
+use rayon::prelude::*;
+
+#[test]
+fn a_promotion_leaves_one_site_with_one_history_in_a_fixed_set_of_runs() {
+    let run = |seed| {
+        let replay =
+            |why| format!("cargo xtask sim --backups --promotions --seed {seed} --trace\n{why}");
+        kore_sim::run_with_promotions(seed, None).map(drop).map_err(replay)
+    };
+    (0..40).into_par_iter().try_for_each(run).unwrap_or_else(|failure| panic!("{failure}"));
+}

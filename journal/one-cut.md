@@ -1,0 +1,34 @@
+# A cut is chosen once
+
+**A promotion is a record that only grows, and a write counts only once the store has shown it.** Each process used to derive the cut anew from dates, listings and one
+overwritten key, and trusted all three. Bugs 1400 to 1421 came of that, and of the store's real answers.
+
+## The record
+
+Each step is written only if it is absent. A decision and a cancellation compete for the same key, so exactly one of them happens. `cancel` takes a step even if there
+is nothing to cancel, because a request may still be on its way. The first release's key has a copy of the last step, so a standby of that release is still promoted.
+
+| option for a store with no conditional write | verdict |
+|---|---|
+| Warn, and go on | A late decision could still beat `cancel`. |
+| Agree through unique keys and listings, as Disk Paxos does | It rests on listings, which are what failed. |
+| **Refuse, when the standby is set up** | `kore restore` still works there. |
+
+A standby that may only read is refused likewise, since it could not record that it was promoted.
+
+The decision names a date and a position in the first group's log, and no base. Any base that leads to that position will do, so a damaged one can be passed over.
+
+## Damage at a lost site
+
+Falling back by itself would discard batches that a standby may hold. Going on by itself could leave a cut that nobody can reach. Only the operator sees the
+standbys' lags, so the default refuses and names both ways. A lost site's promotion reads no base, because no site serves meanwhile.
+
+## Dates
+
+Capping a date at the nodes' time plus ten seconds would leave points ten seconds ahead, and such a point lacks batches from before its date. So a clock that is not
+believed is replaced by the nodes' time. Nodes that are in doubt, or behind the last date, cap nothing: their clocks may be the ones that leapt.
+
+## Listing the spans
+
+`kore backup list` cannot read a week's 300,000 points. It reads the newest hundred of each series, and each that follows an interval half as long again as a neighbouring one.
+So it finds missing points, and not a flipped bit in an old one. `verify` finds that.
