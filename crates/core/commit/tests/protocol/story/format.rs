@@ -61,7 +61,9 @@ pub fn command(command: &PartitionCommand) -> String {
             "time".into()
         }
         PartitionCommand::SetReservations(_) => "set reservations".into(),
-        PartitionCommand::Cut(_) | PartitionCommand::RestorePoint(_) => "cut".into(),
+        PartitionCommand::Cut(_)
+        | PartitionCommand::RestorePoint(_)
+        | PartitionCommand::Fence(_) => "cut".into(),
         PartitionCommand::Snapshot(_) => "snapshot".into(),
         PartitionCommand::Tier(_) => "tier".into(),
     }
