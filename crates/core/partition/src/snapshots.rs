@@ -23,12 +23,15 @@ use crate::{ApplyPosition, BatchPart, ChangeRef, Collection, Decision, Partition
 /// A log entry's order to every replica about its snapshots. It has an entry to itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SnapshotCommand {
-    /// Keep these tables' rows as they now are, each for its lease.
-    Take(SnapshotId, Vec<(TableId, Duration)>),
+    /// What leaders logged before [`Self::Take`]. It reserves no version, so no snapshot is kept.
+    UnversionedTake(SnapshotId, Vec<(TableId, Duration)>),
     /// Of the intents that were then undecided, these belong to the snapshots.
     Settle(SnapshotId, Vec<ApplyPosition>),
     /// Start the lease again.
     Renew(SnapshotId, TableId),
+    /// Keep these tables' rows as they now are, each for its lease. It reserves a version for the
+    /// sums that only these snapshots show.
+    Take(SnapshotId, Vec<(TableId, Duration)>),
 }
 
 /// One cut serves the readers of several tables, so a snapshot's name includes its table.
@@ -56,6 +59,8 @@ pub(crate) struct Snapshot {
 #[derive(Clone, Debug)]
 struct Settling {
     snapshot: Snapshot,
+    /// The version that its Take reserved. No row and no other snapshot of the table ever has it.
+    reserved: Version,
     /// The intents that may belong to it, each with its writes once it has been applied.
     intents: BTreeMap<ApplyPosition, Option<Vec<LateWrite>>>,
     /// Whether only those that do belong are left.
@@ -103,7 +108,7 @@ impl Snapshot {
         }
     }
 
-    fn include(&mut self, position: ApplyPosition, write: LateWrite, table: &Table) {
+    fn include(&mut self, reserved: Version, write: LateWrite, table: &Table) {
         let LateWrite { key, mut row, delta } = write;
         let before = self.row(&key, table);
         if let Some((delta, row)) = delta.zip(row.as_mut()) {
@@ -112,8 +117,7 @@ impl Snapshot {
             let value = sum.to_string().into_bytes().into_boxed_slice();
             if value != row.value {
                 // The row never held this sum, so it gets a version that no condition can match.
-                let older = before.map(|(it, _)| it.version).unwrap_or_default();
-                (row.value, row.version) = (value, older.max(Version(position.0)));
+                (row.value, row.version) = (value, reserved);
             }
         }
         let size_before = before.map(|(_, size)| size);
@@ -124,19 +128,20 @@ impl Snapshot {
 
 impl Partition {
     /// Takes a snapshot of each table, as part of a cut through all partitions. Each that has
-    /// undecided intents must then be [settled](Self::settle_snapshots).
+    /// undecided intents must then be [settled](Self::settle_snapshots). Call it directly after the
+    /// Take is applied.
     pub fn take_snapshots(
         &mut self,
         id: SnapshotId,
         tables: impl IntoIterator<Item = TableId>,
     ) -> SnapshotReport {
-        let mut report = SnapshotReport::default();
+        let (mut report, reserved) = (SnapshotReport::default(), Version(self.position.0));
         for table in tables {
             let Some(snapshot) = self.mark_rows((id, table)) else { continue };
             let intents: BTreeMap<_, _> =
                 self.writers_of(table, |_| true).map(|it| (it, None)).collect();
             report.undecided.extend(intents.keys().map(|position| position.0));
-            let settling = Settling { snapshot, is_settled: intents.is_empty(), intents };
+            let settling = Settling { snapshot, reserved, is_settled: intents.is_empty(), intents };
             self.snapshots.settling.insert((id, table), settling);
         }
         self.finish_settling();
@@ -211,10 +216,17 @@ impl Partition {
         self.snapshots.ready.get(&key)
     }
 
-    /// Gives every replica the tables that a command names, whether or not it then keeps their
-    /// snapshots, so that the replicated state stays the same on all.
+    /// Gives every replica the tables that a Take names, and reserves its version, whether or not the
+    /// replica then keeps the snapshots. So the replicated state stays the same on all.
     pub(crate) fn prepare_for(&mut self, command: &SnapshotCommand) {
-        let SnapshotCommand::Take(_, tables) = command else { return };
+        let tables = match command {
+            SnapshotCommand::Take(_, tables) => {
+                self.next_position();
+                tables
+            }
+            SnapshotCommand::UnversionedTake(_, tables) => tables,
+            SnapshotCommand::Settle(..) | SnapshotCommand::Renew(..) => return,
+        };
         for &(table, _) in tables {
             if !self.has_dropped(Collection::Table(table)) {
                 self.table_mut(table);
@@ -280,12 +292,10 @@ impl Partition {
                 self.drop_snapshot(key);
                 continue;
             }
-            let Settling { mut snapshot, intents, .. } =
+            let Settling { mut snapshot, reserved, intents, .. } =
                 self.snapshots.settling.remove(&key).expect("it was found");
-            for (position, writes) in intents {
-                for write in writes.into_iter().flatten() {
-                    snapshot.include(position, write, &self.tables[&table]);
-                }
+            for write in intents.into_values().flatten().flatten() {
+                snapshot.include(reserved, write, &self.tables[&table]);
             }
             self.snapshots.ready.insert(key, snapshot);
         }

@@ -109,6 +109,7 @@ impl PartitionReplica {
                 partition.settle_snapshots(*id, committed);
                 SnapshotAnswer::Done
             }
+            SnapshotCommand::UnversionedTake(..) => return,
             SnapshotCommand::Renew(id, table) => {
                 self.scanner.leases.renew((*id, *table), now);
                 SnapshotAnswer::Done
