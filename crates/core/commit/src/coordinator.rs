@@ -12,8 +12,8 @@ use kore_model::{
     UnknownOutcome,
 };
 use kore_partition::{
-    Attempt, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
-    Vote, rare,
+    Attempt, CommitTime, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord,
+    Unordered, Vote, rare,
 };
 use smallvec::SmallVec;
 
@@ -285,12 +285,13 @@ impl<C> Coordinator<C> {
         attempt: Attempt,
         result: DecideResult,
         window: u32,
+        committed: Option<CommitTime>,
         cx: &mut TxnContext<C>,
     ) -> Option<TxnRecord> {
         let batch = self.batch_mut(attempt).filter(|batch| batch.is_sent())?;
         let record = match &result {
             DecideResult::Final(outcome) => {
-                Some(TxnRecord::resolving(batch.participants(), outcome))
+                Some(TxnRecord::resolving(batch.participants(), outcome, committed))
             }
             DecideResult::Duplicate(_) | DecideResult::Conflict | DecideResult::InDoubt => None,
             DecideResult::AwaitingOffsets | DecideResult::Queued | DecideResult::Reserved => {

@@ -131,7 +131,8 @@ impl DecideGate {
 
     fn answer<C>(&self, attempt: Attempt, result: DecideResult, cx: &mut TxnContext<C>) {
         let window = self.window();
-        cx.send(attempt.coordinator(), Message::Decided { attempt, result, window });
+        let committed = cx.partition.record(attempt).and_then(|record| record.committed);
+        cx.send(attempt.coordinator(), Message::Decided { attempt, result, window, committed });
     }
 
     /// Aborts an attempt of this term that has no record, so that its Decide will never be

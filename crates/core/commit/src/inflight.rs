@@ -538,7 +538,8 @@ impl<C> InflightBatch<C> {
     }
 
     fn abort_message(&self) -> Message {
-        Message::Resolve { attempt: self.attempt, position: None, decision: Decision::Abort }
+        let (attempt, decision) = (self.attempt, Decision::Abort);
+        Message::Resolve { attempt, position: None, decision, committed: None }
     }
 
     /// A participant that has been sent a Prepare, and has not voted.

@@ -119,14 +119,16 @@ impl<C> TxnLeader<C> {
             }
             Message::Vote { attempt, vote } => self.coordinator.on_vote(attempt, from, vote, cx),
             Message::NoRoom { attempt } => self.coordinator.on_no_room(attempt, from, cx),
-            Message::Resolve { attempt, position, decision } => {
-                self.participant.resolve(from, attempt, position, decision, cx);
+            Message::Resolve { attempt, position, decision, committed } => {
+                self.participant.resolve(from, attempt, position, decision, committed, cx);
             }
             Message::Ack { attempt, ack } => self.resolver.on_ack(attempt, from, ack, cx),
             Message::Inquire { attempt, position } => {
                 if let Some(decision) = self.decision(attempt, from, position, cx) {
                     rare!("an inquiry was answered");
-                    cx.send(from, Message::Resolve { attempt, position: Some(position), decision });
+                    let committed = cx.partition.record(attempt).and_then(|it| it.committed);
+                    let position = Some(position);
+                    cx.send(from, Message::Resolve { attempt, position, decision, committed });
                 }
             }
             Message::LookUp { attempt, id } => ParticipantRole::look_up(attempt, &id, cx),
@@ -140,8 +142,9 @@ impl<C> TxnLeader<C> {
             Message::Decide { decide, serial, floor } => {
                 self.gate.propose(*decide, serial, floor, cx);
             }
-            Message::Decided { attempt, result, window } => {
-                if let Some(record) = self.coordinator.on_remote_result(attempt, result, window, cx)
+            Message::Decided { attempt, result, window, committed } => {
+                if let Some(record) =
+                    self.coordinator.on_remote_result(attempt, result, window, committed, cx)
                 {
                     self.resolver.start_remote(attempt, record, cx);
                 }

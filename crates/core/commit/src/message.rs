@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kore_model::{Instant, RaftGroupId, Response, Term};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, Decide, DecideResult, Decision, Partition, PartitionCommand,
-    Priority, RequestIdPart, SessionId, SubBatch, Vote,
+    Ack, ApplyPosition, Attempt, CommitTime, Decide, DecideResult, Decision, Partition,
+    PartitionCommand, Priority, RequestIdPart, SessionId, SubBatch, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,13 @@ pub enum Message {
     Prepare { attempt: Attempt, priority: Priority, sub_batch: SubBatch },
     /// The answer to a Prepare.
     Vote { attempt: Attempt, vote: Vote },
-    /// Tells a participant the decision for its intent.
-    Resolve { attempt: Attempt, position: Option<ApplyPosition>, decision: Decision },
+    /// Tells a participant the decision for its intent, and the time in home's record.
+    Resolve {
+        attempt: Attempt,
+        position: Option<ApplyPosition>,
+        decision: Decision,
+        committed: Option<CommitTime>,
+    },
     /// The answer to a Resolve.
     Ack { attempt: Attempt, ack: Ack },
     /// Asks home for the decision on an old intent. If there is one yet, the answer is a Resolve.
@@ -32,7 +37,7 @@ pub enum Message {
     /// has finished with every attempt whose sequence number is below `floor`.
     Decide { decide: Box<Decide>, serial: u64, floor: u64 },
     /// The result of a Decide. `window` is how many batches the coordinator may now have in flight.
-    Decided { attempt: Attempt, result: DecideResult, window: u32 },
+    Decided { attempt: Attempt, result: DecideResult, window: u32, committed: Option<CommitTime> },
     /// The answer to a Decide from an earlier term of home. Its coordinator needs a new session.
     Reopen { attempt: Attempt },
     /// From a remote coordinator to home: every participant has applied these records.
@@ -52,10 +57,10 @@ kore_partition::codec_enums! {
     enum Message {
         0 => Prepare { attempt, priority, sub_batch },
         1 => Vote { attempt, vote },
-        2 => Resolve { attempt, position, decision },
+        2 => Resolve { attempt, position, decision, committed },
         3 => Ack { attempt, ack },
         7 => Decide { decide, serial, floor },
-        8 => Decided { attempt, result, window },
+        8 => Decided { attempt, result, window, committed },
         13 => Begun { attempt },
     }
 }

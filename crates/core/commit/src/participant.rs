@@ -10,8 +10,8 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use kore_model::{AbortReason, Instant, RaftGroupId};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, Decision, Partition, PartitionCommand, Priority, RequestIdPart,
-    SubBatch, Unordered, Vote, rare,
+    Ack, ApplyPosition, Attempt, CommitTime, Decision, Partition, PartitionCommand, Priority,
+    RequestIdPart, SubBatch, Unordered, Vote, rare,
 };
 
 use crate::read_budget::{SMALL_BYTES, UNCOUNTED_BYTES};
@@ -109,7 +109,7 @@ impl ParticipantRole {
                 self.preparing.remove(&attempt);
                 return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
             };
-            cx.propose(PartitionCommand::Prepare { attempt, priority, sub_batch });
+            cx.propose(PartitionCommand::prepare(attempt, priority, sub_batch));
         }
     }
 
@@ -193,12 +193,13 @@ impl ParticipantRole {
         attempt: Attempt,
         position: Option<ApplyPosition>,
         decision: Decision,
+        committed: Option<CommitTime>,
         cx: &mut TxnContext<C>,
     ) {
         if (is_here(attempt, &self.preparing, cx.partition) || decision != Decision::Abort)
             && self.resolving.try_insert(attempt, from).is_ok()
         {
-            cx.propose(PartitionCommand::Resolve { attempt, position, decision });
+            cx.propose(cx.partition.resolve_command(attempt, position, decision, committed));
         }
     }
 

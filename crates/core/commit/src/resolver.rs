@@ -195,8 +195,9 @@ impl Round {
         for participant in &record.participants {
             let (to, position) = (participant.partition, participant.position);
             if self.unacknowledged.contains(&to) {
-                let decision = record.decision(to, position);
-                let message = Message::Resolve { attempt, position: Some(position), decision };
+                let (decision, committed) = (record.decision(to, position), record.committed);
+                let message =
+                    Message::Resolve { attempt, position: Some(position), decision, committed };
                 cx.actions.push(TxnAction::Send { to, message, is_resend });
             }
         }

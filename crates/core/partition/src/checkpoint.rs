@@ -9,17 +9,19 @@
 //! and the partition never pauses for longer than one slice. See `journal/checkpoints.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::once;
 use std::mem::take;
 use std::time::Duration;
 
 use kore_model::{
     EndOffsets, EventLogId, Layout, LogIndex, Offset, RaftGroupId, Reservations, StreamId, TableId,
-    Term,
+    Term, Timestamp,
 };
 use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Codec;
+use crate::entry::MALFORMED;
 use crate::event_ages::EventAging;
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
@@ -27,7 +29,9 @@ use crate::request_ids::RequestIdDelta;
 use crate::slab_map::SlabMap;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::time::Timeline;
-use crate::{ApplyPosition, Attempt, Collection, EpochStart, Partition, TimeBounds, TxnRecord};
+use crate::{
+    ApplyPosition, Attempt, Collection, CommitTime, EpochStart, Partition, TimeBounds, TxnRecord,
+};
 
 /// A block is closed at this size, so only a large item makes it outgrow its capacity.
 const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);
@@ -66,6 +70,10 @@ pub(crate) enum Item<'a> {
     NextOffsets(EndOffsets),
     Fenced(kore_model::PromotionId),
     FencePassesReads,
+    /// It follows the attempt's intent.
+    TtlStart(Attempt, Timestamp),
+    /// It follows the attempt's record.
+    CommitTime(Attempt, CommitTime),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -203,14 +211,18 @@ impl Partition {
 
     fn push_end(&self, slice: &mut CheckpointSlice) {
         self.assert_is_loaded();
-        let intents =
-            self.intents.all.sorted().map(|(attempt, it)| Item::Intent(attempt, it.clone()));
+        let intents = self.intents.all.sorted().flat_map(|(attempt, it)| {
+            let ttl_start = it.ttl_start.map(|start| Item::TtlStart(attempt, start));
+            once(Item::Intent(attempt, it.clone())).chain(ttl_start)
+        });
         let locks = self.locks.entries().map(|(target, attempt, mode)| {
             assert!(self.has_intent(attempt), "{attempt} has a lock, so it has an intent");
             Item::Lock(target, attempt, mode)
         });
-        let records =
-            self.records.sorted().map(|(attempt, it)| Item::TxnRecord(attempt, it.clone()));
+        let records = self.records.sorted().flat_map(|(attempt, it)| {
+            let committed = it.committed.map(|time| Item::CommitTime(attempt, time));
+            once(Item::TxnRecord(attempt, it.clone())).chain(committed)
+        });
         let is_first = |(log, _): &(EventLogId, _)| log.partition == self.id.first_partition();
         let (first, others): (EndOffsets, _) =
             self.next_offsets.clone().into_iter().partition(is_first);
@@ -292,13 +304,20 @@ impl CheckpointLoader {
                 Item::Expired(table, last) => state.table_mut(table).load_expired(last),
                 Item::RequestId(change) => self.partition.request_ids.load(change),
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
-                    return Err(postcard::Error::DeserializeBadEncoding);
+                    return Err(MALFORMED);
                 }
                 Item::Intent(attempt, intent) => self.intents.put(attempt, intent),
                 Item::Lock(target, attempt, mode) => {
                     self.locks.enqueue(attempt, Lock { target, mode })
                 }
                 Item::TxnRecord(attempt, record) => _ = self.records.insert_new(attempt, || record),
+                Item::TtlStart(attempt, start) => {
+                    let intent = self.intents.take(attempt).ok_or(MALFORMED)?;
+                    self.intents.put(attempt, Intent { ttl_start: Some(start), ..intent });
+                }
+                Item::CommitTime(attempt, time) => {
+                    self.records.get_mut(&attempt).ok_or(MALFORMED)?.committed = Some(time)
+                }
                 Item::Membership(entry) => self.partition.set_membership(entry),
                 Item::TermHistory(history) => self.partition.set_term_history(history.into()),
                 Item::FirstPartitionEpochStarts(starts) => {

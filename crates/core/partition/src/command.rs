@@ -12,7 +12,7 @@ use kore_time::legacy::Retime;
 use kore_time::{Confirm, Leap};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, PartResults, Participants, SnapshotCommand, SubBatch};
+use crate::{Collection, CommitTime, PartResults, Participants, SnapshotCommand, SubBatch};
 
 /// Identifies one try at committing a batch. Only the leader that `home` had in `term` can decide
 /// it.
@@ -142,6 +142,15 @@ pub enum PartitionCommand<S = SubBatch> {
     RestorePoint(kore_model::RestorePoint),
     /// Change the fence of this group alone.
     Fence(kore_model::FenceChange),
+    /// Either kind of Prepare, if it puts a row with a TTL. The row's lifetime begins with the vote.
+    TtlPrepare { attempt: Attempt, priority: Priority, sub_batch: S, is_checked: bool },
+    /// The Resolve of such an intent, with the time from which its TTLs count.
+    TtlResolve {
+        attempt: Attempt,
+        position: Option<ApplyPosition>,
+        decision: Decision,
+        committed: CommitTime,
+    },
 }
 
 /// The command that decides a batch at its home.

@@ -8,6 +8,7 @@ use kore_model::{Term, Timestamp};
 
 use crate::codec::{Codec, Reader};
 use crate::output::Outputs;
+use crate::participant::PrepareKind;
 use crate::prefetch::{PREFETCH_MAX, prefetch_bytes};
 use crate::sub_batch::SubBatchRef;
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
 const TIME_BOUNDS_BYTES: usize = 16;
 /// Enough for a typical command, not counting its sub-batch.
 const COMMAND_BYTES: usize = 64;
-const MALFORMED: postcard::Error = postcard::Error::DeserializeBadEncoding;
+pub(crate) const MALFORMED: postcard::Error = postcard::Error::DeserializeBadEncoding;
 
 /// Who applies an entry. It affects the outputs, and never the state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,15 +150,21 @@ impl Partition {
         out: &mut Outputs,
     ) -> postcard::Result<()> {
         let is_leader = role == ApplyRole::Leader;
-        let is_checked = matches!(command, PartitionCommand::Prepare { .. });
+        if let PartitionCommand::TtlResolve { attempt, position, committed, .. } = *command {
+            self.start_ttls_at(committed, attempt, position);
+        }
         match *command {
             PartitionCommand::Prepare { attempt, priority, sub_batch }
+            | PartitionCommand::TtlPrepare { attempt, priority, sub_batch, .. }
             | PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
                 let sub_batch = &SubBatchRef::open(sub_batch, entry).ok_or(MALFORMED)?;
-                let vote = match is_checked {
-                    true => self.prepare(attempt, priority, sub_batch),
-                    false => self.prepare_unchecked(attempt, priority, sub_batch),
+                let (is_unchecked, begins_ttl) = match *command {
+                    PartitionCommand::TtlPrepare { is_checked, .. } => (!is_checked, true),
+                    PartitionCommand::UncheckedPrepare { .. } => (true, false),
+                    _ => (false, false),
                 };
+                let kind = PrepareKind { is_unchecked, begins_ttl };
+                let vote = self.prepare(attempt, priority, sub_batch, kind);
                 if is_leader {
                     out.push(ApplyOutput::Prepared { attempt, vote });
                 }
@@ -171,7 +178,8 @@ impl Partition {
                     self.spares.keep_receipt(receipt);
                 }
             }
-            PartitionCommand::Resolve { attempt, position, ref mut decision } => {
+            PartitionCommand::Resolve { attempt, position, ref mut decision }
+            | PartitionCommand::TtlResolve { attempt, position, ref mut decision, .. } => {
                 let ack = self.resolve(attempt, position, replace(decision, Decision::Abort), out);
                 if is_leader && !matches!(out.last(), Some(ApplyOutput::Unfinished(_))) {
                     out.push(ApplyOutput::Resolved { attempt, ack });
@@ -195,6 +203,8 @@ impl Partition {
             | PartitionCommand::UncheckedPrepare { .. }
             | PartitionCommand::Decide(_)
             | PartitionCommand::Resolve { .. }
+            | PartitionCommand::TtlPrepare { .. }
+            | PartitionCommand::TtlResolve { .. }
             | PartitionCommand::Forget(_) => unreachable!("it is applied in place"),
             PartitionCommand::Complete { attempt, offsets } => {
                 let result = self.complete(attempt, offsets, out);
@@ -228,6 +238,7 @@ impl Partition {
 fn estimated_bytes(command: &PartitionCommand) -> usize {
     match command {
         PartitionCommand::Prepare { sub_batch, .. }
+        | PartitionCommand::TtlPrepare { sub_batch, .. }
         | PartitionCommand::UncheckedPrepare { sub_batch, .. }
         | PartitionCommand::Decide(Decide { sub_batch, .. }) => COMMAND_BYTES + sub_batch.len(),
         _ => COMMAND_BYTES,

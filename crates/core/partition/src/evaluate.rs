@@ -9,7 +9,8 @@ use kore_model::forgetting::{FORGETTING_ID, ForgetOrder};
 use kore_model::producer_offsets;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
-    AbortReason, CommittedOffset, EventOffset, FoundState, Offset, Version, WriteResult, limits,
+    AbortReason, CommittedOffset, EventOffset, FoundState, Offset, Timestamp, Version, WriteResult,
+    limits,
 };
 
 use crate::output::Outputs;
@@ -19,6 +20,7 @@ use crate::results::PartResult;
 use crate::staged::PublishStep;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
+use crate::time::is_of_producers;
 use crate::{
     Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, RequestIdPart, rare,
 };
@@ -177,10 +179,12 @@ impl Partition {
 
     /// Applies the sub-batch's writes with the versions in `evaluated`, publishes its events, and
     /// returns their offsets. Returns `None` if it has only published a step of staged rows.
+    /// With no `ttl_start`, its TTLs begin now.
     pub(crate) fn apply_sub_batch(
         &mut self,
         sub_batch: &SubBatchRef,
         evaluated: &PartResults,
+        ttl_start: Option<Timestamp>,
         out: &mut Outputs,
     ) -> Option<PartResults> {
         let mut step = PublishStep::default();
@@ -208,7 +212,7 @@ impl Partition {
                                 self.request_ids.forget(order, self.time_bounds.latest);
                             }
                         } else {
-                            self.write(key, change, version);
+                            self.write(key, change, version, ttl_start);
                         }
                     }
                     BatchPart::Event(_, partition, ref event)
@@ -232,7 +236,7 @@ impl Partition {
                         let value =
                             &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
                         let version = self.next_version();
-                        self.write(key, ChangeRef::Put { value, ttl: None }, version);
+                        self.write(key, ChangeRef::Put { value, ttl: None }, version, None);
                     }
                     BatchPart::Expect(..)
                     | BatchPart::NextOffset(..)
@@ -258,17 +262,28 @@ impl Partition {
         if let Some(value) = &producer_offsets::add(old, state, first) {
             // It needs a version of its own, because the index of expiries tells rows by that.
             let version = self.next_version();
-            self.write(key, ChangeRef::Put { value, ttl }, version);
+            self.write(key, ChangeRef::Put { value, ttl }, version, None);
         }
     }
 
-    fn write(&mut self, key: KeyRef, change: ChangeRef, version: Version) {
-        if let ChangeRef::Put { ttl: Some(_), .. } = change {
-            self.note_start();
-        }
+    fn write(
+        &mut self,
+        key: KeyRef,
+        change: ChangeRef,
+        version: Version,
+        ttl_start: Option<Timestamp>,
+    ) {
         let sum;
         let (value, expires) = match change {
-            ChangeRef::Put { value, ttl } => (value, ttl.map(|ttl| self.time_bounds.latest + ttl)),
+            ChangeRef::Put { value, ttl: None } => (value, None),
+            ChangeRef::Put { value, ttl: Some(ttl) } => {
+                let start =
+                    ttl_start.filter(|_| !is_of_producers(key.table)).unwrap_or_else(|| {
+                        self.note_start();
+                        self.time_bounds.latest
+                    });
+                (value, Some(start + ttl))
+            }
             ChangeRef::Add(add) | ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => {
                 let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
                 sum = value.expect("the add was evaluated").to_string();

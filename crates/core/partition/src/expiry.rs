@@ -175,7 +175,12 @@ mod tests {
             let put = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, put)]);
             let (home, session) = (RaftGroupId(0), SessionId::HOME);
             let first = Attempt { home, term: Term(1), session, sequence: 1 };
-            let vote = partition.prepare(first, Priority { arrived: voted, first }, &put.open());
+            let vote = partition.prepare(
+                first,
+                Priority { arrived: voted, first },
+                &put.open(),
+                Default::default(),
+            );
             assert!(matches!(vote, Some(Vote::Yes { .. })));
 
             partition.time_bounds.earliest = EXPIRES;

@@ -15,7 +15,7 @@ use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
-    Attempt, Decide, DecideResult, Duplicate, PartResults, Participants, Partition,
+    Attempt, CommitTime, Decide, DecideResult, Duplicate, PartResults, Participants, Partition,
     PartitionCommand, TxnRecord, Vote,
 };
 
@@ -97,7 +97,7 @@ impl Partition {
         });
         let outcome = match evaluated {
             Ok((mut own, away)) => {
-                let offsets = self.apply_sub_batch(sub_batch, &own, out);
+                let offsets = self.apply_sub_batch(sub_batch, &own, None, out);
                 let (is_unfinished, offsets) = (offsets.is_none(), offsets.unwrap_or_default());
                 if is_unfinished || participants.iter().any(|participant| participant.has_events) {
                     let intent = match self.intents.take(attempt) {
@@ -116,8 +116,9 @@ impl Partition {
                     }
                     own.merge(&offsets);
                     own.merge(away);
+                    let phase = Phase::AwaitingOffsets(own.into());
                     let record =
-                        TxnRecord { participants, phase: Phase::AwaitingOffsets(own.into()) };
+                        TxnRecord { participants, phase, committed: Some(self.commit_time()) };
                     self.insert_record(attempt, record);
                     return DecideResult::AwaitingOffsets;
                 }
@@ -143,7 +144,8 @@ impl Partition {
         if let Some(id) = &sub_batch.id {
             self.remember(id, &outcome);
         }
-        self.record_outcome(attempt, participants, outcome)
+        let committed = (!participants.is_empty()).then(|| self.commit_time());
+        self.record_outcome(attempt, participants, outcome, committed)
     }
 
     /// Records the offsets of the batch's events on other partitions, and releases home's locks. A
@@ -163,10 +165,10 @@ impl Partition {
         let record = self.records.get_mut(&attempt)?;
         let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
         let outcome = Ok(PartResults::receipt(&[results, &offsets], Default::default()));
-        let participants = take(&mut record.participants);
+        let (participants, committed) = (take(&mut record.participants), record.committed);
         self.records.remove(&attempt);
         self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));
-        Some(self.record_outcome(attempt, participants, outcome))
+        Some(self.record_outcome(attempt, participants, outcome, committed))
     }
 
     /// Creates a transaction record if any participant must be told the outcome.
@@ -175,8 +177,9 @@ impl Partition {
         attempt: Attempt,
         participants: Participants,
         outcome: FinalOutcome,
+        committed: Option<CommitTime>,
     ) -> DecideResult {
-        let record = TxnRecord::resolving(participants, &outcome);
+        let record = TxnRecord::resolving(participants, &outcome, committed);
         if !record.participants.is_empty() {
             self.insert_record(attempt, record);
         }

@@ -32,6 +32,8 @@ pub(crate) struct Intents {
     queued: BTreeSet<Attempt>,
     /// The size of the values that they have read.
     read_bytes: usize,
+    /// How many have a [`Intent::ttl_start`]. While none has, a Resolve needs no look-up to learn that.
+    with_ttl: usize,
 }
 
 /// One attempt's sub-batch on this partition, from its Prepare until its Resolve.
@@ -43,6 +45,10 @@ pub(crate) struct Intent {
     pub priority: Priority,
     pub sub_batch: SubBatch,
     pub state: IntentState,
+    /// When the TTLs of its puts [begin](crate::ttl_start), unless they begin as they are applied.
+    /// It is an item of its own in a checkpoint.
+    #[serde(skip)]
+    pub ttl_start: Option<Timestamp>,
 }
 
 /// How far an intent has got.
@@ -84,12 +90,17 @@ impl Intents {
         self.all.get(&attempt)
     }
 
+    pub fn has_ttl(&self, attempt: Attempt) -> bool {
+        self.with_ttl > 0 && self.get(attempt).is_some_and(|intent| intent.ttl_start.is_some())
+    }
+
     #[inline]
     pub fn put(&mut self, attempt: Attempt, intent: Intent) {
         if matches!(intent.state, IntentState::Queued) {
             self.queued.insert(attempt);
         }
         self.read_bytes += intent.read_bytes();
+        self.with_ttl += usize::from(intent.ttl_start.is_some());
         let old = self.all.insert_new(attempt, || intent);
         assert!(old.is_none(), "{attempt} has one intent here at a time");
     }
@@ -111,6 +122,7 @@ impl Intents {
                     self.queued.remove(&attempt);
                 }
                 self.read_bytes -= intent.read_bytes();
+                self.with_ttl -= usize::from(intent.ttl_start.is_some());
             }
             is_wanted
         })
@@ -197,6 +209,7 @@ impl Partition {
             priority,
             sub_batch: sub_batch.to_shared(),
             state: IntentState::Queued,
+            ttl_start: None,
         }
     }
 

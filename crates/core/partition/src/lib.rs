@@ -23,6 +23,8 @@ mod fence;
 mod hash_index;
 mod home;
 mod intent;
+#[cfg(test)]
+mod intent_tests;
 mod local_read;
 mod locks;
 mod output;
@@ -47,6 +49,7 @@ mod table;
 mod tears;
 mod tier;
 mod time;
+mod ttl_start;
 mod txn_record;
 mod unload;
 mod unordered;
@@ -73,6 +76,7 @@ pub use scan::PageRead;
 pub use snapshots::{SnapshotCommand, SnapshotKey, SnapshotMemory};
 pub use staged::{StagedRows, check_staged, encode_staged};
 pub use sub_batch::{IdLifetime, RequestIdPart, SubBatch, SubBatchHeader};
+pub use ttl_start::CommitTime;
 pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;
 

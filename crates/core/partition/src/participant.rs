@@ -7,12 +7,20 @@ use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
 use crate::locks::Lock;
 use crate::output::Outputs;
-use crate::precheck::Precheck;
 use crate::sub_batch::SubBatchRef;
 use crate::{
     Ack, ApplyPosition, Attempt, Decision, PartResults, Partition, PartitionCommand, Priority,
     SubBatch, Vote, rare,
 };
+
+/// How a Prepare uses its entry's time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PrepareKind {
+    /// No quorum had checked that time when the entry was made.
+    pub is_unchecked: bool,
+    /// The sub-batch's TTLs [begin](crate::ttl_start) with its vote.
+    pub begins_ttl: bool,
+}
 
 impl Partition {
     /// The vote of the attempt's intent, if it has voted and is not yet applied.
@@ -35,33 +43,14 @@ impl Partition {
         attempt: Attempt,
         priority: Priority,
         sub_batch: &SubBatchRef,
-    ) -> Option<Vote> {
-        self.lock_and_vote(attempt, priority, sub_batch, &self.precheck(sub_batch))
-    }
-
-    /// Like [`Self::prepare`], in an entry whose time no quorum has checked.
-    pub(crate) fn prepare_unchecked(
-        &mut self,
-        attempt: Attempt,
-        priority: Priority,
-        sub_batch: &SubBatchRef,
-    ) -> Option<Vote> {
-        let precheck = &self.precheck(sub_batch);
-        if precheck.depends_on_time && !self.has_intent(attempt) {
-            return Vote::Conflict.into();
-        }
-        self.lock_and_vote(attempt, priority, sub_batch, precheck)
-    }
-
-    fn lock_and_vote(
-        &mut self,
-        attempt: Attempt,
-        priority: Priority,
-        sub_batch: &SubBatchRef,
-        precheck: &Precheck,
+        kind: PrepareKind,
     ) -> Option<Vote> {
         if self.has_intent(attempt) {
             return self.pending_vote(attempt).cloned();
+        }
+        let precheck = &self.precheck(sub_batch);
+        if precheck.depends_on_time && kind.is_unchecked {
+            return Vote::Conflict.into();
         }
         if let Some(id) = &sub_batch.id
             && let Some(duplicate) = self.stored_duplicate(id)
@@ -73,7 +62,8 @@ impl Partition {
         if action == WaitDie::Die {
             return Some(Vote::Conflict);
         }
-        let intent = self.enqueue(attempt, priority, sub_batch);
+        let ttl_start = kind.begins_ttl.then_some(self.time_bounds.latest);
+        let intent = Intent { ttl_start, ..self.enqueue(attempt, priority, sub_batch) };
         if action == WaitDie::Wait {
             self.intents.put(attempt, intent);
             return None;
@@ -102,7 +92,13 @@ impl Partition {
             Err(EvalError::InDoubt) => Vote::InDoubt,
         };
         match vote {
-            Vote::Yes { .. } => {}
+            Vote::Yes { .. } => {
+                if let Some(start) = &mut intent.ttl_start {
+                    // The intent may have waited for its locks.
+                    *start = self.time_bounds.latest;
+                    self.note_start();
+                }
+            }
             Vote::No { position: Some(_), .. } => {
                 let id = sub_batch.id.map(Lock::of_id);
                 self.unlock(attempt, sub_batch.locks().filter(|&lock| Some(lock) != id));
@@ -212,13 +208,13 @@ impl Partition {
     #[inline(always)]
     pub(crate) fn apply_intent(
         &mut self,
-        Intent { state, position, .. }: &Intent,
+        Intent { state, position, ttl_start, .. }: &Intent,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
     ) -> Option<PartResults> {
         match state {
             IntentState::Voted(Vote::Yes { results, .. }) => {
-                let offsets = self.apply_sub_batch(sub_batch, results, out)?;
+                let offsets = self.apply_sub_batch(sub_batch, results, *ttl_start, out)?;
                 self.note_applied(*position, sub_batch);
                 Some(offsets)
             }
@@ -271,7 +267,7 @@ mod tests {
             sequence: 1,
         };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
-        let vote = partition.prepare(attempt, priority, &sub_batch.open());
+        let vote = partition.prepare(attempt, priority, &sub_batch.open(), PrepareKind::default());
         assert!(matches!(vote, Some(Vote::No { .. })));
         partition.resolve(attempt, None, Decision::Abort, &mut Outputs::new());
         assert!(partition.locks.is_empty());
@@ -295,7 +291,12 @@ mod tests {
             let (home, session) = (RaftGroupId(0), crate::SessionId::HOME);
             let attempt = Attempt { home, term: Term(1), session, sequence: 1 };
             let priority = Priority { arrived: Timestamp(0), first: attempt };
-            let vote = partition.prepare(attempt, priority, &SubBatch::new(header, &parts).open());
+            let vote = partition.prepare(
+                attempt,
+                priority,
+                &SubBatch::new(header, &parts).open(),
+                PrepareKind::default(),
+            );
             let Some(Vote::No { position, .. }) = vote else { panic!("{vote:?}") };
 
             let mut resolve = |it| partition.resolve(attempt, position, it, &mut Outputs::new());

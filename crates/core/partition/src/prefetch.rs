@@ -28,6 +28,7 @@ impl Partition {
         for command in commands {
             let (attempt, sub_batch) = match command {
                 PartitionCommand::Prepare { attempt, sub_batch, .. }
+                | PartitionCommand::TtlPrepare { attempt, sub_batch, .. }
                 | PartitionCommand::UncheckedPrepare { attempt, sub_batch, .. } => {
                     (attempt, sub_batch)
                 }
@@ -35,7 +36,8 @@ impl Partition {
                     self.records.prefetch_index(&decide.attempt);
                     (&decide.attempt, &decide.sub_batch)
                 }
-                PartitionCommand::Resolve { attempt, .. } => {
+                PartitionCommand::Resolve { attempt, .. }
+                | PartitionCommand::TtlResolve { attempt, .. } => {
                     resolved.push(self.intents.all.prefetch_index(attempt));
                     continue;
                 }

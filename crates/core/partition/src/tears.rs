@@ -81,7 +81,12 @@ mod tests {
 
     fn prepare(partition: &mut Partition, sequence: u64) -> ApplyPosition {
         let priority = Priority { arrived: Timestamp(0), first: attempt(sequence) };
-        match partition.prepare(attempt(sequence), priority, &SubBatch::id_only(None).open()) {
+        match partition.prepare(
+            attempt(sequence),
+            priority,
+            &SubBatch::id_only(None).open(),
+            Default::default(),
+        ) {
             Some(Vote::Yes { position, .. }) => position,
             other => panic!("{other:?}"),
         }

@@ -59,6 +59,11 @@ impl Partition {
         self.timeline.map(|timeline| timeline.basis)
     }
 
+    /// See [`TimeBasis::set_ms`].
+    pub(crate) fn set_ms(&self) -> i64 {
+        self.timeline.as_ref().map_or(0, |timeline| timeline.basis.set_ms())
+    }
+
     /// The lifetimes that have begun. They are counted from the log's first [`Leap`] on.
     pub fn starts(&self) -> Option<Starts> {
         self.starts
@@ -181,10 +186,12 @@ impl Partition {
                     _ => moves.of_row(version),
                 });
             }
+            self.move_ttl_starts(&moves);
             self.request_ids.move_all(moves.irreplaceable_ms);
         }
-        let rows = self.tables.values().flat_map(|it| it.expiries_through(Timestamp(u64::MAX)));
-        self.delays.leap(&moves, rows);
+        let mut delays = std::mem::take(&mut self.delays);
+        delays.leap(&moves, self.all_expiries());
+        self.delays = delays;
         if is_first {
             self.inherit_event_ages(out);
         }
@@ -238,13 +245,10 @@ impl Partition {
     }
 
     fn forget_empty_late_ranges(&mut self) {
-        let Some(Timeline { basis, .. }) = &mut self.timeline else { return };
-        let has_rows = |late: &LateRows| {
-            let mut all =
-                self.tables.values().flat_map(|it| it.expiries_through(Timestamp(u64::MAX)));
-            all.any(|(_, version)| late.has(version))
-        };
-        basis.late = basis.late.iter().filter(has_rows).collect();
+        let Some(mut timeline) = self.timeline else { return };
+        let has_rows = |late: &LateRows| self.all_expiries().any(|(_, version)| late.has(version));
+        timeline.basis.late = timeline.basis.late.iter().filter(has_rows).collect();
+        self.timeline = Some(timeline);
     }
 }
 
@@ -264,7 +268,7 @@ pub(crate) fn has_ended(
 }
 
 /// Whether the table has the rows of Kafka's producers or of their transactions. No stop ages those.
-fn is_of_producers(table: TableId) -> bool {
+pub(crate) fn is_of_producers(table: TableId) -> bool {
     table == PRODUCERS_ID || TransactionTable::includes(table)
 }
 

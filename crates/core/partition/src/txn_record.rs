@@ -8,7 +8,7 @@ use kore_model::{FinalOutcome, RaftGroupId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ApplyPosition, Decision, PartResults};
+use crate::{ApplyPosition, CommitTime, Decision, PartResults};
 
 /// The participants of one attempt.
 pub type Participants = SmallVec<[Participant; 2]>;
@@ -30,6 +30,9 @@ pub struct Participant {
 pub struct TxnRecord {
     pub participants: Participants,
     pub(crate) phase: Phase,
+    /// It is an item of its own in a checkpoint, and those of earlier releases lack it.
+    #[serde(skip)]
+    pub committed: Option<CommitTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,12 +48,17 @@ pub(crate) enum Phase {
 impl TxnRecord {
     /// The record of a final outcome. It has no participants if none need be told.
     #[inline]
-    pub fn resolving(mut participants: Participants, outcome: &FinalOutcome) -> Self {
+    pub fn resolving(
+        mut participants: Participants,
+        outcome: &FinalOutcome,
+        committed: Option<CommitTime>,
+    ) -> Self {
         if outcome.is_err() {
             participants.retain(|participant| participant.has_id);
         }
         let kept = participants.iter().any(|participant| participant.has_id);
-        Self { participants, phase: Phase::Resolving(kept.then(|| outcome.clone().into())) }
+        let phase = Phase::Resolving(kept.then(|| outcome.clone().into()));
+        Self { participants, phase, committed }
     }
 
     pub fn is_awaiting_offsets(&self) -> bool {

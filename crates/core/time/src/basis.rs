@@ -95,6 +95,11 @@ impl TimeBasis {
         self.leaps() == other.leaps()
     }
 
+    /// How far the log's time has been set to match the wall clocks, though none had passed.
+    pub fn set_ms(&self) -> i64 {
+        self.leaps().set_ms
+    }
+
     pub(crate) fn leaps(&self) -> Leaps {
         Leaps::of_total(self.epoch, self.leaps_ms, self.over_stops, self.over_pauses)
     }

@@ -144,8 +144,9 @@ impl Cluster {
     /// participant's offsets would hide that. Check that it happens only after home has logged its
     /// Complete, when it is harmless.
     fn check_offsets_assigned(&self, participant: &Partition, applied: &PartitionCommand) {
-        if let PartitionCommand::Resolve { attempt, position, decision: Decision::AssignOffsets } =
-            applied
+        if let PartitionCommand::Resolve { attempt, position, decision }
+        | PartitionCommand::TtlResolve { attempt, position, decision, .. } = applied
+            && *decision == Decision::AssignOffsets
         {
             let record = self.leader(attempt.home).partition.record(*attempt);
             let offsets = participant.applied_intent_position(*attempt);

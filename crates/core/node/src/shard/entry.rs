@@ -53,6 +53,7 @@ impl PendingEntries {
         let can_wait = matches!(
             command,
             PartitionCommand::Resolve { decision: Decision::Commit(None), .. }
+                | PartitionCommand::TtlResolve { decision: Decision::Commit(None), .. }
                 | PartitionCommand::Forget(_)
                 | PartitionCommand::Confirm(_)
                 | PartitionCommand::Sweep

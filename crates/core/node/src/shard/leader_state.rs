@@ -331,6 +331,7 @@ impl LeaderState {
         cx: &mut Context,
     ) {
         self.time.advance(&mut self.rounds, partition, raft, cx);
+        self.time.release_votes(&self.rounds, &mut self.actions);
     }
 
     /// Whether there are actions to run, or a ReadIndex to begin.
@@ -405,7 +406,9 @@ impl LeaderState {
                             self.time.note_prepare_sent(attempt, &mut self.rounds);
                         }
                     }
-                    run_action(action, id, reservation, routes, cx);
+                    if let Some(action) = self.time.check_vote(action, partition, cx) {
+                        run_action(action, id, reservation, routes, cx);
+                    }
                 }
             }
         }
@@ -423,7 +426,9 @@ impl LeaderState {
         self.txn_leader
             .resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         for action in self.actions {
-            run_action(action, id, self.numbering.settled, routes, cx);
+            if let Some(action) = self.time.check_vote(action, partition, cx) {
+                run_action(action, id, self.numbering.settled, routes, cx);
+            }
         }
         let refusal = NotAttempted::not_leader(id, leader);
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);

@@ -4,10 +4,18 @@
 //! waits for a ReadIndex round that began after the batch arrived. That round runs beside the
 //! batch's Prepares, and is over before its Decide and its Resolves are made. A remote
 //! coordinator tells home that it has sent Prepares, so that home's round can run beside them too.
+//!
+//! A participant's TTL begins with its vote, whose entry does not wait. So the vote does.
+
+use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
+use kore_commit::{Message, TxnAction};
 use kore_model::RaftGroupId;
-use kore_partition::{Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, Unordered, rare};
+use kore_partition::{
+    ApplyPosition, Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, Unordered, Vote,
+    rare,
+};
 use kore_time::{LoggedTime, NodeTime, Timekeeper};
 use smallvec::SmallVec;
 
@@ -35,6 +43,10 @@ pub(super) struct LeaderTime {
     /// A Leap that has yet to be proposed, and whether one has yet to be applied.
     leap: Option<Box<kore_time::Leap>>,
     is_leaping: bool,
+    /// The votes that wait for their rounds, and the last round that had ended when they were looked at.
+    held_votes: (BTreeMap<Attempt, Vote>, u64),
+    /// The intents up to here are an earlier leader's, or our time has leapt since they were stamped.
+    settled_at: ApplyPosition,
 }
 
 impl LeaderTime {
@@ -50,6 +62,8 @@ impl LeaderTime {
             is_new: true,
             leap: None,
             is_leaping: false,
+            held_votes: Default::default(),
+            settled_at: partition.position(),
         }
     }
 
@@ -82,7 +96,7 @@ impl LeaderTime {
     /// Returns the command to log in place of this one, and the round that it must wait for, or 0.
     pub fn schedule(
         &mut self,
-        command: PartitionCommand,
+        mut command: PartitionCommand,
         partition: &Partition,
         rounds: &mut Rounds,
     ) -> (PartitionCommand, u64) {
@@ -100,6 +114,12 @@ impl LeaderTime {
                 self.last_round = round;
                 return (PartitionCommand::Prepare { attempt, priority, sub_batch }, round);
             }
+            PartitionCommand::TtlPrepare { attempt, ref sub_batch, ref mut is_checked, .. } => {
+                let round = rounds.want();
+                self.unchecked.insert(attempt, round);
+                *is_checked = partition.needs_checked_time(sub_batch);
+                is_checked.then_some(round)
+            }
             // These are applied in the order in which they were admitted (rule 13).
             PartitionCommand::Decide(ref decide) if decide.attempt.is_remote() => {
                 let round = self.round_since_begun(decide.attempt).unwrap_or_else(|| rounds.want());
@@ -111,12 +131,47 @@ impl LeaderTime {
             }
             PartitionCommand::Decide(_) => Some(rounds.want()),
             // An earlier leader's Prepare is covered by the round with which our term began.
-            PartitionCommand::Resolve { attempt, .. } => self.unchecked.remove(&attempt),
+            PartitionCommand::Resolve { attempt, .. }
+            | PartitionCommand::TtlResolve { attempt, .. } => self.unchecked.remove(&attempt),
             // These apply only batches that were checked before they were logged. They overtake nothing.
             _ => Some(self.last_round),
         };
         self.last_round = self.last_round.max(round.unwrap_or(0));
         (command, round.unwrap_or(0))
+    }
+
+    /// Returns the action, unless it is a vote that begins a TTL by a time that has yet to be checked. If
+    /// that time may have been stale, the vote becomes a conflict, and the batch is prepared again.
+    pub fn check_vote<C>(
+        &mut self,
+        mut action: TxnAction<C>,
+        partition: &Partition,
+        cx: &Context,
+    ) -> Option<TxnAction<C>> {
+        if let TxnAction::Send { message: Message::Vote { attempt, vote }, .. } = &mut action
+            && let Vote::Yes { position, .. } = *vote
+            && partition.begins_ttl(*attempt)
+        {
+            if position <= self.settled_at {
+                *vote = Vote::Conflict;
+            } else if self.unchecked.contains_key(attempt) || !self.keeper.is_settled(node_time(cx))
+            {
+                self.held_votes.0.insert(*attempt, std::mem::replace(vote, Vote::Conflict));
+                return None;
+            }
+        }
+        Some(action)
+    }
+
+    /// Gives the held votes back to be checked again, if another round has ended.
+    pub fn release_votes<C>(&mut self, rounds: &Rounds, actions: &mut Vec<TxnAction<C>>) {
+        let (votes, ended) = &mut self.held_votes;
+        if std::mem::replace(ended, rounds.confirmed()) < rounds.confirmed() {
+            actions.extend(std::mem::take(votes).into_iter().map(|(attempt, vote)| {
+                let message = Message::Vote { attempt, vote };
+                TxnAction::Send { to: attempt.coordinator(), message, is_resend: false }
+            }));
+        }
     }
 
     /// Ends and begins ReadIndex rounds, including one to ask what the followers have measured.
@@ -154,6 +209,7 @@ impl LeaderTime {
                 rare!("a leader logged a leap");
             }
             (self.leap, self.is_leaping) = (leap.map(Box::new), leap.is_some());
+            self.settled_at = partition.position();
         }
     }
 

@@ -12,13 +12,14 @@ use crate::part::{EventRef, ExpectRef};
 use crate::results::PartResult;
 use crate::table::RowRef;
 use crate::{
-    Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, Decide, DecideResult, Decision, IdLifetime,
-    KeyRef, PartResults, Participant, PartitionCommand, Priority, RequestIdPart, SessionId,
-    SubBatchHeader, Vote,
+    Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, CommitTime, Decide, DecideResult, Decision,
+    IdLifetime, KeyRef, PartResults, Participant, PartitionCommand, Priority, RequestIdPart,
+    SessionId, SubBatchHeader, Vote,
 };
 
 crate::codec_structs! {
     struct ApplyPosition { 0 }
+    struct CommitTime { 0 }
     struct NodeId { 0 }
     struct Offset { 0 }
     struct PartResults { 0 }
@@ -69,6 +70,8 @@ crate::codec_enums! {
         3 => Resolve { attempt, position, decision },
         4 => Forget { 0: attempts },
         14 => UncheckedPrepare { attempt, priority, sub_batch },
+        18 => TtlPrepare { attempt, priority, sub_batch, is_checked },
+        19 => TtlResolve { attempt, position, decision, committed },
     }
     enum Result<PartResults, AbortReason> { 0 => Ok { 0: results } }
     enum Vote { 0 => Yes { position, results } }

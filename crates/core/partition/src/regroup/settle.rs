@@ -79,8 +79,10 @@ fn finish_decided(all: &mut [InFlight], attempt: Attempt) {
         for voter in &record.participants {
             let decision = record.decision(voter.partition, voter.position);
             let position = Some(voter.position);
-            let resolve = PartitionCommand::Resolve { attempt, position, decision };
-            offsets.merge(&of(all, voter.partition).run(resolve));
+            let voter = of(all, voter.partition);
+            let resolve =
+                voter.state.resolve_command(attempt, position, decision, record.committed);
+            offsets.merge(&voter.run(resolve));
         }
         of(all, attempt.home).run(match record.is_awaiting_offsets() {
             true => PartitionCommand::Complete { attempt, offsets },

@@ -5,7 +5,7 @@
 //! expires. Kore's guarantees allow for two things. A pause that no majority saw makes it late. And a
 //! date that is given while a stop is in doubt lacks that stop, which excuses no row by the true time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -25,20 +25,27 @@ pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
         }
     }
     let mut finds = BTreeMap::<(&Key, Version), Vec<&Transaction>>::new();
+    let mut mortal = BTreeSet::from_iter(expiries.keys().map(|&(key, _)| key));
     for transaction in transactions {
         for touch in &transaction.touches {
+            if let Some(Mutation::Put { ttl: Some(_), .. }) = touch.change {
+                mortal.insert(touch.key);
+            }
             for seen in &touch.seen {
                 let Seen::Version(version) = *seen else { continue };
                 finds.entry((touch.key, version)).or_default().push(transaction);
             }
         }
     }
-    for ((key, version), (expires, shown)) in expiries {
+    for ((key, version), finders) in finds.into_iter().filter(|((key, _), _)| mortal.contains(key))
+    {
         let put = put_of(transactions, key, version);
         let end = put.as_ref().map(|(span, ttl)| *span.end() + *ttl);
-        let lag = history.lags.in_doubt(put.map_or(Time::ZERO..=shown, |(span, _)| span));
-        for Transaction { id, began, to, .. } in finds.get(&(key, version)).into_iter().flatten() {
-            let by_date = wall_clock(*began) - (expires + lag);
+        let date = expiries.get(&(key, version)).map(|&(expires, shown)| {
+            expires + history.lags.in_doubt(put.map_or(Time::ZERO..=shown, |(span, _)| span))
+        });
+        for Transaction { id, began, to, .. } in finders {
+            let by_date = date.map_or(Duration::ZERO, |date| wall_clock(*began) - date);
             let late = by_date.max(end.map_or(Duration::ZERO, |end| began.saturating_sub(end)));
             let is_in_time = late <= LAG_MAX + history.lags.unseen(*to);
             require!(is_in_time, "{key:?} outlived its TTL: {id} found it {late:?} later");
@@ -63,14 +70,14 @@ fn put_of(
     let known = replacements.clone().filter(|(_, it)| it.version.is_some_and(|it| it <= version));
     let (put, touch) = known.max_by_key(|(_, it)| it.version)?;
     let Some(&Mutation::Put { ttl: Some(ttl), .. }) = touch.change else { return None };
-    // A TTL begins when its partition applies the put, which may be after the batch is acknowledged.
+    // A TTL begins at the commit, so by the time that the batch is acknowledged or its row is seen.
     let shows_it = |seen: &Seen| matches!(*seen, Seen::Version(it) if Some(it) >= touch.version && it <= version);
     let seen_by = touches.filter(|(_, it)| it.seen.iter().any(shows_it)).map(|(it, _)| it.to);
-    let applied_by = seen_by.min()?;
+    let committed_by = seen_by.fold(put.to, Ord::min);
     // One whose receipt was lost may be the row's true put.
     let is_unsure = touch.version != Some(version)
         && replacements.any(|(it, touch)| touch.version.is_none() && it.to >= put.from);
-    (!is_unsure).then_some((put.from..=applied_by, ttl))
+    (!is_unsure).then_some((put.from..=committed_by, ttl))
 }
 
 /// Each row that was read, and when the answer was given.

@@ -216,6 +216,19 @@ fn a_batch_must_not_find_a_key_long_after_its_ttl() {
     }
 }
 
+/// The row's own date agrees with the get, as it would if its TTL had begun again.
+#[test]
+fn a_ttl_has_begun_once_its_put_is_acknowledged() {
+    for (answered, is_sound) in [(5000, true), (110, false)] {
+        let mut story = Story::new();
+        let lease = Batch::new().put_with_ttl(key("a"), "mine", Duration::from_secs(1));
+        story.batch(lease, 100, answered, wrote(&[1], &[]));
+        let expires = Some(wall_clock(Time::from_millis(6000)));
+        story.get("a", 5100, 5101, row("mine", 1).map(|row| Row { expires, ..row }));
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
 /// The row's own time is 4 s behind. Its put is answered late, but has been seen by then.
 #[test]
 fn a_key_that_is_put_in_doubt_is_judged_by_the_true_time() {

@@ -30,6 +30,7 @@ mod identity;
 mod lagging;
 mod large_cluster;
 mod large_reads;
+mod late_resolves;
 mod late_votes;
 mod leadership_transfer;
 mod leases;

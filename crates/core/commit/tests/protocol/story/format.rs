@@ -48,10 +48,12 @@ impl fmt::Display for Envelope {
 pub fn command(command: &PartitionCommand) -> String {
     match command {
         PartitionCommand::Prepare { attempt, .. }
+        | PartitionCommand::TtlPrepare { attempt, .. }
         | PartitionCommand::UncheckedPrepare { attempt, .. } => format!("prepare {attempt}"),
         PartitionCommand::Decide(decide) => format!("decide {}", decide.attempt),
         PartitionCommand::Complete { attempt, .. } => format!("complete {attempt}"),
-        PartitionCommand::Resolve { attempt, decision, .. } => {
+        PartitionCommand::Resolve { attempt, decision, .. }
+        | PartitionCommand::TtlResolve { attempt, decision, .. } => {
             format!("{} {attempt}", resolve(decision))
         }
         PartitionCommand::Forget(attempts) => format!("forget {}", list(attempts)),
