@@ -17,6 +17,7 @@
 mod backup;
 mod cluster;
 mod consumers;
+mod features;
 mod keyed_writer;
 mod later_writes;
 pub mod lost_majority;
@@ -42,14 +43,13 @@ pub use cluster::{
     Cluster, Delivery, DiskCopy, DiskDamage, Endpoint, Host, HostId, Network, NetworkConditions,
     Packet, Process,
 };
+pub use features::Features;
 pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
-    Report, run, run_with_backups, run_with_bundles, run_with_compaction, run_with_follower,
-    run_with_little_memory, run_with_moves, run_with_promotions, run_with_recovery,
-    run_with_snapshots, run_with_switch, run_with_tier, run_with_timers, run_with_timers_in_doubt,
-    run_with_transactions,
+    Report, run, run_mixed, run_with, run_with_backups, run_with_follower, run_with_moves,
+    run_with_promotions, run_with_switch, run_with_tier,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::{Ntp, Shape};

@@ -4,9 +4,9 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use clap::Parser;
+use clap::{Arg, CommandFactory, Parser};
 use indicatif::{ProgressBar, ProgressStyle};
-use kore_sim::Report;
+use kore_sim::{Features, Judgement, Report};
 use rayon::prelude::*;
 use tracing::Level;
 
@@ -29,20 +29,16 @@ struct Args {
     /// Run this seed alone
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
-    /// Add timers, a change stream, scans and inspections to the workload
-    #[arg(long)]
-    timers: bool,
-    /// Set the first timers while a stop is in doubt
-    #[arg(long, requires = "timers")]
-    doubt: bool,
-    /// Add a compacted stream to every run
-    #[arg(long, conflicts_with = "timers")]
-    compaction: bool,
     /// Print faults and elections (info), requests too (debug), or envelopes too (trace)
     #[arg(long, requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<Level>,
+    #[command(flatten)]
+    features: Features,
+    /// Let each seed draw its own set of those features
+    #[arg(long, conflicts_with = "Features")]
+    mixed: bool,
     /// Take backups under the faults, and restore and check some of them
-    #[arg(long, conflicts_with = "timers")]
+    #[arg(long, conflicts_with_all = ["Features", "mixed"])]
     backups: bool,
     /// Make them one continuous backup
     #[arg(long, requires = "backups")]
@@ -53,27 +49,32 @@ struct Args {
     /// Promote a standby, and cancel that, through a store that misbehaves
     #[arg(long, requires = "backups")]
     promotions: bool,
-    /// End every run with `trust-disk` or `recover`
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups"])]
-    recovery: bool,
-    /// The same, on machines that keep running out of memory
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery"])]
-    memory: bool,
     /// Move one partition again and again, while a host forgets
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory"])]
+    #[arg(long, conflicts_with_all = ["Features", "mixed", "backups"])]
     moves: bool,
-    /// Add transfers, and scans that must each see one instant of them
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves"])]
-    snapshots: bool,
-    /// Add Kafka's transactions, whose requests are delayed, repeated and reordered
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots"])]
-    transactions: bool,
-    /// Keep old events in an object store that has faults. Some runs take backups, or end with a recovery
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots", "transactions"])]
-    tier: bool,
-    /// Log many batches as bundles, as for a Kafka producer's large record batches
-    #[arg(long, conflicts_with_all = ["timers", "compaction", "backups", "recovery", "memory", "moves", "snapshots", "transactions", "tier"])]
-    bundles: bool,
+}
+
+impl Args {
+    fn simulate(&self, seed: u64) -> Judgement<Report> {
+        let is_tier_alone = self.features == Features { tier: true, ..Features::default() };
+        match *self {
+            Self { promotions: true, .. } => kore_sim::run_with_promotions(seed, self.trace),
+            Self { switch: true, .. } => kore_sim::run_with_switch(seed, self.trace),
+            Self { follow: true, .. } => kore_sim::run_with_follower(seed, self.trace),
+            Self { backups: true, .. } => kore_sim::run_with_backups(seed, self.trace),
+            Self { moves: true, .. } => kore_sim::run_with_moves(seed, self.trace),
+            Self { mixed: true, .. } => kore_sim::run_mixed(seed, self.trace),
+            _ if is_tier_alone => kore_sim::run_with_tier(seed, self.trace),
+            _ => kore_sim::run_with(self.features, seed, self.trace),
+        }
+    }
+}
+
+/// The given flags that choose the kind of run. Only they take no value.
+fn switches() -> String {
+    let (command, given) = (Args::command(), Args::command().get_matches());
+    let is_on = |it: &&Arg| !it.get_action().takes_values() && given.get_flag(it.get_id().as_str());
+    command.get_arguments().filter(is_on).map(|it| format!(" --{}", it.get_id())).collect()
 }
 
 fn main() -> ExitCode {
@@ -85,29 +86,12 @@ fn main() -> ExitCode {
         None => ProgressBar::new(args.seeds).with_style(style.expect("the template is valid")),
     };
     let (began, failures) = (Instant::now(), AtomicU64::new(0));
-    let (simulate, flag): (fn(_, _) -> _, _) = match args.timers {
-        _ if args.bundles => (kore_sim::run_with_bundles, " --bundles"),
-        _ if args.tier => (kore_sim::run_with_tier, " --tier"),
-        _ if args.promotions => (kore_sim::run_with_promotions, " --backups --promotions"),
-        _ if args.switch => (kore_sim::run_with_switch, " --backups --switch"),
-        _ if args.follow => (kore_sim::run_with_follower, " --backups --follow"),
-        _ if args.backups => (kore_sim::run_with_backups, " --backups"),
-        _ if args.snapshots => (kore_sim::run_with_snapshots, " --snapshots"),
-        _ if args.transactions => (kore_sim::run_with_transactions, " --transactions"),
-        _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
-        _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
-        true if args.doubt => (kore_sim::run_with_timers_in_doubt, " --timers --doubt"),
-        _ if args.moves => (kore_sim::run_with_moves, " --moves"),
-        true => (kore_sim::run_with_timers, " --timers"),
-        false if args.compaction => (kore_sim::run_with_compaction, " --compaction"),
-        false => (kore_sim::run, ""),
-    };
     let run = |seed| {
-        let judgement = simulate(seed, args.trace);
+        let judgement = args.simulate(seed);
         bar.inc(1);
         judgement.unwrap_or_else(|violation| {
             failures.fetch_add(1, Relaxed);
-            let replay = format!("cargo xtask sim --seed {seed}{flag} --trace");
+            let replay = format!("cargo xtask sim --seed {seed}{} --trace", switches());
             bar.suspend(|| println!("seed {seed} failed: {violation}\n  replay: {replay}"));
             Report::default()
         })

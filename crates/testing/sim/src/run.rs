@@ -18,7 +18,7 @@ use crate::timers::Timers;
 use crate::trace::TraceSubscriber;
 use crate::traffic::Traffic;
 use crate::transactions::Transactions;
-use crate::{Shape, World, lost_majority, misplaced_trust};
+use crate::{Features, Shape, World, lost_majority, misplaced_trust};
 
 /// How long faults and traffic go on before everything is healed.
 const FAULT_PHASE: Duration = Duration::from_secs(20);
@@ -35,26 +35,6 @@ const MISPLACED_TRUST_PERCENT: u32 = 15;
 /// The share of runs that have a second phase of faults, with clean stops.
 const CLEAN_STOPS_PERCENT: u32 = 25;
 const LOST_MAJORITY_PERCENT: u32 = 30;
-
-/// What a run adds to the usual workload. It makes the seed's run a different one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Extra {
-    Nothing,
-    Timers,
-    /// The same, after a stop that is in doubt for a while.
-    TimersInDoubt,
-    Bundles,
-    Compaction,
-    Snapshots,
-    Transactions,
-    /// A short phase of faults, and then always `trust-disk` or `recover`.
-    Recovery,
-    /// The same, on machines that keep running out of memory.
-    Memory,
-    Tier,
-    /// Like [`Self::Recovery`], with a tier.
-    TierAndRecovery,
-}
 
 /// The statistics of one run, or the sum of many.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -102,47 +82,17 @@ impl Report {
 
 /// Runs the seed, and prints what happens down to the level `trace`. A panic counts as a violation.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Nothing, subscriber))
+    run_with(Features::default(), seed, trace)
 }
 
-/// Like [`run`], and with clients of a table that has a change stream as well.
-pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Timers, subscriber))
+/// Like [`run`], with these features as well.
+pub fn run_with(features: Features, seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, features, subscriber))
 }
 
-/// Like [`run_with_timers`], but the first timers are set while a stop is in doubt.
-pub fn run_with_timers_in_doubt(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::TimersInDoubt, subscriber))
-}
-
-/// Like [`run`], but many batches go through the log as bundles.
-pub fn run_with_bundles(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Bundles, subscriber))
-}
-
-/// Like [`run`], and with a writer of a compacted stream as well.
-pub fn run_with_compaction(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Compaction, subscriber))
-}
-
-/// Like [`run`], and with transfers and snapshot scans of them as well.
-pub fn run_with_snapshots(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Snapshots, subscriber))
-}
-
-/// Like [`run`], and with Kafka's transactions as well.
-pub fn run_with_transactions(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Transactions, subscriber))
-}
-
-/// Like [`run`], with fewer faults, and always an operator who trusts a disk or recovers.
-pub fn run_with_recovery(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Recovery, subscriber))
-}
-
-/// Like [`run_with_recovery`], on machines so short of memory that followers unload their states.
-pub fn run_with_little_memory(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| simulate(seed, Extra::Memory, subscriber))
+/// Like [`run`], with the features that the seed draws.
+pub fn run_mixed(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_with(Features::draw(seed), seed, trace)
 }
 
 /// Like [`run`], for a run that takes backups and restores them.
@@ -167,11 +117,14 @@ pub fn run_with_promotions(seed: u64, trace: Option<Level>) -> Judgement<Report>
 
 /// Like [`run`], with a tier. Every fourth seed ends with a recovery, and every fourth takes backups.
 pub fn run_with_tier(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |subscriber| match seed % 4 {
-        2 => simulate(seed, Extra::TierAndRecovery, subscriber),
-        3 => crate::backup::simulate(seed, true),
-        _ => simulate(seed, Extra::Tier, subscriber),
-    })
+    match seed % 4 {
+        3 => run_traced(trace, |_| crate::backup::simulate(seed, true)),
+        rest => run_with(
+            Features { tier: true, recovery: rest == 2, ..Features::default() },
+            seed,
+            trace,
+        ),
+    }
 }
 
 /// Like [`run`], for a run in which a host forgets while one partition moves again and again.
@@ -210,7 +163,7 @@ fn run_traced(
     Ok(report)
 }
 
-fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<Report> {
+fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut shape = Shape::draw(&mut rng).with_layout(&mut SimRng::new(seed.rotate_left(8) ^ 43));
     let mut churn = SimRng::new(!seed);
@@ -220,40 +173,35 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     // Next to two clocks that have jumped, one that is slightly wrong would be followed, as it may.
     shape.clock_jumps = !shape.wrong_clock && churn.percent(CLOCK_JUMPS_PERCENT);
     shape = shape.with_clocks(&mut SimRng::new(seed.rotate_left(40) ^ 6));
-    if extra == Extra::TimersInDoubt && shape.ntp != crate::shape::Ntp::Late {
+    if features.doubt && shape.ntp != crate::shape::Ntp::Late {
         // Synchronised clocks would count the stop at once.
         shape.ntp = crate::shape::Ntp::Absent;
     }
     shape.has_identity_faults =
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
     let mut world = World::new(shape, rng.bits())?;
-    info!("{shape:?}");
-    if shape.has_perfect_clocks() {
-        // Until each node has saved that, a stop is in doubt.
-        world.run_for(Duration::from_secs(2))?;
-    }
-    let has_timers = matches!(extra, Extra::Timers | Extra::TimersInDoubt);
-    let mut timers = has_timers.then(|| Timers::new(seed, &mut world)).transpose()?;
-    if let Some(timers) = timers.as_mut().filter(|_| extra == Extra::TimersInDoubt) {
-        timers.run_through_a_doubt(&mut world)?;
-    }
-    let scans = (extra == Extra::Snapshots).then(|| SnapshotScans::new(seed, &mut world));
+    info!("{shape:?} {features:?}");
+    let mut timers = features.timers.then(|| Timers::new(seed, &mut world)).transpose()?;
+    let scans = features.snapshots.then(|| SnapshotScans::new(seed, &mut world));
     let mut scans = scans.transpose()?;
-    let transactions = (extra == Extra::Transactions).then(|| Transactions::new(seed, &mut world));
+    let transactions = features.transactions.then(|| Transactions::new(seed, &mut world));
     let mut transactions = transactions.transpose()?;
     let mut traffic =
-        Traffic::new(rng.fork(), shape.settings.id_window).with_bundles(extra == Extra::Bundles);
+        Traffic::new(rng.fork(), shape.settings.id_window).with_bundles(features.bundles);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
     let mut consumers = group_rng.percent(GROUPS_PERCENT).then(|| Consumers::new(group_rng));
-    let writer = (extra == Extra::Compaction)
+    let writer = features
+        .compaction
         .then(|| KeyedWriter::new(SimRng::new(seed.rotate_left(8) ^ 5), &mut world));
     let mut writer = writer.transpose()?;
-    let has_tier = matches!(extra, Extra::Tier | Extra::TierAndRecovery);
-    let mut tiering = has_tier.then(|| Tiering::new(seed, &mut world)).transpose()?;
-    let recovers = matches!(extra, Extra::Recovery | Extra::Memory | Extra::TierAndRecovery);
+    let mut tiering = features.tier.then(|| Tiering::new(seed, &mut world)).transpose()?;
+    if let Some(timers) = timers.as_mut().filter(|_| features.doubt) {
+        timers.run_through_a_doubt(&mut world)?;
+    }
+    let recovers = features.recovery || features.memory;
     world.cluster.out_of_memory =
-        (extra == Extra::Memory).then(|| (BTreeSet::new(), world.now() + MEMORY_SHORTAGE));
+        features.memory.then(|| (BTreeSet::new(), world.now() + MEMORY_SHORTAGE));
     let end = world.now() + if recovers { FAULT_PHASE / 4 } else { FAULT_PHASE };
     while world.now() < end {
         world.step()?;
@@ -309,14 +257,14 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
     let is_reported =
         subscriber.rare_paths().contains("a participant had lost the intent of a committed batch");
     require!(!is_reported, "a batch was reported as torn, though no majority lost anything");
-    if extra == Extra::Memory {
+    if features.memory {
         leave_one_short_of_memory(&mut world, &mut traffic, &mut rng)?;
     }
     // A lone node has no majority to lose, so its disk is trusted if the run must have a command.
     let is_lone = world.cluster.map().nodes().count() == 1 || world.cluster.hosts().count() == 1;
     if (is_lone && recovers)
         || (world.cluster.map().nodes().count() > 1
-            && !has_timers
+            && !features.timers
             && rng.percent(if recovers { 50 } else { MISPLACED_TRUST_PERCENT }))
     {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
@@ -337,7 +285,7 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
             *nemesis.inflicted.entry(fault).or_default() += count;
         }
     } else if world.cluster.hosts().count() > 1
-        && !has_timers
+        && !features.timers
         && (recovers || rng.percent(LOST_MAJORITY_PERCENT))
     {
         *nemesis.inflicted.entry(Fault::LostMajority).or_default() += 1;

@@ -86,7 +86,7 @@ impl Tiering {
                 {
                     let Offset(offset) = record.offset;
                     require!(
-                        world.history.has_published(log, &record),
+                        world.has_published(log, &record),
                         "{host} has another event at offset {offset} of {log:?}"
                     );
                 }

@@ -8,7 +8,7 @@ use kore_backup::{Error, Manifest, NodeDisks, Repository, Restore, Schedule, Sta
 use kore_control::ClusterMap;
 use kore_model::Timestamp;
 
-use super::{Backups, FAULT_PHASE, draw_world};
+use super::{Backups, FAULT_PHASE, draw_traffic, draw_world};
 use crate::nemesis::Nemesis;
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
@@ -31,7 +31,7 @@ pub(super) struct Follower {
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut world = draw_world(seed, &mut rng)?;
-    let mut traffic = Traffic::new(rng.fork(), world.cluster.map().settings.id_window);
+    let mut traffic = draw_traffic(seed, &mut rng, &world);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let schedule = Schedule {
         point_every: rng.millis(100..700),

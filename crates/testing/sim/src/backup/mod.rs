@@ -23,11 +23,14 @@ use crate::oracle::{Judgement, OperationId, Violation, require};
 use crate::rng::SimRng;
 use crate::traffic::Traffic;
 use crate::{
-    CALL_TIMEOUT, Cluster, FOR_EVER, HostId, Report, STREAM, Shape, TABLE, Time, World,
+    CALL_TIMEOUT, Cluster, FOR_EVER, Features, HostId, Report, STREAM, Shape, TABLE, Time, World,
     misplaced_trust,
 };
 
 const FAULT_PHASE: Duration = Duration::from_secs(15);
+const STALL_TIMEOUT_UNDER_LOAD: Duration = Duration::from_secs(15);
+/// A backup may be limited to 5 kB a second, and lose many of its reads.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 /// How many of a run's backups are restored, besides the one that is taken after the faults.
 const RESTORES_MAX: usize = 3;
 /// The batches that are sent around each cut, and in all.
@@ -54,7 +57,7 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     if has_tier {
         crate::tiering::add_tier(seed, &mut world)?;
     }
-    let mut traffic = Traffic::new(rng.fork(), world.cluster.map().settings.id_window);
+    let mut traffic = draw_traffic(seed, &mut rng, &world);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut backups = Backups::new(rng.fork());
     let end = world.now() + FAULT_PHASE;
@@ -67,6 +70,9 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     // The backup that is under way is killed.
     backups.running = None;
     nemesis.finish(&mut world.cluster);
+    world.recover()?;
+    let nemesis_of_minority = (world.cluster.shape().replicas() >= 3).then_some(&mut nemesis);
+    backups.require_one_under_load(&mut world, &mut traffic, nemesis_of_minority)?;
     world.recover_and_judge()?;
 
     let (mut chosen, mut hash) = (backups.complete.clone(), world.cluster.hash());
@@ -115,6 +121,11 @@ fn draw_world(seed: u64, rng: &mut SimRng) -> Judgement<World> {
     let world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
     Ok(world)
+}
+
+fn draw_traffic(seed: u64, rng: &mut SimRng, world: &World) -> Traffic {
+    let id_window = world.cluster.map().settings.id_window;
+    Traffic::new(rng.fork(), id_window).with_bundles(Features::draw(seed).bundles)
 }
 
 /// Takes a backup, puts every disk back to before it, publishes other events at the same offsets,
@@ -172,6 +183,35 @@ impl Backups {
             Some(Ok(manifest)) => self.complete.push((run.began, manifest)),
             Some(Err(kore_backup::Error::Stalled(why))) => info!("a backup gave up: {why}"),
             Some(Err(error)) => return Err(Violation(format!("a backup failed: {error}"))),
+        }
+        Ok(())
+    }
+
+    /// Amid overlapping faults any backup may give up. But one must complete under traffic, even if
+    /// the nemesis strikes one node while it runs, and that fault lasts.
+    fn require_one_under_load(
+        &mut self,
+        world: &mut World,
+        traffic: &mut Traffic,
+        mut nemesis: Option<&mut Nemesis>,
+    ) -> Judgement {
+        let strikes = world.now() + self.rng.micros(100..300_000);
+        let mut before = self.complete.len();
+        while nemesis.is_some() || self.complete.len() == before {
+            require!(world.now() < strikes + COMPLETION_TIMEOUT, "no backup completes under load");
+            if let Some(nemesis) = nemesis.take_if(|_| world.now() >= strikes) {
+                nemesis.inflict_lasting_fault(&mut world.cluster);
+                before = self.complete.len();
+            }
+            if self.running.is_none() {
+                self.running = Some(self.start(world, STALL_TIMEOUT_UNDER_LOAD, None));
+            }
+            world.step()?;
+            // The traffic drops streams, and so may fail one slow backup after another.
+            if world.now() < strikes + FAULT_PHASE {
+                traffic.act(world)?;
+            }
+            self.act(world, traffic)?;
         }
         Ok(())
     }

@@ -11,11 +11,10 @@ use kore_commit::Message;
 use kore_model::PromotionId;
 
 use super::follow::Follower;
-use super::{FAULT_PHASE, draw_world};
+use super::{FAULT_PHASE, draw_traffic, draw_world};
 use crate::nemesis::Nemesis;
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
-use crate::traffic::Traffic;
 use crate::{Delivery, Report};
 
 const PROMOTION: PromotionId = PromotionId(1);
@@ -24,7 +23,7 @@ const PROMOTION: PromotionId = PromotionId(1);
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut world = draw_world(seed, &mut rng)?;
-    let mut traffic = Traffic::new(rng.fork(), world.cluster.map().settings.id_window);
+    let mut traffic = draw_traffic(seed, &mut rng, &world);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let [base_every, keep] = [rng.pick(&[2, 3600]), 3600].map(Duration::from_secs);
     let schedule = Schedule { point_every: rng.millis(100..700), base_every, keep };

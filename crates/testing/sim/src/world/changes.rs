@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kore_model::{Event, Offset, PartitionId, Request, Response, StreamId, Timestamp};
 use kore_node::{Caller, Job};
+use kore_records::Record;
 use kore_timers::CallId;
 
 use super::{OpenJob, World, WorldEvent};
@@ -55,6 +56,14 @@ impl Changes {
 }
 
 impl World {
+    /// Whether a replica's record is the event that was published at its offset, in any stream.
+    pub(crate) fn has_published(&self, to: StreamPartitionKey, record: &Record) -> bool {
+        match self.changes.events(to).get(record.offset.0 as usize) {
+            Some((time, event)) => (*time, event) == (record.time, &record.event),
+            None => self.history.has_published(to, record),
+        }
+    }
+
     /// Gives a call of the timers' workload straight to one host.
     pub(crate) fn send_timer_call(
         &mut self,

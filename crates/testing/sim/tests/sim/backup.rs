@@ -6,45 +6,25 @@ use std::time::Duration;
 use kore_control::{GroupId, MetadataChange, PlacementChange};
 use kore_model::{Append, Batch, Event, Key, RaftGroupId, Request, RequestId, StreamPartition};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, TABLE, World};
-use rayon::prelude::*;
+
+use crate::seeds::pass;
 
 #[test]
 fn a_fixed_set_of_runs_with_backups_passes() {
-    let run = |seed| {
-        let replay =
-            |violation| format!("cargo xtask sim --backups --seed {seed} --trace\n{violation}");
-        kore_sim::run_with_backups(seed, None).map_err(replay)
-    };
-    let reports: Result<Vec<_>, _> = (0..208).into_par_iter().map(run).collect();
-    let reports = reports.unwrap_or_else(|failure| panic!("{failure}"));
-    // A run completes 2.0 on average, with a standard deviation of 1.9. Any change draws the runs
-    // anew, and the bound is only 1.6 deviations below the mean of their sum.
-    let completed: u64 = reports.iter().map(|report| report.backups).sum();
-    assert!(completed > 377, "only {completed} backups completed under faults");
-    assert_eq!(run(0).unwrap(), reports[0]);
+    pass("--backups", 0..208, kore_sim::run_with_backups);
+    let first = || kore_sim::run_with_backups(0, None).unwrap();
+    assert_eq!(first(), first());
 }
 
 #[test]
 fn every_restore_point_in_a_fixed_set_of_runs_is_one_instant() {
-    let run = |seed| {
-        let replay =
-            |why| format!("cargo xtask sim --backups --follow --seed {seed} --trace\n{why}");
-        kore_sim::run_with_follower(seed, None).map(|report| report.backups).map_err(replay)
-    };
-    let points: Result<u64, _> = (0..100).into_par_iter().map(run).sum();
-    let points = points.unwrap_or_else(|failure| panic!("{failure}"));
+    let points = pass("--backups --follow", 0..100, kore_sim::run_with_follower).backups;
     assert!(points > 100, "only {points} points could be restored under faults");
 }
 
 #[test]
 fn a_planned_switch_under_faults_loses_nothing_in_a_fixed_set_of_runs() {
-    let run = |seed| {
-        let replay =
-            |why| format!("cargo xtask sim --backups --switch --seed {seed} --trace\n{why}");
-        kore_sim::run_with_switch(seed, None).map(|report| report.backups).map_err(replay)
-    };
-    let switches: Result<u64, _> = (0..60).into_par_iter().map(run).sum();
-    let switches = switches.unwrap_or_else(|failure| panic!("{failure}"));
+    let switches = pass("--backups --switch", 0..60, kore_sim::run_with_switch).backups;
     assert!(switches > 5, "only {switches} switches were made under faults");
 }
 

@@ -1,119 +1,104 @@
 //! The seeds that every change must pass.
+//!
+//! Each run is judged by itself, for progress as well as for safety. Any change of the code draws the
+//! runs anew, so a count over them only shows that the workload has reached what it is for. Each such bound
+//! is far below its mean: see `journal/sound-ci.md`.
 
+use kore_sim::{Features, Judgement, Report};
 use rayon::prelude::*;
+use tracing::Level;
 
 const FIXED: u64 = 200;
 
-fn pass(seeds: impl ParallelIterator<Item = u64>) {
-    let failure = |seed| {
-        let violation = kore_sim::run(seed, None).err()?;
-        Some(format!("cargo xtask sim --seed {seed} --trace\n{violation}"))
-    };
-    let failures: Vec<String> = seeds.filter_map(failure).collect();
+/// `flags` are those with which the simulator's command makes the same runs.
+pub fn pass(
+    flags: &str,
+    seeds: impl IntoParallelIterator<Item = u64>,
+    run: impl Fn(u64, Option<Level>) -> Judgement<Report> + Sync,
+) -> Report {
+    let replay = |seed, why| format!("cargo xtask sim --seed {seed} {flags} --trace\n{why}");
+    let runs = seeds.into_par_iter().map(|seed| run(seed, None).map_err(|why| replay(seed, why)));
+    let runs: Vec<_> = runs.collect();
+    let failures = Vec::from_iter(runs.iter().filter_map(|it| it.clone().err()));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    runs.into_iter().flatten().fold(Report::default(), Report::merge)
+}
+
+fn pass_with(flags: &str, features: Features, seeds: u64) -> Report {
+    pass(flags, 0..seeds, |seed, trace| kore_sim::run_with(features, seed, trace))
 }
 
 #[test]
 fn a_fixed_set_passes() {
-    pass((0..FIXED).into_par_iter());
+    pass("", 0..FIXED, kore_sim::run);
+}
+
+#[test]
+fn a_fixed_set_passes_with_the_features_that_each_seed_draws() {
+    pass("--mixed", 0..60, kore_sim::run_mixed);
 }
 
 #[test]
 fn every_scan_sees_one_instant_of_the_transfers() {
-    let run = |seed| match kore_sim::run_with_snapshots(seed, None) {
-        Ok(report) => report,
-        Err(violation) => panic!("cargo xtask sim --seed {seed} --snapshots --trace\n{violation}"),
-    };
-    let report = (0..40).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let report = pass_with("--snapshots", Features { snapshots: true, ..Features::default() }, 40);
     assert!(report.scans > 10 * report.runs, "{report:?}");
 }
 
 #[test]
 fn kafka_transactions_process_each_offset_exactly_once() {
-    let run = |seed| match kore_sim::run_with_transactions(seed, None) {
-        Ok(report) => report,
-        Err(why) => panic!("cargo xtask sim --seed {seed} --transactions --trace\n{why}"),
-    };
-    let report = (0..40).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let features = Features { transactions: true, ..Features::default() };
+    let report = pass_with("--transactions", features, 40);
     assert!(report.transactions > 10 * report.runs, "{report:?}");
     assert!(report.rare_paths["a transaction was published in several steps"] >= 10);
 }
 
 #[test]
 fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
-    let run = |seed| match kore_sim::run_with_timers(seed, None) {
-        Ok(report) => report,
-        Err(violation) => panic!("cargo xtask sim --seed {seed} --timers --trace\n{violation}"),
-    };
-    let report = (0..40).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let report = pass_with("--timers", Features { timers: true, ..Features::default() }, 40);
     assert!(report.timers_fired > 0 && report.timers_cancelled > 0, "{report:?}");
 }
 
 /// Rebooted nodes wait for the time, so the usual faults seldom last long enough for a doubt.
 #[test]
 fn each_timer_that_is_set_after_a_long_stop_fires_once_or_is_cancelled() {
-    let run = |seed| match kore_sim::run_with_timers_in_doubt(seed, None) {
-        Ok(report) => report,
-        Err(why) => panic!("cargo xtask sim --seed {seed} --timers --doubt --trace\n{why}"),
-    };
-    let report = (0..20).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let features = Features { timers: true, doubt: true, ..Features::default() };
+    let report = pass_with("--timers --doubt", features, 20);
     assert!(report.rare_paths["a leader stamped an entry while a stop was in doubt"] >= 10);
 }
 
 #[test]
 fn a_fixed_set_passes_with_bundles() {
-    let run = |seed| match kore_sim::run_with_bundles(seed, None) {
-        Ok(report) => report,
-        Err(violation) => panic!("cargo xtask sim --seed {seed} --bundles --trace\n{violation}"),
-    };
-    let report = (0..30).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let report = pass_with("--bundles", Features { bundles: true, ..Features::default() }, 30);
     assert!(report.rare_paths["a replica stored a bundle"] > report.runs / 2);
 }
 
 #[test]
 fn a_fixed_set_passes_with_a_compacted_stream() {
-    let failure = |seed| {
-        let violation = kore_sim::run_with_compaction(seed, None).err()?;
-        Some(format!("cargo xtask sim --seed {seed} --compaction --trace\n{violation}"))
-    };
-    let failures: Vec<String> = (0..FIXED / 4).into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    pass_with("--compaction", Features { compaction: true, ..Features::default() }, FIXED / 4);
 }
 
 #[test]
 fn a_fixed_set_passes_on_machines_that_run_out_of_memory() {
-    let run = |seed| match kore_sim::run_with_little_memory(seed, None) {
-        Ok(report) => report,
-        Err(violation) => panic!("cargo xtask sim --seed {seed} --memory --trace\n{violation}"),
-    };
-    let report = (0..30).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let report = pass_with("--memory", Features { memory: true, ..Features::default() }, 30);
     assert!(report.rare_paths.contains_key("a restoring replica unloaded its old state"));
 }
 
 #[test]
 fn a_fixed_set_passes_with_a_host_that_forgets_amid_moves() {
-    let failure = |seed| {
-        let violation = kore_sim::run_with_moves(seed, None).err()?;
-        Some(format!("cargo xtask sim --seed {seed} --moves --trace\n{violation}"))
-    };
-    let failures: Vec<String> = (0..FIXED / 2).into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    pass("--moves", 0..FIXED / 2, kore_sim::run_with_moves);
 }
 
 #[test]
 fn a_fixed_set_passes_with_a_tier_whose_store_fails() {
-    let run = |seed| match kore_sim::run_with_tier(seed, None) {
-        Ok(report) => report,
-        Err(violation) => panic!("cargo xtask sim --seed {seed} --tier --trace\n{violation}"),
-    };
-    let report = (0..80).into_par_iter().map(run).reduce(Default::default, kore_sim::Report::merge);
+    let report = pass("--tier", 0..80, kore_sim::run_with_tier);
     assert!(report.objects_deleted > report.runs && report.backups > 0, "{report:?}");
 }
 
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
-    pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));
+    let seeds = lines.flat_map_iter(str::split_whitespace).map(|it| it.parse().expect("a seed"));
+    pass("", seeds, kore_sim::run);
 }
 
 #[test]
