@@ -292,6 +292,8 @@ pub enum Effect {
     },
     /// Apply this to the node's stored events.
     Events(EventsChange),
+    /// The events that follow are from a Kafka transaction, and may be only some of its events.
+    Publishing(RaftGroupId),
     /// Delivers a peer's [`Input::Compaction`], for the event store.
     Compaction {
         from: NodeId,

@@ -13,7 +13,7 @@ use kore_model::{Event, EventLogId, Invalid, StreamPartition, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, IntentState};
-use crate::locks::Locks;
+use crate::locks::{LockTarget, Locks};
 use crate::output::Outputs;
 use crate::part::EventRef;
 use crate::{ApplyOutput, Attempt, BatchPart, KeyRef, Partition, PartitionCommand, Vote, rare};
@@ -131,6 +131,14 @@ impl Partition {
             IntentState::Voted(Vote::Yes { .. }) => intent.sub_batch.open().parts().any(has_begun),
             _ => false,
         }
+    }
+
+    /// Whether a transaction has begun to be published, and has more events for this log.
+    pub fn is_publishing(&self, log: EventLogId) -> bool {
+        let has_more = |(_, part)| matches!(part, BatchPart::Publish(rows) if rows.log == log && self.first_unpublished(rows) < rows.count);
+        let holders = self.locks.queue(LockTarget::event_log(log, self.layout)).iter();
+        let mut intents = holders.filter_map(|(attempt, _)| self.intents.get(*attempt));
+        intents.any(|it| self.has_begun_to_apply(it) && it.sub_batch.open().parts().any(has_more))
     }
 
     /// Rows are published in order, so a binary search finds the first that is left.

@@ -46,7 +46,7 @@ use std::time::Duration;
 use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
 
-pub use self::backend::{BrokerBackend, PartitionWatcher};
+pub use self::backend::{BrokerBackend, PartitionWatcher, WholeEnd};
 use self::leaders::LeaderCache;
 pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};
 use self::produce::{ProducerIdIssuer, RoutingKeys};

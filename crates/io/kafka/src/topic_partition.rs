@@ -7,7 +7,9 @@ use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::group::{GroupError, StreamPartitionRef};
-use kore_model::{Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition, TopicConfigs};
+use kore_model::{
+    EventLogId, Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition, TopicConfigs,
+};
 use uuid::Uuid;
 
 use crate::{Broker, BrokerBackend};
@@ -81,6 +83,10 @@ pub fn topic_id(map: &ClusterMap, stream: StreamId) -> Uuid {
 impl TopicPartition {
     pub(crate) fn find(map: &ClusterMap, topic: &str, partition: i32) -> Result<Self, Code> {
         Topic::named(map, topic)?.topic_partition(partition)
+    }
+
+    pub fn log(&self) -> EventLogId {
+        EventLogId { stream: self.stream, partition: self.raft_partition }
     }
 
     pub(crate) fn is_held_by(&self, node: NodeId, map: &ClusterMap) -> bool {

@@ -86,7 +86,7 @@ impl Applier {
         &mut self,
         entry: &LogEntry,
         effects: &mut Vec<Effect>,
-        observe: impl FnMut(ApplyOutput, &Partition),
+        mut observe: impl FnMut(ApplyOutput, &Partition),
     ) -> Result<(), Corrupt> {
         // Replay also meets the entries of a diverged log that was later discarded.
         if entry.term() < self.partition.term() {
@@ -107,7 +107,14 @@ impl Applier {
                 self.truncate_events(effects);
             }
             self.enter_term(entry.term(), effects);
-            entry::apply(self.role, entry, &mut self.partition, effects, observe)?;
+            let (first, mut has_published) = (effects.len(), false);
+            entry::apply(self.role, entry, &mut self.partition, effects, |output, partition| {
+                has_published |= matches!(output, ApplyOutput::RecordBatchEnded);
+                observe(output, partition)
+            })?;
+            if has_published {
+                effects.insert(first, Effect::Publishing(self.partition.id()));
+            }
             assert_eq!(self.partition.index(), entry.index(), "an entry advances the state by one");
         } else if entry.index() > self.partition.index() {
             self.backlog_bytes += entry.payload.len();

@@ -239,6 +239,16 @@ impl Shard {
                         None => cx.refuse(caller, NotAttempted::unavailable(id)),
                     };
                 }
+                if let JobBody::WholeEnd(log) = job.body {
+                    let state = self.replicas.get(id).map(|it| &it.applier.partition);
+                    return match state.filter(|it| !it.is_unloaded()) {
+                        Some(it) if it.is_publishing(log) => {
+                            cx.refuse(caller, NotAttempted::Contended)
+                        }
+                        Some(it) => cx.reply(caller, Response::Offset(it.next_offset(log))),
+                        None => cx.refuse(caller, NotAttempted::unavailable(id)),
+                    };
+                }
                 // This skips the queue too, because writes are paused until it is answered.
                 if let JobBody::Cut(request) = job.body {
                     let replica = self.replicas.mark_ready(id);

@@ -237,6 +237,7 @@ impl SystemWorker {
                 | JobBody::Read(_)
                 | JobBody::UnconfirmedRead(_)
                 | JobBody::Term
+                | JobBody::WholeEnd(_)
                 | JobBody::Cut(_)
                 | JobBody::Snapshot(_) => {
                     unreachable!("these are for a shard")

@@ -39,3 +39,16 @@ fn a_full_node_takes_the_first_offset_of_a_transaction_that_is_open() {
     run(open.send_offset(false)).and_then(|()| run(open.end(true))).unwrap();
     assert_eq!((committed(&host), &*letters(&host)), (1, "a"));
 }
+
+#[test]
+fn a_transaction_whose_row_is_from_before_cluster_version_7_commits() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    producer.add(0).and_then(|()| producer.put(0, "a")).unwrap();
+    run(producer.send_offset(false)).unwrap();
+    let old = postcard::to_stdvec(&run(producer.coordinator.describe()).unwrap().unwrap());
+    let key = TransactionKey::of_id(TransactionTable::Ids, "a");
+    run(host.call(TransactionRequest::Batch(TransactionBatch::default().put(key, old.unwrap()))));
+    assert_eq!(run(producer.end(true)), Err(TransactionError::MayBeLate));
+    assert_eq!((run(producer.end(true)), committed(&host), &*letters(&host)), (Ok(()), 1, "a"));
+}

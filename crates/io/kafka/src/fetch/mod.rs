@@ -104,6 +104,7 @@ impl<H: BrokerBackend> FetchSession<H> {
         let params = FetchParams::of(request);
         drop(claim);
         let bytes = self.read_or_wait(broker, &map, params, has_unknown_partitions).await;
+        self.partitions.find_whole_ends(&broker.backend).await;
         // A right may have been revoked during the wait.
         if !self.partitions.is_readable(&broker.backend) {
             *self = Self::default();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
-use kore_kafka::{BrokerBackend, TopicPartition};
+use kore_kafka::{BrokerBackend, TopicPartition, WholeEnd};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{
@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use crate::fanout::cursor::ReadCursor;
+use crate::fanout::high_watermark::whole_end;
 use crate::fanout::notifier::Watcher;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
@@ -220,6 +221,14 @@ impl BrokerBackend for KafkaBackend {
 
     fn retained_offsets(&self, partition: &TopicPartition) -> Range<Offset> {
         self.0.node.events.retained_offsets(partition.stream, partition.raft_partition)
+    }
+
+    fn publication_count(&self, partition: &TopicPartition) -> u64 {
+        self.0.node.publication_count(partition.raft_partition)
+    }
+
+    async fn whole_end(&self, partition: &TopicPartition) -> WholeEnd {
+        whole_end(&self.0.node, partition.log()).await
     }
 
     fn stored_bytes(&self, partition: &TopicPartition) -> u64 {

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::{Permission, Right};
-use kore_model::{NotAttempted, PartitionId, Term};
+use kore_model::{EventLogId, Name, NotAttempted, PartitionId, StreamPartition, Term};
 use kore_wire::{Fetch, Page, Start};
 use tokio::time::{Instant, timeout_at};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
+use super::high_watermark::whole_end;
 use super::subscription::find_stream;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
@@ -25,12 +26,29 @@ impl Fanout {
         let needed = Permission::stream(Right::Read, &stream);
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.charge(principal, 0)?;
-        let page = self.wait_for_page(fetch).await?;
+        let mut page = self.wait_for_page(fetch).await?;
+        if let Some(log) = self.log_with_transactions(&stream, page.partition) {
+            page.end =
+                Box::pin(whole_end(&self.node, log)).await.after(page.end).unwrap_or(page.end);
+        }
         // Check again, because the right may have been revoked during the wait.
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.check_in_touch(principal)?;
         self.node.auth.charge_read(principal, page.batches.len());
         Ok(page)
+    }
+
+    /// The stream partition's log, if a Kafka transaction may have been published in it.
+    fn log_with_transactions(
+        &self,
+        stream: &Name,
+        partition: StreamPartition,
+    ) -> Option<EventLogId> {
+        let catalog = &self.node.view.borrow_map().catalog;
+        let stream = catalog.streams.get(stream)?;
+        let partition = catalog.raft_partition(stream, partition).ok()?;
+        (self.node.publication_count(partition) > 0)
+            .then_some(EventLogId { stream: stream.id, partition })
     }
 
     async fn wait_for_page(&self, fetch: Fetch) -> Result<Page, NotAttempted> {

@@ -214,6 +214,7 @@ impl WorkerDriver {
             Effect::LargestPartition { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
             }
+            Effect::Publishing(group) => node.count_publication(group),
             Effect::ReserveMemory { bytes } => {
                 node.reserved_memory.lock().insert(self.id, bytes);
             }

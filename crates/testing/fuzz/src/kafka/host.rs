@@ -170,6 +170,14 @@ impl BrokerBackend for RigHost {
         true
     }
 
+    fn publication_count(&self, _: &TopicPartition) -> u64 {
+        0
+    }
+
+    async fn whole_end(&self, place: &TopicPartition) -> kore_kafka::WholeEnd {
+        kore_kafka::WholeEnd::At(self.retained_offsets(place).end)
+    }
+
     fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset> {
         let rig = self.rig.lock();
         let last =

@@ -93,6 +93,21 @@ async fn no_record_overtakes_a_transaction_whose_retried_commit_or_offset_has_be
 }
 
 #[tokio::test]
+async fn no_reader_reaches_the_high_watermark_within_a_transaction() {
+    let kore = Kore::start(1).await;
+    let (mut producer, mut wire) = (Producer::new(&kore, true).await, Wire::to(&kore, 0).await);
+    let (partition, count) = stage_many_steps(&kore, &mut producer).await;
+    producer.wire.send(5, &producer.end_request(true)).await;
+    let mut next = 0;
+    while next < count {
+        let fetched = &wire.fetch(&fetch(&[(partition, next)])).await[0];
+        next += records(fetched).len() as i64;
+        let end = fetched.high_watermark;
+        assert!(end <= count && (end != next || [0, count].contains(&end)), "{next} of {end}");
+    }
+}
+
+#[tokio::test]
 async fn a_deleted_offset_fences_its_transaction_though_another_makes_it_again() {
     for deletes_group in [true, false] {
         let kore = Kore::start(1).await;
