@@ -41,6 +41,8 @@ impl ClusterVersion {
     pub const REPLACED_WHILE_LEAVING: Self = Self(3);
     /// The map records how a new stream's keys are placed, and a stream's former numbers of partitions.
     pub const KEY_PLACEMENT: Self = Self(4);
+    /// A secured node marks its data directory as such.
+    pub const SECURED_MARK: Self = Self(4);
     /// The version that this build writes.
     pub const LATEST: Self = Self(7);
 }

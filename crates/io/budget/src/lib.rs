@@ -9,12 +9,13 @@
 
 mod accounts;
 mod claim;
+mod fair_pool;
 mod log_limit;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 pub use claim::{BudgetExceeded, Evictor, MemoryBudget, MemoryClaim};
+pub use fair_pool::{FairPermit, FairPool};
 pub use log_limit::LogLimit;
 
 /// A request that has begun to arrive must advance by [`PROGRESS_BYTES`] in this time.
@@ -42,19 +43,15 @@ pub struct ClientMemory {
     /// The budget for responses that clients have yet to read.
     pub responses: MemoryBudget,
     limit: u64,
-    /// Its reference count counts the connection slots.
-    connections: Arc<()>,
-}
-
-/// Counts one connection against the node's limit on them, for as long as it is kept.
-pub struct ConnectionSlot {
-    _count: Arc<()>,
+    connections: FairPool,
 }
 
 impl ClientMemory {
     pub fn new(limit: u64) -> Self {
         let budget = || MemoryBudget::new(fraction_of(limit, BUDGET_BYTES_MIN, BUDGET_BYTES_MAX));
-        Self { requests: budget(), responses: budget(), limit, connections: Arc::default() }
+        let connections =
+            FairPool::new(CONNECTIONS_MIN.max((limit / LIMIT_PER_CONNECTION) as usize));
+        Self { requests: budget(), responses: budget(), limit, connections }
     }
 
     /// Sizes another pool of memory for clients: the same fraction of the limit as a budget,
@@ -64,11 +61,9 @@ impl ClientMemory {
     }
 
     /// Takes a slot for a connection that has buffers even when it is idle. Returns `None` if there
-    /// are too many.
-    pub fn connection_slot(&self) -> Option<ConnectionSlot> {
-        let max = CONNECTIONS_MIN.max((self.limit / LIMIT_PER_CONNECTION) as usize);
-        let slot = ConnectionSlot { _count: self.connections.clone() };
-        (Arc::strong_count(&self.connections) <= max).then_some(slot)
+    /// are too many, or the user has had its share.
+    pub fn connection_slot(&self, user: Option<&str>) -> Option<FairPermit> {
+        self.connections.take(user, 1)
     }
 
     /// The bytes that are claimed now.

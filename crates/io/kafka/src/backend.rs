@@ -61,11 +61,11 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Runs the request wherever its leader is. A batch that needs an ID is given one.
     fn call(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> + Send;
 
-    /// Commits a batch on Kore's own tables, if the user is an admin of the stream. The audit log
+    /// Commits a batch on Kore's own tables, if the user has the `needed` right. The audit log
     /// records it as `action`.
     fn commit_as_admin(
         &self,
-        stream: &str,
+        needed: Permission<'_>,
         action: String,
         batch: Batch,
         timeout: Duration,

@@ -68,7 +68,7 @@ impl<H: BrokerBackend> Broker<H> {
         caller: SocketAddr,
         unknown_offset: UnknownOffset,
     ) {
-        let Some(_slot) = self.memory.connection_slot() else {
+        let Some(_slot) = self.memory.connection_slot(self.backend.user()) else {
             return debug!(%caller, "turned away a Kafka connection, as there are too many");
         };
         let evictor = Evictor::default();

@@ -8,7 +8,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::DeleteRecordsRequest;
 use kafka_protocol::messages::delete_records_request::DeleteRecordsPartition;
 use kafka_protocol::messages::delete_records_response::*;
-use kore_control::{ClusterMap, Right};
+use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Offset, Response, limits, start_offsets};
 
 use crate::error::KafkaError;
@@ -73,7 +73,8 @@ impl<H: BrokerBackend> Broker<H> {
         let routing_key = self.routing_keys(map).of(topic_partition.raft_partition);
         let batch = start_offsets::delete_before(topic_partition.stream, routing_key, offset);
         let action = format!("delete {}/{} before {offset}", topic.name, topic_partition.partition);
-        match self.backend.commit_as_admin(topic.name, action, batch, TIMEOUT).await {
+        let needed = Permission::stream(Right::Admin, topic.name);
+        match self.backend.commit_as_admin(needed, action, batch, TIMEOUT).await {
             Response::Final(Ok(_)) => {
                 Ok(self.backend.retained_offsets(&topic_partition).start.max(offset))
             }

@@ -31,6 +31,11 @@ pub enum Error {
     )]
     SecuredData,
     #[error(
+        "a release before 0.2.0 wrote this data directory, and did not record whether its cluster \
+         was secured; give the node --certs if it was, or else --insecure for this one start"
+    )]
+    MaybeSecuredData,
+    #[error(
         "--{flag} is {given}, but this cluster was founded with {actual}, and that cannot change; \
          give --{flag} {actual}, or leave it out"
     )]

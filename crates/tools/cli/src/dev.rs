@@ -53,6 +53,9 @@ pub struct Args {
     /// in use takes a free one
     #[arg(long, default_value = "7420", value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
+    /// Serve a --dir that may hold a secured cluster's data, such as any from before release 0.2.0
+    #[arg(long)]
+    insecure: bool,
 }
 
 impl Args {
@@ -76,6 +79,7 @@ impl Args {
             ..Options::new(std::env::current_exe()?)
         };
         let mut cluster = Cluster::prepare(options)?;
+        cluster.options_mut().flags.extend(self.insecure.then(|| "--insecure".into()));
         if cluster.nodes() == 1 {
             // A directory of an earlier release has yet to record that.
             cluster.options_mut().flags.push("--single-node".into());

@@ -121,7 +121,9 @@ impl<H: BrokerBackend> Broker<H> {
                 encoded if encoded.is_empty() => batch.delete(key(group)),
                 encoded => batch.put(key(group), encoded),
             };
-            match self.backend.call(Request::Batch(batch), TIMEOUT).await {
+            let needed = Permission::group(Right::Admin, group);
+            let action = format!("alter group {group}: {:?}", settings.0);
+            match self.backend.commit_as_admin(needed, action, batch, TIMEOUT).await {
                 Response::Final(Ok(_)) => return Ok(()),
                 Response::Final(Err(AbortReason::ConditionFailed { .. })) => {}
                 other => return Err(KafkaError::from_response(other)),

@@ -159,7 +159,7 @@ impl Api {
         let group = job.group();
         Ok(match self.node.run(job, cost, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
-                let (free, now) = (self.task_bytes.available_permits(), clock::instant());
+                let (free, now) = (self.task_bytes.free(), clock::instant());
                 let mut permit = self.forwarded_requests.admit(group, cost.0, free, now)?;
                 let mut forward = pin!(self.forwarder.forward(unbundled(request), deadline - now));
                 let response = tokio::select! {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_budget::ClientMemory;
+use kore_budget::{ClientMemory, FairPermit, FairPool};
 use kore_groups::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, GroupCoordinator,
     Input, OffsetExpiry, TICK, UnusedGroup,
@@ -57,13 +57,15 @@ pub struct GroupService {
     bytes_max: usize,
     allowance: Mutex<Option<OffsetAllowance>>,
     fetches: OffsetFetches,
+    /// See [`CALLERS_MAX`].
+    calls: FairPool,
     state: Mutex<State>,
     this: Weak<Self>,
 }
 
 struct State {
     coordinator: GroupCoordinator,
-    callers: Slab<oneshot::Sender<GroupResult>>,
+    callers: Slab<(oneshot::Sender<GroupResult>, FairPermit)>,
     is_ticking: bool,
 }
 
@@ -92,6 +94,7 @@ impl GroupService {
             bytes_max,
             allowance: Mutex::default(),
             fetches: OffsetFetches::new(),
+            calls: FairPool::new(CALLERS_MAX),
             state,
             this: this.clone(),
         })
@@ -113,7 +116,8 @@ impl GroupService {
         };
         let user = principal.share().map(Name::from);
         let partition = self.node.view.borrow_map().catalog.partition_of_group(&group);
-        let mut result = self.call(|caller| Input::Request { caller, group, request, user }).await;
+        let input = |caller| Input::Request { caller, group, request, user };
+        let mut result = self.call(principal.share(), input).await;
         if let Err(GroupError::NotAttempted(refusal)) = &mut result {
             refusal.name_partition(partition, self.node.layout);
         }
@@ -153,7 +157,7 @@ impl GroupService {
         let (layout, map) = (self.node.layout, self.node.view.map());
         let led = layout.groups().filter(|it| self.node.term_led(it.first_partition()).is_ok());
         let list = async |partition| {
-            (partition, self.call(|caller| Input::List { caller, partition }).await)
+            (partition, self.call(None, |caller| Input::List { caller, partition }).await)
         };
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
         for (raft_group, listed) in join_all(led.map(list).collect::<Vec<_>>()).await {
@@ -169,14 +173,16 @@ impl GroupService {
         by_partition.into_iter().collect()
     }
 
-    async fn call(&self, input: impl FnOnce(GroupCaller) -> Input) -> GroupResult {
+    async fn call(
+        &self,
+        user: Option<&str>,
+        input: impl FnOnce(GroupCaller) -> Input,
+    ) -> GroupResult {
+        let permit = self.calls.take(user, 1).ok_or(BUSY)?;
         let (sender, reply) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if state.callers.len() == CALLERS_MAX {
-                return Err(BUSY.into());
-            }
-            let caller = GroupCaller(state.callers.insert(sender) as u64);
+            let caller = GroupCaller(state.callers.insert((sender, permit)) as u64);
             self.step(&mut state, input(caller));
         }
         reply.await.expect("every caller gets a reply")
@@ -192,7 +198,7 @@ impl GroupService {
         let this = || self.this.upgrade().expect("it is in use");
         for effect in effects {
             match effect {
-                Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).send(reply),
+                Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).0.send(reply),
                 Effect::RunBatch(tag, batch) => drop(self.runtime.spawn(this().run(tag, batch))),
                 Effect::CheckLag(group) => {
                     self.runtime.spawn(this().check_lag(group));

@@ -1,13 +1,13 @@
 //! gRPC's standard health service, which reports the same as `/readyz`.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use kore_budget::FairPool;
 use kore_wire::pb::kore_server::SERVICE_NAME;
 use kore_wire::status::to_status;
-use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::Health;
@@ -20,7 +20,7 @@ use crate::security::Principal;
 /// How often a watch checks. This is well within the time for which a stopping node still answers.
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// Watches need no right, so they have a pool of their own, and take nothing from tails.
-static WATCHES: Semaphore = Semaphore::const_new(1024);
+static WATCHES: LazyLock<FairPool> = LazyLock::new(|| FairPool::new(1024));
 
 /// Implements `grpc.health.v1.Health`.
 pub struct HealthService(pub Arc<Api>);
@@ -55,10 +55,10 @@ impl Health for HealthService {
         let principal = request.extensions().get().cloned().unwrap_or(Principal::UNCHECKED);
         let auth = &self.0.node.auth;
         auth.charge(&principal, 0)
-            .and_then(|()| auth.count_connection(&principal))
+            .and_then(|()| auth.count_stream(&principal))
             .map_err(to_status)?;
-        let permit =
-            WATCHES.try_acquire().map_err(|_| Status::resource_exhausted("too many watches"))?;
+        let permit = WATCHES.take(principal.user(), 1);
+        let permit = permit.ok_or_else(|| Status::resource_exhausted("too many watches"))?;
         // Only the name of our own service is kept, since any other may be megabytes long.
         let service = request.into_inner().service;
         let service = ["", SERVICE_NAME].into_iter().find(|it| *it == service).unwrap_or("unknown");

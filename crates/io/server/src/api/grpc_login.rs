@@ -13,6 +13,7 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use kore_budget::{ClientMemory, FairPermit};
 use kore_control::{Permission, Right};
 use kore_model::{Invalid, NotAttempted};
 use kore_tls::MaybeTlsStream;
@@ -53,11 +54,11 @@ pub struct GrpcConnection {
 }
 
 /// The first user to log in on a connection, against whose quota it counts.
-#[derive(Default)]
 struct ConnectionOwner {
     principal: SetOnce<Principal>,
-    /// Held while the owner is set, so that concurrent requests count their connection only once.
-    claiming: Mutex<()>,
+    /// Locked while the owner is set, so that concurrent requests count their connection only once.
+    slot: Mutex<Option<FairPermit>>,
+    memory: ClientMemory,
     /// Each request that is waiting to be the first to log in holds a clone.
     waiting: Arc<()>,
 }
@@ -76,16 +77,24 @@ impl<S> Authenticated<S> {
 }
 
 impl GrpcSocket {
+    /// Returns `None` if the node has too many connections. One that must log in counts among the
+    /// pending logins until it has.
     pub fn new(
         stream: MaybeTlsStream,
         from: SocketAddr,
         mut login: PendingLogin,
         node: Arc<Node>,
-    ) -> Self {
-        let connection =
-            GrpcConnection { from, node_key: stream.node_key(), owner: Arc::default() };
-        let (owner, can_expire) =
-            (connection.owner.clone(), node.security.is_on() && connection.node_key.is_none());
+        memory: &ClientMemory,
+    ) -> Option<Self> {
+        let node_key = stream.node_key();
+        let can_expire = node.security.is_on() && node_key.is_none();
+        let owner = Arc::new(ConnectionOwner {
+            principal: SetOnce::new(),
+            slot: Mutex::new(if can_expire { None } else { Some(memory.connection_slot(None)?) }),
+            memory: memory.clone(),
+            waiting: Arc::default(),
+        });
+        let connection = GrpcConnection { from, node_key, owner: owner.clone() };
         let expiry = async move {
             let principal = login.run(owner.principal.wait()).await;
             drop(login);
@@ -93,7 +102,8 @@ impl GrpcSocket {
                 node.auth.revocation(principal).await;
             }
         };
-        Self { stream, connection, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
+        let expiry = can_expire.then(|| expiry.boxed());
+        Some(Self { stream, connection, expiry, anonymous_bytes: 0 })
     }
 
     /// Returns the stream, or an error once the connection has expired.
@@ -124,9 +134,10 @@ impl GrpcConnection {
         let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         let principal =
             node.auth.authenticate(token.map(|it| it.1), self.from, Protocol::Grpc).await?;
-        let _claiming = self.owner.claiming.lock();
+        let mut slot = self.owner.slot.lock();
         if !self.owner.principal.initialized() {
             node.auth.count_connection(&principal)?;
+            *slot = Some(self.owner.memory.connection_slot(principal.user()).ok_or(BUSY)?);
             _ = self.owner.principal.set(principal.clone());
         }
         Ok(principal)
@@ -184,7 +195,7 @@ where
                     head.extensions.get::<GrpcConnection>().ok_or(Invalid::Unauthenticated)?;
                 let principal = connection.log_in(&node, &head.headers).await?;
                 if let Some(needed) = permission_for(head.uri.path()) {
-                    node.auth.authorize(&principal, needed)?;
+                    node.auth.authorize_call(&principal, needed, head.uri.path())?;
                     node.auth.charge(&principal, 0)?;
                 }
                 Ok(principal)

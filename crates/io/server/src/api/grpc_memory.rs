@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http_body::{Body as _, Frame};
-use kore_budget::{BudgetExceeded, ClientMemory, ConnectionSlot, Evictor, MemoryClaim};
+use kore_budget::{BudgetExceeded, ClientMemory, Evictor, MemoryClaim};
 use kore_wire::MESSAGE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tonic::Status;
@@ -32,7 +32,6 @@ type Polled = Poll<Option<Result<Frame<Bytes>, Status>>>;
 pub struct EvictableSocket<S> {
     socket: S,
     evictor: Evictor,
-    _slot: ConnectionSlot,
 }
 
 /// Wraps the bodies of each request that comes on an [`EvictableSocket`], and of its response.
@@ -66,8 +65,8 @@ struct ResponseBody {
 }
 
 impl<S> EvictableSocket<S> {
-    pub fn new(socket: S, slot: ConnectionSlot) -> Self {
-        Self { socket, evictor: Evictor::default(), _slot: slot }
+    pub fn new(socket: S) -> Self {
+        Self { socket, evictor: Evictor::default() }
     }
 
     fn unless_evicted(&mut self, cx: &Context<'_>) -> io::Result<Pin<&mut S>>

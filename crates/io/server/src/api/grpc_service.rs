@@ -30,11 +30,15 @@ pub struct GrpcService(pub(super) Arc<Api>);
 
 impl GrpcService {
     /// Reserves memory for the message, and validates it.
-    fn admit<M: Message, T>(&self, message: M) -> Result<(T, TaskPermit), NotAttempted>
+    fn admit<M: Message, T>(
+        &self,
+        principal: &Principal,
+        message: M,
+    ) -> Result<(T, TaskPermit), NotAttempted>
     where
         T: TryFrom<M, Error: Into<NotAttempted>>,
     {
-        let permit = self.0.reserve_task(RequestCost::of(message.encoded_len()));
+        let permit = self.0.reserve_task(principal, RequestCost::of(message.encoded_len()));
         let admitted =
             permit.and_then(|permit| Ok((T::try_from(message).map_err(Into::into)?, permit)));
         admitted.inspect_err(crate::metrics::not_attempted)
@@ -86,7 +90,7 @@ impl GrpcService {
 
     async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
-        match self.admit::<pb::Call, Call>(request.into_inner().into()) {
+        match self.admit::<pb::Call, Call>(&principal, request.into_inner().into()) {
             Ok((call, permit)) => {
                 let request = call.request.clone();
                 let responding = self.0.call(&principal, call, permit);
@@ -147,8 +151,8 @@ impl Kore for GrpcService {
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {
         let (principal, decoded) = (self.principal(&request)?, request.get_ref().decoded);
-        let page = match self.admit::<_, Fetch>(request.into_inner()) {
-            Ok((fetch, _permit)) => self.0.fanout.fetch(&principal, fetch).await,
+        let page = match self.admit::<_, Fetch>(&principal, request.into_inner()) {
+            Ok((fetch, permit)) => self.0.fetch(&principal, fetch, permit).await,
             Err(why) => Err(why),
         };
         match page {
@@ -181,7 +185,7 @@ impl Kore for GrpcService {
     async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupResponse> {
         let principal = self.principal(&request)?;
         let from = request.extensions().get::<GrpcConnection>().map(|connection| connection.from);
-        reply(match self.admit::<_, GroupCall>(request.into_inner()) {
+        reply(match self.admit::<_, GroupCall>(&principal, request.into_inner()) {
             Ok((call, permit)) => self.0.group(&principal, call, from, permit.cost).await,
             Err(why) => Err(why.into()),
         })
@@ -198,7 +202,7 @@ impl Kore for GrpcService {
         request: Request<pb::AlterClusterRequest>,
     ) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
-        unary_response(match self.admit::<_, AlterCluster>(request.into_inner()) {
+        unary_response(match self.admit::<_, AlterCluster>(&principal, request.into_inner()) {
             Ok((request, permit)) => self.0.alter_cluster(&principal, request, permit.cost).await,
             Err(why) => Response::NotAttempted(why),
         })

@@ -144,15 +144,15 @@ impl BrokerBackend for KafkaBackend {
 
     async fn commit_as_admin(
         &self,
-        stream: &str,
+        needed: Permission<'_>,
         action: String,
         batch: Batch,
         timeout: Duration,
     ) -> Response {
-        let (needed, commit) =
-            (Permission::stream(Right::Admin, stream), self.run(Request::Batch(batch), timeout));
+        let commit = self.run(Request::Batch(batch), timeout);
         let outcome = |response: &Response| match response {
             Response::Final(Ok(_)) => "done".into(),
+            Response::Final(Err(why)) => format!("aborted: {why}"),
             Response::NotAttempted(why) => format!("not attempted: {why}"),
             _ => "unknown".into(),
         };

@@ -8,6 +8,7 @@ use kore_model::{
 use tokio::time::Instant;
 
 use super::Api;
+use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
 /// The most groups that are asked at once.
@@ -19,6 +20,7 @@ impl Api {
     /// The caller's right has been checked. The groups are asked with the node's own.
     pub(super) async fn merged_page(
         &self,
+        principal: &Principal,
         scan: Scan,
         layout: Layout,
         deadline: Instant,
@@ -33,7 +35,7 @@ impl Api {
                 "a scan in the order of the whole table cannot take a snapshot of one partition";
             return Err(Invalid::Malformed(why.into()).into());
         }
-        let _permit = self.reserve_task(RequestCost::of(MERGE_BYTES))?;
+        let _permit = self.reserve_task(principal, RequestCost::of(MERGE_BYTES))?;
         // An index may take longer to build than the caller waits, so the page may end early.
         let last_round = deadline - (deadline - Instant::now()) / 2;
         let mut merge = PageMerge::new(scan, layout);

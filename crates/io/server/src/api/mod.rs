@@ -29,6 +29,7 @@ mod http;
 mod kafka;
 mod key_claims;
 mod lag;
+mod long_polls;
 mod merged_scans;
 mod offset_allowance;
 mod offset_fetches;
@@ -42,12 +43,12 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use kore_budget::ClientMemory;
+use kore_budget::{ClientMemory, FairPermit, FairPool};
 use kore_model::NotAttempted;
 use kore_wire::MESSAGE_BYTES_MAX;
 use kore_wire::pb::kore_server::KoreServer;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tonic::service::Routes;
 use tonic::transport::Server;
 use tonic_health::pb::health_server::HealthServer;
@@ -71,6 +72,7 @@ use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::os::clock;
 use crate::peer::forwarder::Forwarder;
+use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
 
@@ -90,8 +92,10 @@ const ACCEPT_QUEUE_MAX: usize = 1024;
 pub struct Api {
     node: Arc<Node>,
     runtime: Handle,
-    /// Has one permit for each free byte of [`TASK_BYTES_MAX`].
-    task_bytes: Arc<Semaphore>,
+    /// See [`TASK_BYTES_MAX`].
+    task_bytes: FairPool,
+    /// The memory for fetches that may wait. See [`long_polls`].
+    poll_bytes: FairPool,
     forwarded_requests: ForwardedRequests,
     pub memory: ClientMemory,
     /// Bounds the bytes of responses to forwarded calls that are on their way to their connections.
@@ -109,7 +113,7 @@ pub struct Api {
 /// A request's share of [`TASK_BYTES_MAX`], which is released when this is dropped.
 struct TaskPermit {
     cost: RequestCost,
-    _permit: OwnedSemaphorePermit,
+    _permit: FairPermit,
 }
 
 /// Takes client connections from the listener, and hands each to its protocol.
@@ -130,8 +134,7 @@ impl Api {
         memory: ClientMemory,
         offsets_retention: Duration,
     ) -> Arc<Self> {
-        let task_bytes =
-            Arc::new(Semaphore::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX)));
+        let task_bytes = FairPool::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX));
         let forwarded_bytes = Arc::new(Semaphore::new(memory.responses.limit()));
         let groups = GroupService::new(
             node.clone(),
@@ -147,6 +150,7 @@ impl Api {
             node,
             runtime,
             task_bytes,
+            poll_bytes: long_polls::pool(&memory),
             forwarded_requests: ForwardedRequests::default(),
             memory,
             forwarded_bytes,
@@ -169,17 +173,17 @@ impl Api {
         let node = self.node.clone();
         let services = self.standard_services().add_service(Authenticated::new(&node, service));
         let (grpc, mut accepted) = mpsc::channel::<AcceptedSocket>(ACCEPT_QUEUE_MAX);
+        let memory = self.memory.clone();
         let sockets = futures::stream::poll_fn(move |cx| {
             let open = |(socket, from, login): AcceptedSocket| {
-                socket.into_tokio().map(|it| GrpcSocket::new(it, from, login, node.clone()))
+                socket
+                    .into_tokio()
+                    .map(|it| GrpcSocket::new(it, from, login, node.clone(), &memory))
             };
             accepted.poll_recv(cx).map(|arrival| arrival.map(open))
         });
-        let memory = self.memory.clone();
-        let sockets = sockets.try_filter_map(move |socket| {
-            let socket = memory.connection_slot().map(|slot| EvictableSocket::new(socket, slot));
-            std::future::ready(Ok(socket))
-        });
+        let sockets =
+            sockets.try_filter_map(|it| std::future::ready(Ok(it.map(EvictableSocket::new))));
         self.runtime.spawn(expire_stalled_senders(self.memory.clone()));
         let memory = self.memory.clone();
         self.runtime.spawn(async move {
@@ -209,11 +213,14 @@ impl Api {
     }
 
     /// Reserves memory for a request's task, or refuses the request as busy.
-    fn reserve_task(&self, cost: RequestCost) -> Result<TaskPermit, NotAttempted> {
-        let free = self.task_bytes.available_permits().saturating_sub(cost.0);
+    fn reserve_task(
+        &self,
+        principal: &Principal,
+        cost: RequestCost,
+    ) -> Result<TaskPermit, NotAttempted> {
+        let free = self.task_bytes.free().saturating_sub(cost.0);
         self.forwarded_requests.make_room(free, clock::instant);
-        let permit =
-            self.task_bytes.clone().try_acquire_many_owned(cost.0 as u32).map_err(|_| BUSY)?;
+        let permit = self.task_bytes.take(principal.share(), cost.0).ok_or(BUSY)?;
         Ok(TaskPermit { cost, _permit: permit })
     }
 }

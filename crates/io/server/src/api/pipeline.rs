@@ -71,11 +71,12 @@ impl Api {
             {
                 (correlation_id, Err(BUSY))
             }
-            PipelineRequest::Group { correlation_id, call } => {
-                (correlation_id, self.reserve_task(cost).map(|permit| Route::Group(call, permit)))
-            }
+            PipelineRequest::Group { correlation_id, call } => (
+                correlation_id,
+                self.reserve_task(principal, cost).map(|permit| Route::Group(call, permit)),
+            ),
             PipelineRequest::AlterCluster { correlation_id, request } => {
-                let permit = self.reserve_task(cost);
+                let permit = self.reserve_task(principal, cost);
                 (correlation_id, permit.map(|permit| Route::AlterCluster(request, permit)))
             }
             PipelineRequest::Invalid { correlation_id, why } => (correlation_id, Err(why.into())),
@@ -201,7 +202,7 @@ impl Api {
                 *private = given;
             }
         }
-        Ok(Route::Task(call, self.reserve_task(cost)?))
+        Ok(Route::Task(call, self.reserve_task(principal, cost)?))
     }
 }
 

@@ -94,7 +94,7 @@ impl Api {
         if let Some(layout) =
             self.forwarder.look_up(options.timeout / 2, options.direct, find).await?
         {
-            return self.merged_page(scan, layout, deadline).await;
+            return self.merged_page(principal, scan, layout, deadline).await;
         }
         let mut request = Request::Scan(scan.into());
         let response = self.respond(principal, &mut request, options, &mut None, cost).await?;

@@ -26,6 +26,8 @@ impl Fanout {
         let needed = Permission::stream(Right::Read, &stream);
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.charge(principal, 0)?;
+        // A fetch from the end would skip the page if it were sent again.
+        let may_repeat = !fetch.wait.is_zero() && fetch.from.start != Start::End;
         let mut page = self.wait_for_page(fetch).await?;
         if let Some(log) = self.log_with_transactions(&stream, page.partition) {
             page.end =
@@ -34,6 +36,12 @@ impl Fanout {
         // Check again, because the right may have been revoked during the wait.
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.check_in_touch(principal)?;
+        // One event may end all of a user's waits, and the first may use up its quota.
+        if let Some(retry_after) =
+            self.node.auth.read_delay(principal).filter(|_| may_repeat && !page.is_empty())
+        {
+            return Err(NotAttempted::Busy { retry_after });
+        }
         self.node.auth.charge_read(principal, page.batches.len());
         Ok(page)
     }

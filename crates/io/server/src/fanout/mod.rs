@@ -34,9 +34,8 @@ pub mod tier_read;
 
 use std::sync::Arc;
 
-use kore_budget::ClientMemory;
+use kore_budget::{ClientMemory, FairPool};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use self::cold_reader::ColdReader;
 use self::follower_reads::FollowerRotation;
@@ -61,11 +60,11 @@ pub struct Fanout {
     pub notifier: Arc<Notifier>,
     pub cold_reader: ColdReader,
     pub tier: Option<Arc<Tier>>,
-    /// Has one permit for each subscription that may still be opened.
-    pub subscriptions: Arc<Semaphore>,
+    /// See [`SUBSCRIPTIONS_MAX`].
+    subscriptions: FairPool,
     leader_ends: LeaderEnds,
-    /// Has one permit for each connection that relayed tails may still open.
-    relay_connections: Arc<Semaphore>,
+    /// The connections that relayed tails may open.
+    relay_connections: FairPool,
     unresponsive_peers: UnresponsivePeers,
     follower_rotation: Mutex<FollowerRotation>,
 }
@@ -86,9 +85,9 @@ impl Fanout {
             cold_reader: ColdReader::new(&memory),
             memory,
             tier,
-            subscriptions: Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX)),
+            subscriptions: FairPool::new(SUBSCRIPTIONS_MAX),
             leader_ends: LeaderEnds::default(),
-            relay_connections: Arc::new(Semaphore::new(DescriptorLimit::of_process().for_relays())),
+            relay_connections: FairPool::new(DescriptorLimit::of_process().for_relays()),
             unresponsive_peers: UnresponsivePeers::default(),
             follower_rotation: Mutex::default(),
         })

@@ -24,6 +24,7 @@ use super::Fanout;
 use super::cursor::ReadCursor;
 use super::follower_reads::ReaderStats;
 use super::notifier::Watcher;
+use crate::security::Principal;
 use crate::shared::inbox::BUSY;
 
 /// A push takes no further pages once it is this large.
@@ -36,6 +37,7 @@ const CATCH_UPS_MAX: usize = 256;
 /// Produces the pushes of one subscription, for the partitions that have a replica on this node.
 pub struct LocalSubscription {
     fanout: Arc<Fanout>,
+    reader: Principal,
     name: Name,
     stream: StreamId,
     role: TailRole,
@@ -80,6 +82,7 @@ type RemotePage = (usize, Result<Page, NotAttempted>);
 impl LocalSubscription {
     pub fn new(
         fanout: Arc<Fanout>,
+        reader: Principal,
         name: Name,
         stream: StreamId,
         cursors: Vec<ReadCursor>,
@@ -101,6 +104,7 @@ impl LocalSubscription {
         let stays_on_leader = rand::random_ratio(1, fanout.node.view.map().settings.replicas);
         Self {
             fanout,
+            reader,
             name,
             stream,
             role,
@@ -136,6 +140,10 @@ impl LocalSubscription {
             } else {
                 self.remote_reads.try_join_next()
             };
+            // One event may wake all of a user's tails, and the first may use up its quota.
+            if !self.unread.is_empty() {
+                self.fanout.node.auth.wait_to_read(&self.reader).await;
+            }
             while let Some(Some(catch_up)) = self.catch_ups.next().now_or_never() {
                 self.end_catch_up(catch_up, &mut stops);
             }

@@ -6,20 +6,19 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use kore_budget::FairPermit;
 use kore_client::Client;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Invalid, Name, NotAttempted, StreamId};
 use kore_wire::{
     KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
 };
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Fanout;
 use super::cursor::ReadCursor;
@@ -47,11 +46,11 @@ impl Fanout {
             allowed.map_err(Into::into).and_then(|()| self.node.auth.charge(principal, 0));
         // Each tail counts as a connection. Over gRPC, one connection could otherwise take a
         // quarter of the node's subscriptions.
-        if let Err(why) = charged.and_then(|()| self.node.auth.count_connection(principal)) {
+        if let Err(why) = charged.and_then(|()| self.node.auth.count_stream(principal)) {
             return stream::iter([stop_all(&from, why)]).boxed();
         }
         let to_recheck = principal.user().map(|_| (name.clone(), from.clone()));
-        let Ok(permit) = self.subscriptions.clone().try_acquire_owned() else {
+        let Some(permit) = self.subscriptions.take(principal.share(), 1) else {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
         let find = |map: &Arc<_>| find_stream(map, &name, stream_id).map(|id| (id, map.clone()));
@@ -83,16 +82,23 @@ impl Fanout {
             }
         }
         let (to_relay, mut later) = mpsc::unbounded();
-        let mut local =
-            LocalSubscription::new(self.clone(), name.clone(), id, cursors, role, to_relay);
+        let mut local = LocalSubscription::new(
+            self.clone(),
+            principal.clone(),
+            name.clone(),
+            id,
+            cursors,
+            role,
+            to_relay,
+        );
         if !direct {
             local.catch_up().await;
             elsewhere.extend(later.next().now_or_never().flatten().into_iter().flatten());
             elsewhere = self.pin_ends(&name, elsewhere, &mut stops).await;
         }
-        let this = self.clone();
+        let (this, reader) = (self.clone(), principal.clone());
         let relayed = stream::iter((!elsewhere.is_empty()).then_some(elsewhere)).chain(later);
-        let relayed = relayed.map(move |from| this.relay_if_room(name.clone(), id, from));
+        let relayed = relayed.map(move |from| this.relay_if_room(&reader, name.clone(), id, from));
         let local = stream::unfold(local, async |mut local| Some((local.next().await?, local)));
         let refused = (!stops.is_empty()).then_some(Push { stops, ..Push::default() });
         let served = stream::select(local, relayed.flatten_unordered(None));
@@ -129,13 +135,21 @@ impl Fanout {
     }
 
     /// Relays these partitions, or stops them as busy if that may take too many file descriptors.
-    fn relay_if_room(&self, name: Name, id: StreamId, from: Vec<ReadPosition>) -> Pushes {
+    fn relay_if_room(
+        &self,
+        reader: &Principal,
+        name: Name,
+        id: StreamId,
+        from: Vec<ReadPosition>,
+    ) -> Pushes {
         let connections = relay_connections(&self.node.view.map(), &name, &from);
-        let Ok(permit) = self.relay_connections.clone().try_acquire_many_owned(connections) else {
+        let Some(permit) = self.relay_connections.take(reader.share(), connections) else {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
         relay(self.forwarder.client(), name, id, from)
-            .inspect(move |_| _ = permit.num_permits())
+            .inspect(move |_| {
+                let _held = &permit;
+            })
             .boxed()
     }
 }
@@ -157,12 +171,12 @@ pub fn doubt_own_map(pushes: Pushes) -> Pushes {
 }
 
 /// The most connections that relaying these partitions takes: two to each node that it reads from.
-fn relay_connections(map: &ClusterMap, name: &Name, from: &[ReadPosition]) -> u32 {
+fn relay_connections(map: &ClusterMap, name: &Name, from: &[ReadPosition]) -> usize {
     let cursors = from.iter().filter_map(|&position| ReadCursor::new(map, name, position).ok());
     let placements =
         cursors.filter_map(|cursor| map.placement(map.group_of(cursor.raft_partition)));
     let nodes: BTreeSet<_> = placements.flat_map(|placement| placement.holders()).collect();
-    2 * nodes.len().min(from.len()) as u32
+    2 * nodes.len().min(from.len())
 }
 
 /// Returns a function that puts the stream's number of partitions in a push, if that is news.
@@ -182,16 +196,13 @@ fn count_partitions(node: Arc<Node>, name: Name, id: StreamId) -> impl FnMut(Pus
 
 /// Delays the pushes so that they stay within the user's quota of bytes.
 fn throttle(node: Arc<Node>, principal: Principal, pushes: Pushes) -> Pushes {
-    let next = async |(node, principal, mut pushes, wait): (Arc<Node>, _, Pushes, Duration)| {
-        if !wait.is_zero() {
-            sleep(wait).await;
-        }
+    let next = async |(node, principal, mut pushes): (Arc<Node>, _, Pushes)| {
+        node.auth.wait_to_read(&principal).await;
         let push = pushes.next().await?;
-        let wait =
-            node.auth.charge_read(&principal, push.pages.iter().map(|it| it.batches.len()).sum());
-        Some((push, (node, principal, pushes, wait)))
+        node.auth.charge_read(&principal, push.pages.iter().map(|it| it.batches.len()).sum());
+        Some((push, (node, principal, pushes)))
     };
-    stream::unfold((node, principal, pushes, Duration::ZERO), next).boxed()
+    stream::unfold((node, principal, pushes), next).boxed()
 }
 
 /// Checks the right to read again for each push, including keep-alives. Once the right is gone, it
@@ -237,7 +248,7 @@ fn stop_all(from: &[ReadPosition], why: NotAttempted) -> Push {
 }
 
 /// Sends an empty push whenever the stream is idle, and holds the permit until it is dropped.
-fn keep_alive(pushes: Pushes, permit: OwnedSemaphorePermit) -> Pushes {
+fn keep_alive(pushes: Pushes, permit: FairPermit) -> Pushes {
     let next = async |(mut pushes, permit): (Pushes, _)| {
         let push = timeout(KEEP_ALIVE, pushes.next()).await.unwrap_or(Some(Push::default()));
         Some((push?, (pushes, permit)))

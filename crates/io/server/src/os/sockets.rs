@@ -25,6 +25,7 @@ const PERCENT_FOR_FILES: u64 = 6;
 const PERCENT_FOR_PEERS: u64 = 6;
 /// The percentage that is reserved for the connections on which tails are relayed from other nodes.
 const PERCENT_FOR_RELAYS: u64 = 12;
+const PERCENT_FOR_CLIENTS: u64 = 100 - PERCENT_FOR_FILES - PERCENT_FOR_PEERS - PERCENT_FOR_RELAYS;
 
 /// The process's limit on open files, which decides whether one more connection may stay.
 #[derive(Clone, Copy)]
@@ -43,7 +44,12 @@ impl DescriptorLimit {
     /// Whether there is room for one more client. It also turns on TCP keepalive for the socket.
     pub fn admits_client(self, socket: &TcpStream) -> io::Result<bool> {
         SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
-        Ok(!self.is_in_reserve(socket, PERCENT_FOR_FILES + PERCENT_FOR_PEERS + PERCENT_FOR_RELAYS))
+        Ok(!self.is_in_reserve(socket, 100 - PERCENT_FOR_CLIENTS))
+    }
+
+    /// How many connections clients may have together.
+    pub fn for_clients(self) -> usize {
+        (self.0.min(u32::MAX.into()) * PERCENT_FOR_CLIENTS / 100) as usize
     }
 
     /// How many connections relayed tails may have together.

@@ -64,9 +64,18 @@ pub struct AuditEntry {
     omitted_before: Option<NonZero<u64>>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Action,
+    Allowed,
+    Refusal,
+}
+
 enum QueuedEntry {
     /// The sender is dropped once the entry is synced.
     Admin(AuditEntry, oneshot::Sender<()>),
+    /// It is synced with the next action, so a flood of these cannot make that one late.
+    Allowed(AuditEntry),
     Refusal(AuditEntry),
 }
 
@@ -118,8 +127,9 @@ impl AuditLog {
         let write = move || {
             while let Some(line) = lines.blocking_recv() {
                 match line {
-                    QueuedEntry::Admin(entry, _synced) => append(&admin, &entry, true),
-                    QueuedEntry::Refusal(entry) => append(&refusals, &entry, false),
+                    QueuedEntry::Admin(entry, _synced) => append(&admin, &entry, Kind::Action),
+                    QueuedEntry::Allowed(entry) => append(&admin, &entry, Kind::Allowed),
+                    QueuedEntry::Refusal(entry) => append(&refusals, &entry, Kind::Refusal),
                 }
             }
         };
@@ -145,6 +155,14 @@ impl AuditLog {
         };
         if timeout(WRITE_TIMEOUT, write).await.is_err() {
             warn!(entry = json(&entry), "the audit log is slow, and may lack this entry");
+        }
+    }
+
+    /// Records a use of `admin` without waiting. If the queue is full, it goes to the node's log.
+    pub fn admin_soon(&self, entry: AuditEntry) {
+        match self.queue.try_reserve() {
+            Ok(slot) => slot.send(QueuedEntry::Allowed(entry)),
+            Err(_) => warn!(entry = json(&entry), "the audit log is slow, and lacks this entry"),
         }
     }
 
@@ -202,11 +220,11 @@ pub fn describe_change(change: &MetadataChange) -> String {
 
 /// Appends one entry. The file is opened each time, so that `logrotate` or a log shipper may move
 /// it.
-fn append(path: &Path, entry: &AuditEntry, is_admin: bool) {
+fn append(path: &Path, entry: &AuditEntry, kind: Kind) {
     let line = json(entry);
     let write = || {
         if fs::metadata(path).is_ok_and(|file| file.len() >= FILE_BYTES_MAX) {
-            rotate(path, is_admin)?;
+            rotate(path, kind != Kind::Refusal)?;
         }
         let mut file = open(path)?;
         let (len, mut last) = (file.metadata()?.len(), [b'\n']);
@@ -217,7 +235,7 @@ fn append(path: &Path, entry: &AuditEntry, is_admin: bool) {
         // A full disk or a crash may have cut the last line short.
         let break_first = if last == [b'\n'] { "" } else { "\n" };
         file.write_all(format!("{break_first}{line}\n").as_bytes())?;
-        if is_admin {
+        if kind == Kind::Action || (kind == Kind::Allowed && is_new) {
             file.sync_data()?;
             if let Some(dir) = path.parent().filter(|_| is_new) {
                 File::open(dir)?.sync_all()?;
@@ -292,10 +310,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("admin.log");
         let by = |user: &str| AuditEntry { user: Some(user.into()), ..entry("drop table a") };
-        append(&path, &by("root"), true);
+        append(&path, &by("root"), Kind::Action);
         for _ in 0..=OLD_FILES {
             open(&path).unwrap().set_len(FILE_BYTES_MAX).unwrap();
-            append(&path, &by("app"), true);
+            append(&path, &by("app"), Kind::Action);
         }
         let mut files = fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
         let is_kept = files.any(|it| fs::read_to_string(it).unwrap().contains(r#""user":"root""#));
@@ -309,7 +327,7 @@ mod tests {
         fs::write(&path, r#"{"time":"20"#).unwrap();
         let entries = [entry("drop table a\n{}"), entry("drop table b")];
         for entry in &entries {
-            append(&path, entry, false);
+            append(&path, entry, Kind::Refusal);
         }
         let text = fs::read_to_string(&path).unwrap();
         assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), entries.each_ref().map(json));

@@ -1,5 +1,6 @@
 //! Checks each caller's token, rights and quotas. Every refusal goes to the audit log.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::audit::AuditEntry;
 use super::principal::{CallerIdentity, Login};
-use super::quota::QuotaUsage;
+use super::quota::{QuotaUsage, RECONNECT_AFTER};
 use super::{Principal, Protocol, SecuredState, Security};
 use crate::cluster::view::LocalView;
 use crate::os::clock;
@@ -136,9 +137,22 @@ impl Authorizer {
         Ok(Some(CallerIdentity::User { name: name.into(), token, usage }))
     }
 
-    /// Counts a connection against the user's quota, for as long as a clone of `principal` lives.
-    /// One login is counted only once.
+    /// Counts a new login's connection against the user's quota and its share of the node's sockets, for
+    /// as long as a clone of `principal` lives.
     pub fn count_connection(&self, principal: &Principal) -> Result<(), NotAttempted> {
+        self.count_stream(principal)?;
+        if let (Some((secured, login)), Some(user)) = (self.checked(principal), principal.user()) {
+            _ = login.socket.set(secured.sockets.take(Some(user), 1).ok_or_else(|| {
+                secured.refuse(login, "the user has its share of the node's connections");
+                NotAttempted::Busy { retry_after: RECONNECT_AFTER }
+            })?);
+        }
+        Ok(())
+    }
+
+    /// Counts a tail or a watch against the user's quota of connections, for as long as a clone of
+    /// `principal` lives. One login is counted only once.
+    pub fn count_stream(&self, principal: &Principal) -> Result<(), NotAttempted> {
         let uncounted = self.checked(principal).filter(|(_, it)| it.connection.get().is_none());
         let Some((secured, login)) = uncounted else { return Ok(()) };
         let map = self.view.borrow_map();
@@ -154,6 +168,19 @@ impl Authorizer {
     /// Checks that the principal has one permission.
     pub fn authorize(&self, principal: &Principal, needed: Permission<'_>) -> Result<(), Invalid> {
         self.authorize_each(principal, |check| check(needed))
+    }
+
+    /// The same, for a whole call, which the audit log names if it needs `admin`.
+    pub fn authorize_call(
+        &self,
+        principal: &Principal,
+        needed: Permission<'_>,
+        call: &str,
+    ) -> Result<(), Invalid> {
+        if self.check_each(principal, |check| check(needed))?.is_some() {
+            self.audit_allowed(principal, format_args!("call {call:.256}"));
+        }
+        Ok(())
     }
 
     /// Checks the permissions for every part of the request.
@@ -287,12 +314,24 @@ impl Authorizer {
         wait.map_or(Ok(()), |retry_after| Err(NotAttempted::Busy { retry_after }))
     }
 
-    /// Counts events that have been read. Returns how long to wait before reading more.
-    pub fn charge_read(&self, principal: &Principal, bytes: usize) -> Duration {
-        let wait = self.with_quotas(principal, |user, usage| {
-            usage.add_read(&user.quotas, bytes, clock::instant)
+    /// Counts events that have been read.
+    pub fn charge_read(&self, principal: &Principal, bytes: usize) {
+        self.with_quotas(principal, |user, usage| {
+            usage.add_read(&user.quotas, bytes, clock::instant);
+            Some(())
         });
-        wait.unwrap_or_default()
+    }
+
+    /// How long to wait before asking again, if the user's quota of bytes is used up.
+    pub fn read_delay(&self, principal: &Principal) -> Option<Duration> {
+        self.with_quotas(principal, |user, usage| usage.read_delay(&user.quotas, clock::instant))
+    }
+
+    /// Waits until the user's quota of bytes has room. Its other readers may take that first.
+    pub async fn wait_to_read(&self, principal: &Principal) {
+        while let Some(delay) = self.read_delay(principal) {
+            sleep(delay).await;
+        }
     }
 
     /// Authorizes an admin action, and awaits `run`. The action is audited before it begins, so
@@ -305,7 +344,7 @@ impl Authorizer {
         run: impl Future<Output = T>,
         outcome: impl FnOnce(&T) -> String,
     ) -> Result<T, Invalid> {
-        self.authorize(principal, needed)?;
+        self.check_each(principal, |check| check(needed))?;
         let Some((secured, login)) = self.checked(principal) else { return Ok(run.await) };
         let entry = AuditEntry::for_login(login).action(action);
         secured.audit.admin(entry.clone().outcome("begun")).await;
@@ -324,7 +363,13 @@ impl Authorizer {
             let newer = self.view.map_after(known.version).await;
             if newer.users != known.users || newer.node_keys != known.node_keys {
                 secured.certificates.set_node_keys(newer.node_keys.clone());
-                secured.usage.lock().retain(|name, _| newer.users.contains_key(name));
+                secured.usage.lock().retain(|name, usage| {
+                    let [old, new] = [&known, &newer].map(|it| Some(it.users.get(name)?.quotas));
+                    if old != new {
+                        usage.forgive();
+                    }
+                    new.is_some()
+                });
                 self.security.revise();
             }
             known = newer;
@@ -363,22 +408,50 @@ impl Authorizer {
     }
 
     /// Checks several permissions against one version of the map. `each` must call the function
-    /// that it is given with every permission that is needed.
+    /// that it is given with every permission that is needed. A use of `admin` is audited.
     pub fn authorize_each<'a>(
         &self,
         principal: &Principal,
         each: impl FnOnce(&dyn Fn(Permission<'a>) -> Result<(), Invalid>) -> Result<(), Invalid>,
     ) -> Result<(), Invalid> {
-        let Some((secured, login)) = self.checked(principal) else { return Ok(()) };
-        let map = self.view.borrow_map();
+        if let Some(admin) = self.check_each(principal, each)? {
+            self.audit_allowed(principal, format_args!("use {admin}"));
+        }
+        Ok(())
+    }
+
+    /// What a node sends is its own routine, or was audited where it came in.
+    fn audit_allowed(&self, principal: &Principal, action: impl Display) {
+        if let Some((secured, login)) =
+            self.checked(principal).filter(|_| principal.user().is_some())
+        {
+            secured
+                .audit
+                .admin_soon(AuditEntry::for_login(login).action(action).outcome("allowed"));
+        }
+    }
+
+    /// Returns a permission of `admin` if one was needed, which the caller must audit.
+    fn check_each<'a>(
+        &self,
+        principal: &Principal,
+        each: impl FnOnce(&dyn Fn(Permission<'a>) -> Result<(), Invalid>) -> Result<(), Invalid>,
+    ) -> Result<Option<Permission<'a>>, Invalid> {
+        let Some((secured, login)) = self.checked(principal) else { return Ok(None) };
+        let (map, admin) = (self.view.borrow_map(), Cell::new(None));
         let denied = |needed: Permission<'_>| Invalid::PermissionDenied {
             user: principal.user().unwrap_or_default().into(),
             needs: needed.to_string(),
         };
         let checked = secured.rights(&map, login).and_then(|rights| {
-            each(&|needed| if rights.allow(needed) { Ok(()) } else { Err(denied(needed)) })
+            each(&|needed| {
+                if needed.right == Right::Admin {
+                    admin.set(Some(needed));
+                }
+                if rights.allow(needed) { Ok(()) } else { Err(denied(needed)) }
+            })
         });
-        checked.map_err(|why| secured.refuse(login, why))
+        checked.map(|()| admin.get()).map_err(|why| secured.refuse(login, why))
     }
 
     fn with_quotas<T>(

@@ -4,6 +4,7 @@
 //!   map at that moment. No rights are cached, so a revocation applies as soon as the map arrives.
 //! - A node that has not lately confirmed its map with the control group serves no user, since it
 //!   may have missed a revocation. Root is not in the map, and is still served.
+//! - A check that grants `admin` writes to the audit log itself, so no caller can forget to.
 //! - All of a request is checked before any of it runs.
 //! - A node is trusted with everything. A request that it forwards was checked where it came in.
 //! - On a node without certificates, every check passes at the cost of one branch.
@@ -29,8 +30,9 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
+use kore_budget::FairPool;
 use kore_client::{Client, ClientBuilder};
-use kore_control::{NodeKey, ROOT_HASH_FILE, TokenHash};
+use kore_control::{ClusterVersion, NodeKey, ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
 use kore_storage::{Disk, identity};
 use kore_tls::{Connector, MaybeTlsStream, NodeCertificates};
@@ -50,6 +52,7 @@ use self::pending_logins::PendingLogins;
 pub use self::principal::{Principal, Protocol};
 use self::quota::QuotaUsage;
 use crate::Error;
+use crate::os::sockets::DescriptorLimit;
 
 /// The time allowed for the TLS handshake and the login together.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,6 +97,8 @@ struct SecuredState {
     /// that this node has the latest map puts it off.
     users_expire: AtomicU64,
     usage: Mutex<HashMap<Name, Arc<QuotaUsage>>>,
+    /// The file descriptors for users' connections.
+    sockets: FairPool,
     audit: AuditLog,
 }
 
@@ -116,6 +121,7 @@ impl Security {
             pending: Arc::new(PendingLogins::new(settings.memory_limit)),
             users_expire: AtomicU64::new(0),
             usage: Mutex::default(),
+            sockets: FairPool::new(DescriptorLimit::of_process().for_clients()),
             audit: AuditLog::start(settings.audit_dir)?,
         };
         let security = Arc::new(Self { secured: Some(secured), ..Self::default() });
@@ -144,10 +150,15 @@ impl Security {
         Ok(())
     }
 
-    /// Refuses to serve a secured cluster's data without security, even on loopback, unless the node
-    /// was told `--insecure`. A secured node marks its directory as holding such data. One of an earlier
-    /// release did not, but it created its audit log at every start.
-    pub fn check_data_directory(&self, disk: &dyn Disk, audit_dir: &Path) -> Result<(), Error> {
+    /// Refuses to serve what may be a secured cluster's data without security, even on loopback, unless
+    /// the node was told `--insecure`. A secured node marks its directory as holding such data. One of an
+    /// earlier `version` left only its audit log, which may have been moved since.
+    pub fn check_data_directory(
+        &self,
+        disk: &dyn Disk,
+        audit_dir: &Path,
+        version: Option<ClusterVersion>,
+    ) -> Result<(), Error> {
         if self.is_on() {
             // A node must be able to start on a full disk. A later start sets the mark.
             return match identity::mark_secured(disk) {
@@ -155,9 +166,11 @@ impl Security {
                 marked => Ok(marked?),
             };
         }
+        let is_unknown = version.is_some_and(|it| it < ClusterVersion::SECURED_MARK);
         match identity::is_secured(disk)? || AuditLog::is_in(audit_dir) {
             true if !self.is_insecure => return Err(Error::SecuredData),
             true => warn!("the data of a secured cluster is served without security"),
+            false if !self.is_insecure && is_unknown => return Err(Error::MaybeSecuredData),
             false => {}
         }
         Ok(())

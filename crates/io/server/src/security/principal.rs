@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
+use kore_budget::FairPermit;
 use kore_control::{NodeKey, ROOT, TokenHash};
 use kore_model::Name;
 use serde::Serialize;
@@ -33,6 +34,8 @@ pub(super) struct Login {
     pub protocol: Protocol,
     /// Set once this login has been counted against its user's quota of connections.
     pub connection: OnceLock<ConnectionPermit>,
+    /// Set if this login has a socket of its own, once that has been counted.
+    pub socket: OnceLock<FairPermit>,
 }
 
 pub(super) enum CallerIdentity {
@@ -47,7 +50,8 @@ impl Principal {
     pub const UNCHECKED: Self = Self(None);
 
     pub(super) fn new(identity: CallerIdentity, from: SocketAddr, protocol: Protocol) -> Self {
-        Self(Some(Arc::new(Login { identity, from, protocol, connection: OnceLock::new() })))
+        let (connection, socket) = Default::default();
+        Self(Some(Arc::new(Login { identity, from, protocol, connection, socket })))
     }
 
     /// A caller that has shown a node's certificate.

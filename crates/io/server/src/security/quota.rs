@@ -1,4 +1,6 @@
 //! Enforces a user's quotas of connections, requests and bytes on this node.
+//!
+//! A debt has no cap. Many reads may be under way when a bucket empties, and all are paid for afterwards.
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -10,12 +12,11 @@ use kore_model::{Instant, NotAttempted};
 
 /// The size of a token bucket: a user who has been idle may use this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
-/// The most debt that a user can have. With this cap, a quota that was far too low does not keep
-/// throttling the user long after it has been raised.
-const DEBT_MAX: Duration = Duration::from_secs(60);
+/// A user is told to wait no longer than this, whatever its debt, since its quota may be raised.
+const WAIT_MAX: Duration = Duration::from_secs(10);
 /// However low its quota, a user may have this many copies of the map each second.
 const MAPS_PER_SECOND_MIN: NonZero<u64> = NonZero::new(10).unwrap();
-const RECONNECT_AFTER: Duration = Duration::from_secs(1);
+pub const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
 /// What one user is using of this node, across all its connections.
 #[derive(Default)]
@@ -88,16 +89,22 @@ impl QuotaUsage {
         self.terms.take(limit, now())
     }
 
-    /// Counts bytes that have already been read, and returns how long the next read must wait.
-    pub fn add_read(
-        &self,
-        quotas: &Quotas,
-        bytes: usize,
-        now: impl FnOnce() -> Instant,
-    ) -> Option<Duration> {
-        let (limit, now) = (quotas.bytes_per_second?, now());
-        self.bytes.add(bytes, limit, now);
-        self.bytes.wait(now)
+    /// Counts bytes that have already been read.
+    pub fn add_read(&self, quotas: &Quotas, bytes: usize, now: impl FnOnce() -> Instant) {
+        if let Some(limit) = quotas.bytes_per_second {
+            self.bytes.add(bytes, limit, now());
+        }
+    }
+
+    /// How long a read must wait before it asks again.
+    pub fn read_delay(&self, quotas: &Quotas, now: impl FnOnce() -> Instant) -> Option<Duration> {
+        quotas.bytes_per_second.and_then(|_| self.bytes.wait(now()))
+    }
+
+    /// Forgives the debts, so that a quota that was far too low has no effect once it is raised.
+    pub fn forgive(&self) {
+        self.requests.0.store(0, Relaxed);
+        self.bytes.0.store(0, Relaxed);
     }
 }
 
@@ -113,7 +120,7 @@ impl TokenBucket {
     /// larger than the bucket, which puts the user in debt.
     pub fn wait(&self, now: Instant) -> Option<Duration> {
         let debt = Duration::from_nanos(self.0.load(Relaxed)).checked_sub(now - Instant(0) + BURST);
-        debt.map(|debt| debt.max(Duration::from_millis(1)))
+        debt.map(|debt| debt.clamp(Duration::from_millis(1), WAIT_MAX))
     }
 
     /// Takes one token, or returns how long to wait for it.
@@ -127,8 +134,7 @@ impl TokenBucket {
     pub fn add(&self, count: usize, per_second: NonZero<u64>, now: Instant) {
         let now = (now - Instant(0)).as_nanos() as u64;
         let cost = (count as u64).saturating_mul(1_000_000_000) / per_second;
-        let latest = now + DEBT_MAX.as_nanos() as u64;
-        let add = |full: u64| Some(full.max(now).saturating_add(cost).min(latest));
+        let add = |full: u64| Some(full.max(now).saturating_add(cost));
         _ = self.0.fetch_update(Relaxed, Relaxed, add);
     }
 }
@@ -154,6 +160,17 @@ mod tests {
         let (usage, now) = (QuotaUsage::default(), || Instant(0));
         assert_eq!(usage.admit(&quotas, 4000, now), Ok(()));
         assert_eq!(usage.admit(&quotas, 1, now), Err(Duration::from_secs(3)));
-        assert_eq!(usage.add_read(&quotas, 1000, now), Some(Duration::from_secs(4)));
+        usage.add_read(&quotas, 1000, now);
+        assert_eq!(usage.read_delay(&quotas, now), Some(Duration::from_secs(4)));
+    }
+
+    #[test]
+    fn reads_that_end_together_are_all_paid_for() {
+        let quotas = Quotas { bytes_per_second: NonZero::new(1000), ..Quotas::default() };
+        let usage = QuotaUsage::default();
+        (0..100).for_each(|_| usage.add_read(&quotas, 9000, || Instant(0)));
+        let may_read =
+            |seconds| usage.admit(&quotas, 0, || Instant(0) + Duration::from_secs(seconds)).is_ok();
+        assert_eq!([61, 898, 900].map(may_read), [false, false, true]);
     }
 }

@@ -135,9 +135,10 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     // The Kafka port opens last, which may be after a long wait for an operator's order.
     let mut kafka = options.kafka_listen.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten();
     kafka.try_for_each(|address| security.check_exposure(address))?;
-    security.check_data_directory(&*disk, &options.audit_dir)?;
 
     let saved = Identity::load(&*disk)?;
+    let written_at = saved.as_ref().and_then(|it| Some(it.membership.as_ref()?.min_version));
+    security.check_data_directory(&*disk, &options.audit_dir, written_at)?;
     // An identity found on disk may be an old copy, even one that has yet to join.
     let mut is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });

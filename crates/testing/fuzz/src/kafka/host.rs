@@ -101,7 +101,7 @@ impl BrokerBackend for RigHost {
 
     async fn commit_as_admin(
         &self,
-        _: &str,
+        _: Permission<'_>,
         _: String,
         batch: Batch,
         timeout: Duration,

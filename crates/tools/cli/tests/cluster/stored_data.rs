@@ -49,10 +49,11 @@ fn assert_refuses_to_start_without_security(nodes: &mut Cluster) {
 }
 
 #[tokio::test]
-async fn an_earlier_releases_directory_is_known_as_secured_only_by_its_audit_log() {
+async fn an_earlier_releases_secured_directory_needs_a_flag_wherever_its_audit_log_is() {
     let _room = Kore::room().await;
     let (mut nodes, _): (_, Brief) =
         unpack_for(&archive("brief/7e9ce451-secured"), Kore::options(NODES));
+    nodes.options_mut().flags.retain(|it| it != "--insecure");
     assert_refuses_to_start_without_security(&mut nodes);
 
     let elsewhere = nodes.dir().join("audit");
@@ -62,8 +63,9 @@ async fn an_earlier_releases_directory_is_known_as_secured_only_by_its_audit_log
 
     nodes.options_mut().flags.pop();
     nodes.restart(0).unwrap();
-    let log = || fs::read_to_string(nodes.log_file(0)).unwrap();
-    until("it starts", async || log().contains("starting")).await;
+    assert_eq!(nodes.await_end(0).and_then(|it| it.code()), Some(1));
+    let log = fs::read_to_string(nodes.log_file(0)).unwrap();
+    assert!(log.contains("did not record whether its cluster was secured"), "{log}");
 }
 
 #[tokio::test]
@@ -115,7 +117,9 @@ pub fn open_brief(name: &str, options: Options) -> (Cluster, Brief) {
     (nodes, brief)
 }
 
-fn unpack_for<T: DeserializeOwned>(archive: &Path, options: Options) -> (Cluster, T) {
+fn unpack_for<T: DeserializeOwned>(archive: &Path, mut options: Options) -> (Cluster, T) {
+    // A directory or a backup from before release 0.2.0 is taken for that of a secured cluster.
+    options.flags.extend((!options.secure).then(|| "--insecure".into()));
     let mut nodes = Cluster::prepare(Options { partitions: PARTITIONS, ..options }).unwrap();
     let fixture = kore_stored::unpack(archive, &nodes).unwrap();
     // Other tests run copies of these disks meanwhile, and must not share their flush records.
@@ -152,8 +156,6 @@ fn start_restored(nodes: &mut Cluster, fixture: &Fixture, flags: &str) {
     let (location, name) = (nodes.dir().join(BACKUPS).display().to_string(), &fixture.backup_name);
     finish(&mut command(&format!("backup verify {location} {name}"))).text();
     finish(&mut command(&(backup::restore(&location, name, nodes) + flags))).text();
-    // An earlier release's backup is taken for that of a secured cluster.
-    nodes.options_mut().flags.push("--insecure".into());
     backup::start(nodes);
 }
 

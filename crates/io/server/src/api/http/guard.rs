@@ -64,6 +64,11 @@ impl HttpConnection {
         }
     }
 
+    /// Who sent the last request, if its token was valid.
+    pub fn principal(&self) -> Option<Principal> {
+        self.login.lock().as_ref().map(|(_, principal)| principal.clone())
+    }
+
     /// Waits until the connection has a valid token if `wanted` is true, or has none if it is
     /// false.
     pub async fn wait_for_login_state(&self, wanted: bool, gateway: &HttpGateway) {

@@ -56,7 +56,7 @@ pub async fn search(
     let (key, (resumed, offset)) = (parameters.key.as_bytes(), parameters.cursor()?);
     let from = parse_start(parameters.from.as_deref().unwrap_or("oldest"))?;
     let limit = parameters.limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
-    let _permit = api.reserve_task(RequestCost::of(name.len() + key.len()))?;
+    let _permit = api.reserve_task(&principal, RequestCost::of(name.len() + key.len()))?;
 
     let map = api.node.current_map().await?;
     let (catalog, stream) = (&map.catalog, map.catalog.stream(&name)?);

@@ -10,8 +10,8 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use kore_budget::FairPool;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tower::ServiceExt;
 use tracing::debug;
 
@@ -19,6 +19,7 @@ use super::HttpGateway;
 use super::guard::HttpConnection;
 use crate::Error;
 use crate::os::sockets::{self, DescriptorLimit};
+use crate::security::Principal;
 
 const DEFAULT_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
@@ -60,16 +61,16 @@ pub async fn bind(
 
 /// Makes one slot for each connection that is allowed. Further connections are closed at once. HTTP
 /// has its own slots, so that many connections on another port cannot fail a probe.
-pub fn slots(memory_limit: u64) -> Arc<Semaphore> {
+pub fn slots(memory_limit: u64) -> FairPool {
     let slots = (memory_limit / MEMORY_PER_CONNECTION).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX);
-    Arc::new(Semaphore::new(slots as usize))
+    FairPool::new(slots as usize)
 }
 
 pub async fn accept(
     listener: TcpListener,
     descriptors: DescriptorLimit,
     gateway: Arc<HttpGateway>,
-    slots: Arc<Semaphore>,
+    slots: FairPool,
     routes: Router,
 ) {
     loop {
@@ -97,7 +98,7 @@ async fn serve(
     caller: SocketAddr,
     gateway: &HttpGateway,
     routes: Router,
-    slots: &Semaphore,
+    slots: &FairPool,
 ) -> io::Result<()> {
     let security = &gateway.security;
     let mut login = security.begin_login(caller);
@@ -112,15 +113,19 @@ async fn serve(
     // Vectored writes avoid a copy, so a response counts against the budget until it has been sent.
     server.max_buf_size(BUFFER_BYTES_MAX).writev(true);
     let serving = server.serve_connection(TokioIo::new(socket), service);
+    let take_slot = || {
+        let slot = slots.take(connection.principal().as_ref().and_then(Principal::user), 1);
+        slot.ok_or_else(|| io::Error::other("there are too many connections"))
+    };
     let hold_slot = async {
         if !security.is_on() {
-            let _slot = slots.try_acquire().map_err(io::Error::other)?;
+            let _slot = take_slot()?;
             return std::future::pending().await;
         }
         loop {
             login.run(connection.wait_for_login_state(true, gateway)).await.ok_or(TimedOut)?;
             drop(login);
-            let _slot = slots.try_acquire().map_err(io::Error::other)?;
+            let _slot = take_slot()?;
             connection.wait_for_login_state(false, gateway).await;
             login = security.begin_login(caller);
         }

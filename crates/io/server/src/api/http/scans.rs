@@ -141,7 +141,7 @@ fn admit(
     // These ask for one page at a time. A merge needs memory too, which waiting walks must not take.
     let is_serial = scan.routing_key.is_some() || scan.is_merged(&api.node.view.map().catalog);
     let bytes = if is_serial { 2 * limits::SCAN_BYTES } else { WALK_BYTES };
-    let permit = api.reserve_task(RequestCost::of(bytes));
+    let permit = api.reserve_task(principal, RequestCost::of(bytes));
     let permit = permit.inspect_err(crate::metrics::not_attempted)?;
     Ok((api.forwarder.client().with_timeout(parameters.timeout()), scan, permit))
 }

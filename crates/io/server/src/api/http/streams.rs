@@ -132,11 +132,9 @@ pub async fn page(
     let Query(parameters) = parameters?;
     let (start, PageParameters { limit, wait, .. }) = (parameters.start()?, parameters);
     let wait = wait.unwrap_or_default().min(limits::TIMEOUT);
-    let _permit = api.reserve_task(RequestCost::of(stream.len()))?;
-    let page = api
-        .fanout
-        .fetch(&principal, Fetch { wait, ..Fetch::new(stream, partition, start) })
-        .await?;
+    let permit = api.reserve_task(&principal, RequestCost::of(stream.len()))?;
+    let fetch = Fetch { wait, ..Fetch::new(stream, partition, start) };
+    let page = api.fetch(&principal, fetch, permit).await?;
     let limit = limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
     let events = events_of(&page).take(limit).collect::<Result<Vec<_>, _>>()?;
     let next_offset = events.get(limit - 1).map_or(page.next, |last| Offset(last.offset.0 + 1));

@@ -202,8 +202,9 @@ async fn call(
     size: usize,
     timeout: Option<Duration>,
 ) -> Result<CallResponse, HttpError> {
-    let permit =
-        api.reserve_task(RequestCost::of(size)).inspect_err(crate::metrics::not_attempted)?;
+    let permit = api
+        .reserve_task(principal, RequestCost::of(size))
+        .inspect_err(crate::metrics::not_attempted)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
     let call = Call {
         correlation_id: 0,

@@ -170,7 +170,10 @@ async fn a_revoked_token_ends_its_tail_and_its_open_connection() {
 #[tokio::test]
 async fn a_connection_keeps_its_place_only_while_it_has_a_valid_token() {
     let kore = secured(1, &["--memory-limit", "256MiB"]).await;
-    let (good, gone) = (user(&kore, "good", &[]).await, user(&kore, "gone", &[]).await);
+    let (good, mut gone) = (user(&kore, "good", &[]).await, Vec::new());
+    for n in 0..4 {
+        gone.push(user(&kore, &format!("gone-{n}"), &[]).await);
+    }
     let list = async |http: &Http, connection: &mut _| {
         let response = http.request(connection, "GET", "/v1/tables", None).await.ok()?;
         Some(Answer::read(response).await.ok()?.status)
@@ -185,19 +188,23 @@ async fn a_connection_keeps_its_place_only_while_it_has_a_valid_token() {
 
     // Without a token it no longer counts against its user's quota either.
     for is_revoked in [false, true] {
-        let (holder, mut held) = (bearer(&anonymous, &gone), Vec::new());
-        until("one user has every place", async || {
-            held.extend(hold(&holder).await);
+        let mut held = Vec::new();
+        until("these users have every place", async || {
+            for holder in gone.iter().map(|it| bearer(&anonymous, it)) {
+                held.extend(hold(&holder).await.map(|it| (holder, it)));
+            }
             held.len() == 64
         })
         .await;
         assert!(hold(&good).await.is_none());
-        if is_revoked {
-            kore.revoke(&gone).await;
+        for token in gone.iter().filter(|_| is_revoked) {
+            kore.revoke(token).await;
         }
-        let http = if is_revoked { &holder } else { &anonymous };
         until("another user finds a place", async || {
-            futures::future::join_all(held.iter_mut().map(|it| list(http, it))).await;
+            let lists = held
+                .iter_mut()
+                .map(|(holder, it)| list(if is_revoked { holder } else { &anonymous }, it));
+            futures::future::join_all(lists).await;
             hold(&good).await.is_some()
         })
         .await;

@@ -8,6 +8,7 @@ mod hostility;
 mod key_placement;
 mod kip848;
 mod producing;
+mod rights;
 mod security;
 mod starts;
 mod topics;

@@ -30,14 +30,14 @@ const TOPIC: i16 = 29;
 const GROUP: i16 = 30;
 const CLUSTER: i16 = 31;
 
-struct SecureWire(MaybeTlsStream);
+pub struct SecureWire(MaybeTlsStream);
 
 impl SecureWire {
     async fn to(kore: &Kore) -> Self {
         Self(kore.tls(&kore.nodes.kafka_address(0)).await)
     }
 
-    async fn log_in(kore: &Kore, token: &Token) -> Self {
+    pub async fn log_in(kore: &Kore, token: &Token) -> Self {
         let mut wire = Self::to(kore).await;
         let message = format!("\0{}\0{}", token.user().unwrap(), token.expose());
         assert_eq!(wire.authenticate(message).await, Ok(()));
@@ -51,12 +51,12 @@ impl SecureWire {
         result(self.call(2, &request).await.error_code)
     }
 
-    async fn call<R: Request>(&mut self, version: i16, request: &R) -> R::Response {
+    pub async fn call<R: Request>(&mut self, version: i16, request: &R) -> R::Response {
         self.send(version, request).await;
         self.receive::<R>(version).await.expect("the connection is closed")
     }
 
-    async fn send<R: Request>(&mut self, version: i16, request: &R) {
+    pub async fn send<R: Request>(&mut self, version: i16, request: &R) {
         _ = self.0.write_all(&frame(version, request)).await;
     }
 

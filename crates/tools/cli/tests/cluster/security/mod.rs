@@ -6,6 +6,7 @@ mod nodes;
 mod quotas;
 mod requests;
 mod revocation;
+mod shares;
 mod stored_data;
 
 use kore_client::Error;

@@ -1,5 +1,6 @@
 //! Each kind of request on the native port, from each kind of caller who may not make it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream;
@@ -36,6 +37,7 @@ const OPTIONS: CallOptions = CallOptions {
     checks_id_age: false,
 };
 
+#[derive(Debug)]
 enum Rpc {
     Call(Request),
     Pipeline(Request),
@@ -54,6 +56,17 @@ enum Rpc {
     Rebuild,
     ListUnsettled,
     Backup,
+}
+
+impl Rpc {
+    /// Its name in the service.
+    fn method(&self) -> String {
+        let text = match self {
+            Self::Call(request) => format!("{request:?}"),
+            other => format!("{other:?}"),
+        };
+        text.chars().take_while(char::is_ascii_alphabetic).collect()
+    }
 }
 
 fn subscription() -> TailRequest {
@@ -297,6 +310,34 @@ async fn every_rpc_refuses_a_missing_wrong_or_revoked_token_and_a_missing_right(
     let created = client.create_ordered_table("order", changes).await;
     assert_eq!(refusal(created), denied("other", "admin:stream:changes"));
     assert_eq!(state(&kore).await, before);
+}
+
+#[tokio::test]
+async fn every_rpc_that_needs_admin_leaves_an_audit_entry() {
+    let kore = Kore::secured(1).await;
+    let needs_admin =
+        |(_, needs): &(_, Option<&str>)| needs.is_some_and(|it| it.starts_with("admin"));
+    for (n, (rpc, _)) in every_rpc().into_iter().filter(needs_admin).enumerate() {
+        let (user, method) = (format!("admin-{n}"), rpc.method());
+        let token = kore.create_user(&user, "admin:cluster").await;
+        try_rpc(kore.grpc(0, &kore.settings(&token)), rpc).await;
+        until(&format!("{method} is in the log"), async || {
+            kore.audit("admin.log").iter().any(|it| it["user"] == user)
+        })
+        .await;
+    }
+}
+
+#[test]
+fn these_tests_try_every_rpc_of_the_service() {
+    let tried = Vec::from_iter(every_rpc().iter().map(|(rpc, _)| rpc.method()));
+    let service = include_str!("../../../../../../proto/kore/v1/kore.proto").lines();
+    let methods =
+        Vec::from_iter(service.filter_map(|it| it.trim().strip_prefix("rpc ")?.split('(').next()));
+    assert_eq!(
+        BTreeSet::from_iter(tried),
+        BTreeSet::from_iter(methods.into_iter().map(String::from))
+    );
 }
 
 #[tokio::test]
