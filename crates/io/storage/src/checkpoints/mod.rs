@@ -202,7 +202,7 @@ impl Checkpoints {
     /// Reads about `max_bytes` of blocks of complete checkpoints, starting at `from` or at the
     /// start of the file. Returns them with the position after them.
     ///
-    /// Returns `None` if `from` is in a file that has been replaced, or if damage in the file has
+    /// Returns `None` if `from` is at no frame or in a file that has been replaced, or if damage has
     /// already been reported. Damage is reported only once, because each report makes the shard
     /// start rewriting the file from the beginning.
     pub fn read(
@@ -223,7 +223,15 @@ impl Checkpoints {
         }
         let file = self.disk.open(&path);
         drop(state);
-        let read = file.and_then(|file| read_blocks(&*file, &path, start, end, max_bytes));
+        let read = file.and_then(|file| match read_blocks(&*file, &path, start, end, max_bytes) {
+            // A backup's client chooses the position.
+            Err(Error::Corrupt { at, .. })
+                if at == start.offset && !is_at_a_frame(&*file, &path, start, end)? =>
+            {
+                Ok(None)
+            }
+            read => read.map(Some),
+        });
         if read.as_ref().is_err_and(Error::is_damage) {
             let mut state = self.state.lock();
             // A file that has been replaced since we opened it may be overwritten or shortened.
@@ -232,7 +240,7 @@ impl Checkpoints {
             }
             state.damaged.insert(partition, end.file);
         }
-        read.map(Some)
+        read
     }
 
     /// The size of the complete checkpoints in the partition's file.
@@ -323,6 +331,19 @@ fn read_blocks(
         at = next;
     }
     Ok((blocks, CheckpointPosition { file: at.file, offset: at.offset }))
+}
+
+fn is_at_a_frame(
+    file: &dyn File,
+    path: &str,
+    position: FramePosition,
+    end: FramePosition,
+) -> Result<bool> {
+    let mut at = end.start();
+    while at.offset < position.offset {
+        at = read_valid_frame(file, path, at, end)?.next;
+    }
+    Ok(at.offset == position.offset)
 }
 
 fn read_valid_frame(

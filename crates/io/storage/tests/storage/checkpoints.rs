@@ -197,6 +197,18 @@ fn a_damaged_file_is_reported_once() {
 }
 
 #[test]
+fn a_read_from_a_position_that_is_at_no_frame_is_not_taken_for_damage() {
+    let (files, blocks) = (open(&MemoryDisk::new()).unwrap().0, [noise(0, 100), noise(1, 100)]);
+    files.save(PARTITION, true, &blocks, true).unwrap();
+    let (_, second) = files.read(PARTITION, None, 1).unwrap().unwrap();
+    for offset in [0, second.offset - 1, second.offset + 1] {
+        let wrong = kore_storage::CheckpointPosition { offset, ..second };
+        assert!(files.read(PARTITION, Some(wrong), 1).unwrap().is_none());
+    }
+    assert_eq!(read(&files).unwrap(), blocks);
+}
+
+#[test]
 fn a_directory_that_was_deleted_is_made_again() {
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(kore_storage::RealDisk::open(dir.path()).unwrap());

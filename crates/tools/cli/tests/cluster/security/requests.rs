@@ -328,6 +328,32 @@ async fn every_rpc_that_needs_admin_leaves_an_audit_entry() {
     }
 }
 
+#[tokio::test]
+async fn a_reader_of_backups_cannot_make_a_node_take_a_checkpoint_for_damaged() {
+    use kore_backup::protocol::{NodeRequest, NodeResponse, ReadFile, decode, encode};
+    let kore = Kore::secured(1).await;
+    let grpc = kore.grpc(0, &kore.settings(&kore.create_user("app", "read:backup").await));
+    let read = async |from| {
+        let read = ReadFile { group: Default::default(), from, block_bytes: 1, known: None };
+        let message = pb::BackupMessage { body: encode(&NodeRequest::ReadFile(read)) };
+        match decode(&grpc.clone().backup(message).await.unwrap().get_ref().body).unwrap() {
+            NodeResponse::File { next, .. } => Some(next),
+            _ => None,
+        }
+    };
+    let mut cursor = None;
+    until("there is a checkpoint", async || {
+        kore.client.put(kore.key_on(0, "k"), "v".repeat(500_000)).await.unwrap();
+        cursor = read(None).await;
+        cursor.is_some()
+    })
+    .await;
+    cursor.iter_mut().for_each(|it| it.offset -= 1);
+    assert!(read(cursor).await.is_none());
+    let log = std::fs::read_to_string(kore.nodes.log_file(0)).unwrap();
+    assert!(!log.contains("will be written again"), "{log}");
+}
+
 #[test]
 fn these_tests_try_every_rpc_of_the_service() {
     let tried = Vec::from_iter(every_rpc().iter().map(|(rpc, _)| rpc.method()));
