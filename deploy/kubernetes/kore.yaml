@@ -101,10 +101,37 @@ spec:
             timeoutSeconds: 3
           volumeMounts:
             - { name: data, mountPath: /var/lib/kore }
-            - { name: certs, mountPath: /etc/kore/certs, readOnly: true }
+            # A pod sees only its own key, so that its removal can revoke that.
+            - { name: certs, mountPath: /etc/kore/certs, subPathExpr: $(POD_NAME), readOnly: true }
       volumes:
         - name: certs
-          secret: { secretName: kore-certs, defaultMode: 0440 }
+          projected:
+            defaultMode: 0440
+            sources:
+              - secret:
+                  name: kore-0
+                  optional: true
+                  items:
+                    - { key: ca.crt, path: kore-0/ca.crt }
+                    - { key: node.crt, path: kore-0/node.crt }
+                    - { key: node.key, path: kore-0/node.key }
+                    - { key: root.hash, path: kore-0/root.hash }
+              - secret:
+                  name: kore-1
+                  optional: true
+                  items:
+                    - { key: ca.crt, path: kore-1/ca.crt }
+                    - { key: node.crt, path: kore-1/node.crt }
+                    - { key: node.key, path: kore-1/node.key }
+                    - { key: root.hash, path: kore-1/root.hash }
+              - secret:
+                  name: kore-2
+                  optional: true
+                  items:
+                    - { key: ca.crt, path: kore-2/ca.crt }
+                    - { key: node.crt, path: kore-2/node.crt }
+                    - { key: node.key, path: kore-2/node.key }
+                    - { key: root.hash, path: kore-2/root.hash }
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

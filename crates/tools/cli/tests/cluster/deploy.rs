@@ -34,7 +34,7 @@ impl Deployment {
             argument
                 .replace("0.0.0.0", &self.hosts[node])
                 .replace("/var/lib/kore", &format!("{dir}/{node}"))
-                .replace("/etc/kore/certs", &format!("{dir}/certs/{}", self.hosts[0]))
+                .replace("/etc/kore/certs", &format!("{dir}/certs/{}", self.hosts[node]))
         };
         // A node would otherwise have a shard for most cores of the machine.
         let started = Command::new(BINARY).args(arguments.map(localize)).arg("--shards=2").spawn();
@@ -101,11 +101,16 @@ async fn the_stateful_sets_pods_form_a_secured_cluster_and_pass_their_probes() {
     let set = manifests.iter().find(|it| it["kind"].as_str() == Some("StatefulSet")).unwrap();
     let (container, mut deployment) =
         (&set["spec"]["template"]["spec"]["containers"][0], Deployment::new());
-    let hosts = deployment.hosts.join(",");
+    let hosts = deployment.hosts.join(" ");
     finish(command(&format!("certs create certs {hosts}")).current_dir(deployment.dir.path()))
         .text();
     let names = [0, 1, 2].map(|pod| format!("kore-{pod}.kore.kore.svc"));
     for pod in 0..set["spec"]["replicas"].as_i64().unwrap() {
+        let secret = &set["spec"]["template"]["spec"]["volumes"][0]["projected"]["sources"]
+            [pod as usize]["secret"];
+        assert_eq!(container["volumeMounts"][1]["subPathExpr"].as_str(), Some("$(POD_NAME)"));
+        assert_eq!(secret["name"].as_str().unwrap(), format!("kore-{pod}"));
+        assert_eq!(secret["items"][2]["path"].as_str().unwrap(), format!("kore-{pod}/node.key"));
         let expand = |argument: String| argument.replace("$(POD_NAME)", &format!("kore-{pod}"));
         deployment.start(strings(&container["args"]).map(expand), &names);
     }
