@@ -3,8 +3,10 @@ package kore
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -28,6 +30,9 @@ type Config struct {
 	Timeout time.Duration
 }
 
+// tokenForm finds a token in the wrong place, so that no error repeats it.
+var tokenForm = regexp.MustCompile(`^\s*kore_\S+_[0-9a-f]{64}\s*$`)
+
 // ConfigFromEnv reads the same variables as the kore command: KORE_SERVERS, KORE_CA, and KORE_TOKEN
 // or KORE_TOKEN_FILE. Any of them may be unset.
 func ConfigFromEnv() (Config, error) {
@@ -36,6 +41,9 @@ func ConfigFromEnv() (Config, error) {
 		config.Servers = strings.Split(servers, ",")
 	}
 	if path := os.Getenv("KORE_TOKEN_FILE"); path != "" && config.Token == "" {
+		if tokenForm.MatchString(path) {
+			return Config{}, errors.New("kore: KORE_TOKEN_FILE holds a token, and not the name of a file")
+		}
 		token, err := os.ReadFile(path)
 		if err != nil {
 			return Config{}, fmt.Errorf("kore: read KORE_TOKEN_FILE: %w", err)

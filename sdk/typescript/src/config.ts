@@ -18,12 +18,18 @@ export interface Config {
   onWarning: (message: string, cause: unknown) => void;
 }
 
+function readToken(path: string): string {
+  if (/^kore_\S+_[0-9a-f]{64}$/.test(path.trim()))
+    throw new TypeError("KORE_TOKEN_FILE holds a token, and not the name of a file");
+  return readFileSync(path, "utf8");
+}
+
 export function withDefaults(given: Partial<Config>): Config {
   const { KORE_SERVERS, KORE_CA, KORE_TOKEN, KORE_TOKEN_FILE } = process.env;
   const {
     servers = (KORE_SERVERS || "127.0.0.1:7420").split(",").map((it) => it.trim()),
     tls = !!KORE_CA && { ca: readFileSync(KORE_CA) },
-    token = KORE_TOKEN || (KORE_TOKEN_FILE ? readFileSync(KORE_TOKEN_FILE, "utf8") : ""),
+    token = KORE_TOKEN || (KORE_TOKEN_FILE ? readToken(KORE_TOKEN_FILE) : ""),
     timeoutMs = 5000,
     onWarning = (message, cause) => console.warn("kore: %s:", message, cause),
   } = given;

@@ -49,6 +49,9 @@ pub struct Error {
 
 impl Error {
     pub fn new(path: &Path, why: impl ToString) -> Self {
+        // Whoever gave the token itself must not find it in a log.
+        let is_token = kore_control::Token::from(&*path.to_string_lossy()).user().is_some();
+        let path = if is_token { Path::new("a token in place of a file") } else { path };
         Self { path: path.into(), why: why.to_string() }
     }
 }

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -43,6 +44,8 @@ class Config:
         """Reads `KORE_SERVERS`, `KORE_CA`, and `KORE_TOKEN` or `KORE_TOKEN_FILE`. Any may be unset."""
         token, ca = os.environ.get("KORE_TOKEN", ""), os.environ.get("KORE_CA")
         if not token and (path := os.environ.get("KORE_TOKEN_FILE")):
+            if re.fullmatch(r"kore_\S+_[0-9a-f]{64}", path.strip()):
+                raise ValueError("KORE_TOKEN_FILE holds a token, and not the name of a file")
             token = Path(path).read_text()
         servers = [it.strip() for it in (os.environ.get("KORE_SERVERS") or _DEFAULT_SERVER).split(",")]
         return cls(servers=servers, tls=trust_file(ca) if ca else None, token=token, timeout=timeout)

@@ -6,6 +6,7 @@ mod nodes;
 mod quotas;
 mod requests;
 mod revocation;
+mod secrets;
 mod shares;
 mod stored_data;
 

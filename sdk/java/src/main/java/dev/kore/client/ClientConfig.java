@@ -96,6 +96,9 @@ public final class ClientConfig {
   }
 
   public ClientConfig tokenFile(Path file) {
+    if (file.toString().strip().matches("kore_\\S+_[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("a token was given in place of its file");
+    }
     try {
       return token(Files.readString(file));
     } catch (IOException e) {
