@@ -2,6 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use futures::future::join_all;
 use http_body_util::Full;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -110,7 +111,7 @@ async fn every_route_refuses_missing_wrong_and_revoked_tokens_and_missing_rights
         let asked = routes.iter().chain(&["/no/such/route"]).map(async |route| {
             assert_eq!(status(&caller, route).await, 401, "{route}");
         });
-        futures::future::join_all(asked).await;
+        join_all(asked).await;
     }
     let elsewhere = bearer(&anonymous, &elsewhere);
     for route in CLUSTER_ROUTES.iter().chain(&DATA_ROUTES) {
@@ -170,10 +171,9 @@ async fn a_revoked_token_ends_its_tail_and_its_open_connection() {
 #[tokio::test]
 async fn a_connection_keeps_its_place_only_while_it_has_a_valid_token() {
     let kore = secured(1, &["--memory-limit", "256MiB"]).await;
-    let (good, mut gone) = (user(&kore, "good", &[]).await, Vec::new());
-    for n in 0..4 {
-        gone.push(user(&kore, &format!("gone-{n}"), &[]).await);
-    }
+    let good = user(&kore, "good", &[]).await;
+    // No one user may have every place.
+    let gone = join_all((0..64).map(async |n| user(&kore, &format!("gone-{n}"), &[]).await)).await;
     let list = async |http: &Http, connection: &mut _| {
         let response = http.request(connection, "GET", "/v1/tables", None).await.ok()?;
         Some(Answer::read(response).await.ok()?.status)
@@ -189,22 +189,23 @@ async fn a_connection_keeps_its_place_only_while_it_has_a_valid_token() {
     // Without a token it no longer counts against its user's quota either.
     for is_revoked in [false, true] {
         let mut held = Vec::new();
-        until("these users have every place", async || {
-            for holder in gone.iter().map(|it| bearer(&anonymous, it)) {
-                held.extend(hold(&holder).await.map(|it| (holder, it)));
-            }
-            held.len() == 64
-        })
-        .await;
+        for (n, token) in gone.iter().enumerate() {
+            let holder = bearer(&anonymous, token);
+            until("the user has a place", async || {
+                held.extend(hold(&holder).await.map(|it| (holder.clone(), it)));
+                held.len() > n
+            })
+            .await;
+        }
         assert!(hold(&good).await.is_none());
-        for token in gone.iter().filter(|_| is_revoked) {
-            kore.revoke(token).await;
+        if is_revoked {
+            join_all(gone.iter().map(|it| kore.revoke(it))).await;
         }
         until("another user finds a place", async || {
             let lists = held
                 .iter_mut()
                 .map(|(holder, it)| list(if is_revoked { holder } else { &anonymous }, it));
-            futures::future::join_all(lists).await;
+            join_all(lists).await;
             hold(&good).await.is_some()
         })
         .await;
