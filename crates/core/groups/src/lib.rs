@@ -36,6 +36,7 @@ mod stream_threads;
 mod streams;
 
 pub use coordinator::GroupCoordinator;
+pub use incremental::PatternSearch;
 pub use io::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, Input, OffsetExpiry,
     TICK, UnusedGroup,

@@ -299,6 +299,7 @@ impl From<GroupError> for pb::GroupError {
             | GroupError::StaleMemberEpoch
             | GroupError::InstanceInUse
             | GroupError::InvalidPattern(_)
+            | GroupError::Unmatched(_)
             | GroupError::Rebalancing => return Self::default(),
         };
         Self { reason: Some(reason) }

@@ -15,6 +15,7 @@
 
 mod assignors;
 mod member;
+mod patterns;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use self::assignors::Subscriber;
 use self::member::Member;
+pub use self::patterns::PatternSearch;
 use self::subscriptions::{Subscription, Subscriptions};
 use crate::context::GroupContext;
 use crate::group::Ownership;
@@ -74,7 +76,9 @@ impl IncrementalMembers {
         cx: &mut GroupContext,
     ) -> GroupResult {
         let IncrementalHeartbeat { member: name, instance, owned, .. } = heartbeat;
-        if self.subscriptions.refresh(cx) {
+        let member = self.members.get(name).filter(|_| heartbeat.epoch != MemberEpoch::Join);
+        self.subscriptions.check_matches(member.map(|it| it.subscription), heartbeat, cx.map)?;
+        if self.subscriptions.refresh(&heartbeat.matches, cx) {
             self.rebalance(cx);
         }
         let known_epoch = match heartbeat.epoch {
@@ -214,7 +218,11 @@ impl IncrementalMembers {
         if holder.as_ref().is_some_and(|holder| holder != name && !self.members[holder].is_away) {
             return Err(GroupError::InstanceInUse);
         }
-        let subscription = self.subscriptions.add(Subscription::default().after(heartbeat), cx)?;
+        let subscription = self.subscriptions.add(
+            Subscription::default().after(heartbeat),
+            &heartbeat.matches,
+            cx,
+        )?;
         let earlier = holder.iter().chain([name]).filter_map(|it| self.members.remove(it));
         let member = Member {
             instance: instance.clone(),

@@ -4,20 +4,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kore_control::{ClusterMap, Permission, Right};
-use kore_model::group::{GroupError, IncrementalHeartbeat, MemberEpoch, StreamPattern};
+use kore_control::ClusterMap;
+use kore_model::group::{
+    GroupError, IncrementalHeartbeat, MemberEpoch, PatternMatches, StreamPattern,
+};
 use kore_model::limits::at_most;
 use kore_model::{Invalid, Name, StreamId, StreamInfo, StreamPartition};
-use regex::bytes::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
 use crate::{footprint, limits};
 
-/// Patterns are compiled and matched on the coordinator's thread whenever the map changes.
+/// A group's patterns are all matched again whenever the map changes.
 const PATTERNS_MAX: usize = 16;
-const PATTERN_BYTES_MAX: usize = 4096;
-const COMPILED_BYTES_MAX: usize = 256 << 10;
 
 /// What a member has asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +34,8 @@ pub struct Subscriptions {
     /// The version of the map in which they were resolved. A new coordinator may have an older map,
     /// and must not take a stream that it has yet to hear of for a dropped one.
     map_version: u64,
-    /// Whether they have been resolved since the row was loaded. Until then, that version may be of
-    /// the cluster from which this one was restored.
+    /// Whether that version holds. It does not if a pattern was matched in an older map. In a row that
+    /// was just loaded, it may be of the cluster from which this one was restored.
     #[serde(skip)]
     is_version_ours: bool,
 }
@@ -89,13 +88,14 @@ impl Subscriptions {
         if heartbeat.streams.is_none() && heartbeat.pattern.is_none() {
             return Ok(id);
         }
-        self.add(self.get(id).after(heartbeat), cx)
+        self.add(self.get(id).after(heartbeat), &heartbeat.matches, cx)
     }
 
     /// Returns the ID of an equal subscription, or else adds this one.
     pub fn add(
         &mut self,
         subscription: Subscription,
+        matches: &PatternMatches,
         cx: &mut GroupContext,
     ) -> Result<SubscriptionId, GroupError> {
         if let Some((&id, _)) = self.by_id.iter().find(|(_, it)| it.subscription == subscription) {
@@ -108,7 +108,9 @@ impl Subscriptions {
         let all = self.by_id.values().map(|it| &it.subscription).chain([&subscription]);
         let patterns = all.filter(|it| it.pattern.is_some()).count();
         at_most("a group's number of different patterns", patterns, PATTERNS_MAX)?;
-        let names = subscription.matches(cx.map)?;
+        let names = subscription.streams(matches, cx.map)?.into_iter();
+        self.is_version_ours &=
+            subscription.pattern.is_none() || matches.map_version == cx.map.version;
         let partitions = names.map(|name| track(name, cx)).collect::<Result<_, _>>()?;
         let id = (0..).map(SubscriptionId).find(|id| !self.by_id.contains_key(id));
         let id = id.expect("there are few");
@@ -131,16 +133,43 @@ impl Subscriptions {
         }
     }
 
+    fn is_behind(&self, map: &ClusterMap) -> bool {
+        (!self.is_version_ours || map.version > self.map_version) && !self.is_ahead_of(map)
+    }
+
+    /// Checks that the heartbeat has the matches of every pattern that it will have resolved. It is from
+    /// a member that has this subscription, or that joins.
+    pub fn check_matches(
+        &self,
+        of: Option<SubscriptionId>,
+        heartbeat: &IncrementalHeartbeat,
+        map: &ClusterMap,
+    ) -> Result<(), GroupError> {
+        let may_change = heartbeat.streams.is_some() || heartbeat.pattern.is_some();
+        let new = may_change
+            .then(|| of.map_or(&Subscription::default(), |id| self.get(id)).after(heartbeat));
+        let known = self.by_id.values().map(|it| &it.subscription);
+        let new = new.filter(|new| !known.clone().any(|it| it == new));
+        let resolved = self.is_behind(map).then_some(known).into_iter().flatten().chain(&new);
+        let patterns = BTreeSet::from_iter(resolved.flat_map(|it| &it.pattern));
+        if patterns.iter().all(|it| heartbeat.matches.streams.contains_key(it)) {
+            return Ok(());
+        }
+        Err(GroupError::Unmatched(patterns.into_iter().cloned().collect()))
+    }
+
     /// Resolves them again if the map is newer. Returns whether any stream came, went or grew.
-    pub fn refresh(&mut self, cx: &mut GroupContext) -> bool {
-        if self.is_version_ours && cx.map.version <= self.map_version || self.is_ahead_of(cx.map) {
+    pub fn refresh(&mut self, matches: &PatternMatches, cx: &mut GroupContext) -> bool {
+        if !self.is_behind(cx.map) {
             return false;
         }
         (self.map_version, self.is_version_ours) = (cx.map.version, true);
         let mut has_changed = false;
         for Resolved { subscription, partitions } in self.by_id.values_mut() {
             // No member is asking, so none can be told of a stream that passes the group's limit.
-            let names = subscription.matches(cx.map).into_iter().flatten();
+            let names = subscription.streams(matches, cx.map).into_iter().flatten();
+            self.is_version_ours &=
+                subscription.pattern.is_none() || matches.map_version == cx.map.version;
             let tracked = names.filter_map(|name| {
                 let id = cx.map.catalog.streams[name].id;
                 track(name, cx).ok().or_else(|| Some((id, *partitions.get(&id)?)))
@@ -168,22 +197,17 @@ impl Subscription {
     }
 
     /// The names of the streams in the map that it asks for.
-    fn matches<'a>(
+    fn streams<'a>(
         &self,
+        matches: &PatternMatches,
         map: &'a ClusterMap,
-    ) -> Result<impl Iterator<Item = &'a Name> + use<'a>, GroupError> {
-        let streams = &map.catalog.streams;
-        let named = self.names.iter().filter_map(|name| Some(streams.get_key_value(name)?.0));
-        let mut names: BTreeSet<_> = named.collect();
-        if let Some(StreamPattern { regex, user }) = &self.pattern {
-            let regex = compile(regex)?;
-            let may_read = |name: &Name| {
-                let needed = Permission::stream(Right::Read, name);
-                user.as_ref().is_none_or(|it| map.users.get(it).is_some_and(|it| it.allows(needed)))
-            };
-            names.extend(streams.keys().filter(|it| regex.is_match(it.as_bytes()) && may_read(it)));
-        }
-        Ok(names.into_iter())
+    ) -> Result<BTreeSet<&'a Name>, GroupError> {
+        let matched = self
+            .pattern
+            .as_ref()
+            .map(|it| matches.streams.get(it).ok_or(limits::BUSY)?.as_ref().map_err(Clone::clone));
+        let names = self.names.iter().chain(matched.transpose()?.into_iter().flatten());
+        Ok(names.filter_map(|name| Some(map.catalog.streams.get_key_value(name)?.0)).collect())
     }
 }
 
@@ -191,16 +215,4 @@ fn track(name: &Name, cx: &mut GroupContext) -> Result<(StreamId, u32), Invalid>
     let StreamInfo { id, partitions, .. } = *cx.map.catalog.stream(name)?;
     cx.track(name, StreamPartition(partitions - 1))?;
     Ok((id, cx.metadata.streams.partitions_of(id)))
-}
-
-/// Compiles a pattern that must match a whole name. Names are ASCII.
-fn compile(regex: &str) -> Result<Regex, GroupError> {
-    at_most("a pattern's size in bytes", regex.len(), PATTERN_BYTES_MAX)?;
-    let build = |regex: &str| {
-        let built = RegexBuilder::new(regex).unicode(false).size_limit(COMPILED_BYTES_MAX).build();
-        built.map_err(|error| GroupError::InvalidPattern(error.to_string()))
-    };
-    // Check it alone first, or `a)|(b` would pass by closing the group that is put around it.
-    build(regex)?;
-    build(&format!("^(?:{regex})$"))
 }

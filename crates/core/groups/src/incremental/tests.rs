@@ -94,8 +94,15 @@ impl Coordinator {
         (result, changes)
     }
 
-    fn ask(&mut self, request: GroupRequest) -> GroupResult {
-        let (result, changes) = self.act(|it, cx| it.handle_request(GroupCaller(0), request, cx));
+    fn ask(&mut self, mut request: GroupRequest) -> GroupResult {
+        let (result, changes) =
+            self.act(|it, cx| it.handle_request(GroupCaller(0), request.clone(), cx));
+        if let (Err(GroupError::Unmatched(patterns)), GroupRequest::IncrementalHeartbeat(beat)) =
+            (&result, &mut request)
+        {
+            beat.matches = PatternSearch::new(patterns.clone()).finish(&self.map);
+            return self.ask(request);
+        }
         result.and_then(|()| changes.replies[0].1.clone())
     }
 
@@ -379,4 +386,17 @@ fn a_pattern_matches_whole_names() {
         let joined = client.beat(&mut Coordinator::new(0));
         assert_eq!(joined.ok().map(|()| client.told.len()), partitions);
     }
+}
+
+#[test]
+fn a_stream_that_is_created_while_a_pattern_is_matched_is_assigned_too() {
+    let (mut coordinator, client) = (Coordinator::new(0), Client::new("a", "none"));
+    let mut client = Client { regex: "new".into(), ..client };
+    let GroupRequest::IncrementalHeartbeat(mut beat) = client.heartbeat() else { unreachable!() };
+    beat.matches =
+        PatternSearch::new(Vec::from_iter(beat.pattern.clone())).finish(&coordinator.map);
+    coordinator.create("new", 2);
+    coordinator.ask(GroupRequest::IncrementalHeartbeat(beat)).unwrap();
+    coordinator.settle(std::slice::from_mut(&mut client));
+    assert_eq!(client.using.len(), 2);
 }

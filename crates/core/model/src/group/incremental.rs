@@ -1,12 +1,12 @@
 //! The heartbeat of Kafka's consumer group protocol (KIP-848), in which the coordinator assigns
 //! partitions. Kore calls its members *incremental*, because "consumer" already names too much.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClientInfo, StreamPartitionRef};
+use super::{ClientInfo, GroupError, StreamPartitionRef};
 use crate::{Generation, Name, StreamId, StreamPartition};
 
 /// Partitions, by their streams' IDs.
@@ -31,6 +31,8 @@ pub struct IncrementalHeartbeat {
     pub assignor: Option<Assignor>,
     /// The partitions that the member is using.
     pub owned: Option<PartitionSet>,
+    /// The node adds these when the coordinator asks for them, with [`GroupError::Unmatched`].
+    pub matches: PatternMatches,
 }
 
 /// What a heartbeat's member epoch says.
@@ -59,6 +61,13 @@ pub struct StreamPattern {
     pub regex: Name,
     /// `None` if the subscriber may read everything.
     pub user: Option<Name>,
+}
+
+/// The names that some patterns match in one version of the cluster map.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PatternMatches {
+    pub map_version: u64,
+    pub streams: BTreeMap<StreamPattern, Result<Vec<Name>, GroupError>>,
 }
 
 /// How the coordinator divides partitions among members.

@@ -8,7 +8,7 @@ mod response;
 
 pub use incremental::{
     Assignor, HeartbeatResult, IncrementalDetails, IncrementalHeartbeat, MemberEpoch, PartitionSet,
-    SessionTiming, StreamPattern,
+    PatternMatches, SessionTiming, StreamPattern,
 };
 pub use request::{
     ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, HandlerCall,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{ClientInfo, HeartbeatResult, IncrementalDetails, StreamPartitionRef};
+use super::{ClientInfo, HeartbeatResult, IncrementalDetails, StreamPartitionRef, StreamPattern};
 use crate::{CommittedOffset, Generation, Invalid, Name, NotAttempted, StreamPartition};
 
 /// The result of a [`super::GroupRequest`].
@@ -79,6 +79,9 @@ pub enum GroupError {
     InstanceInUse,
     #[error("the pattern is not valid: {0}")]
     InvalidPattern(String),
+    /// It is for the coordinator's own node, and reaches no client.
+    #[error("send the heartbeat again, with the matches of these patterns")]
+    Unmatched(Vec<StreamPattern>),
 }
 
 /// The partitions that a native member owns.

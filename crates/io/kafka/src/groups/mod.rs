@@ -110,7 +110,9 @@ pub fn code(error: &GroupError) -> Code {
             }
             _ => Code::InvalidRequest,
         },
-        GroupError::NotAttempted(NotAttempted::Busy { .. }) => Code::CoordinatorLoadInProgress,
+        GroupError::NotAttempted(NotAttempted::Busy { .. }) | GroupError::Unmatched(_) => {
+            Code::CoordinatorLoadInProgress
+        }
         // On this code a client looks up the coordinator again, which may no longer be this node.
         GroupError::NotAttempted(_) | GroupError::UnknownOutcome => Code::CoordinatorNotAvailable,
         GroupError::InvalidName => Code::InvalidGroupId,

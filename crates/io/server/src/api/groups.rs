@@ -25,6 +25,7 @@ use tokio::time::timeout;
 
 use super::offset_allowance::OffsetAllowance;
 use super::offset_fetches::OffsetFetches;
+use super::pattern_matcher::PatternMatcher;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::clock;
 use crate::peer::forwarder::Forwarder;
@@ -57,6 +58,7 @@ pub struct GroupService {
     bytes_max: usize,
     allowance: Mutex<Option<OffsetAllowance>>,
     fetches: OffsetFetches,
+    patterns: PatternMatcher,
     /// See [`CALLERS_MAX`].
     calls: FairPool,
     state: Mutex<State>,
@@ -85,6 +87,7 @@ impl GroupService {
         let coordinator = GroupCoordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
         Arc::new_cyclic(|this| Self {
+            patterns: PatternMatcher::new(node.view.clone()),
             node,
             forwarder,
             lag_checks: Semaphore::new(1),
@@ -116,8 +119,17 @@ impl GroupService {
         };
         let user = principal.share().map(Name::from);
         let partition = self.node.view.borrow_map().catalog.partition_of_group(&group);
-        let input = |caller| Input::Request { caller, group, request, user };
-        let mut result = self.call(principal.share(), input).await;
+        let call = |request| {
+            let (group, user) = (group.clone(), user.clone());
+            self.call(principal.share(), |caller| Input::Request { caller, group, request, user })
+        };
+        let mut result = match request {
+            GroupRequest::IncrementalHeartbeat(beat) => {
+                let call = |beat| call(GroupRequest::IncrementalHeartbeat(beat));
+                Box::pin(self.patterns.heartbeat(&group, user.as_ref(), beat, call)).await
+            }
+            request => call(request).await,
+        };
         if let Err(GroupError::NotAttempted(refusal)) = &mut result {
             refusal.name_partition(partition, self.node.layout);
         }

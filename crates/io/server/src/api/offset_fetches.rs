@@ -4,12 +4,10 @@
 //! A fetch keeps its turn while it waits for a locked row. So one group may have only a quarter of the
 //! turns, and its other fetches queue apart.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
-
 use kore_model::Name;
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+
+use super::named_queues::NamedQueues;
 
 /// How many offsets may be being fetched, each of which may have 4 KiB of metadata.
 const ROWS_MAX: usize = 4096;
@@ -19,12 +17,12 @@ const GROUP_ROWS_MAX: usize = ROWS_MAX / 4;
 /// The turns of a node's offset fetches.
 pub(super) struct OffsetFetches {
     rows: Semaphore,
-    groups: Mutex<HashMap<Name, Weak<Semaphore>>>,
+    groups: NamedQueues,
 }
 
 impl OffsetFetches {
     pub fn new() -> Self {
-        Self { rows: Semaphore::new(ROWS_MAX), groups: Mutex::default() }
+        Self { rows: Semaphore::new(ROWS_MAX), groups: NamedQueues::new(GROUP_ROWS_MAX) }
     }
 
     /// Waits for a turn to fetch this many offsets. It lasts until the result is dropped.
@@ -35,23 +33,8 @@ impl OffsetFetches {
     ) -> (OwnedSemaphorePermit, SemaphorePermit<'_>) {
         const OPEN: &str = "it is never closed";
         let rows = rows.clamp(1, GROUP_ROWS_MAX) as u32;
-        let in_group = self.queue_of(group).acquire_many_owned(rows).await.expect(OPEN);
+        let in_group = self.groups.acquire(group, rows).await;
         (in_group, self.rows.acquire_many(rows).await.expect(OPEN))
-    }
-
-    fn queue_of(&self, group: &Name) -> Arc<Semaphore> {
-        let mut groups = self.groups.lock();
-        if let Some(queue) = groups.get(group).and_then(Weak::upgrade) {
-            return queue;
-        }
-        if groups.len() == groups.capacity() {
-            groups.retain(|_, queue| queue.strong_count() > 0);
-            let in_use = groups.len();
-            groups.reserve(in_use);
-        }
-        let queue = Arc::new(Semaphore::new(GROUP_ROWS_MAX));
-        groups.insert(group.clone(), Arc::downgrade(&queue));
-        queue
     }
 }
 

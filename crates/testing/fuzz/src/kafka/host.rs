@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission};
-use kore_groups::{CoordinatorView, Effect, GroupCaller, GroupCoordinator, Input};
+use kore_groups::{CoordinatorView, Effect, GroupCaller, GroupCoordinator, Input, PatternSearch};
 use kore_kafka::{BrokerBackend, PartitionWatcher, TopicPartition};
-use kore_model::group::{GroupError, GroupResult, GroupSummary};
+use kore_model::group::{GroupError, GroupRequest, GroupResult, GroupSummary};
 use kore_model::{
     Batch, GeneratedId, Name, NodeId, NotAttempted, Offset, PartitionId, Request, RequestId,
     Response, StreamId, Term, Timestamp,
@@ -123,15 +123,12 @@ impl BrokerBackend for RigHost {
 
     async fn claim_keys(&self, _: &TopicPartition, _: kore_model::KeyClaim) {}
 
-    async fn call_coordinator(
-        &self,
-        group: Name,
-        request: kore_model::group::GroupRequest,
-    ) -> GroupResult {
+    async fn call_coordinator(&self, group: Name, request: GroupRequest) -> GroupResult {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
-        let (mut inputs, mut reply) =
-            (vec![Input::Request { caller: *caller, group, request, user: None }], None);
+        let input =
+            |request| Input::Request { caller: *caller, group: group.clone(), request, user: None };
+        let (mut inputs, mut reply) = (vec![input(request.clone())], None);
         let mut ticks = (0..TICKS_MAX).map(|_| Input::Tick);
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();
@@ -142,6 +139,12 @@ impl BrokerBackend for RigHost {
             );
             for effect in effects {
                 match effect {
+                    Effect::Reply(_, Err(GroupError::Unmatched(patterns))) => {
+                        if let GroupRequest::IncrementalHeartbeat(mut beat) = request.clone() {
+                            beat.matches = PatternSearch::new(patterns).finish(&map);
+                            inputs.push(input(GroupRequest::IncrementalHeartbeat(beat)));
+                        }
+                    }
                     Effect::Reply(to, it) if to == *caller => reply = Some(it),
                     Effect::Reply(..) | Effect::CheckLag(_) => {}
                     Effect::RunBatch(tag, batch) => {

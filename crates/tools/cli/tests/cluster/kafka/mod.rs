@@ -7,6 +7,7 @@ mod groups;
 mod hostility;
 mod key_placement;
 mod kip848;
+mod patterns;
 mod producing;
 mod rights;
 mod security;
