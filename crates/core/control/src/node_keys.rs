@@ -38,6 +38,11 @@ impl NodeKey {
 }
 
 impl NodeKeys {
+    /// What a restored cluster inherits. Its members are new ones.
+    pub fn only_revoked(&self) -> Self {
+        Self { reported: BTreeMap::new(), revoked: self.revoked.clone() }
+    }
+
     pub fn is_revoked(&self, key: NodeKey) -> bool {
         self.revoked.contains(&key)
     }

@@ -114,6 +114,7 @@ pub(crate) async fn create_in(
         last_name_id: cut.map.last_name_id,
         users: cut.map.users.clone(),
         secured: Some(options.is_secured),
+        revoked_keys: cut.map.node_keys.only_revoked(),
         groups,
         cluster_version: cut.map.cluster_version,
         log_start: options.log_start,

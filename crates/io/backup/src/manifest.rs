@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use kore_control::{ClusterId, ClusterSettings, ClusterVersion, Users};
+use kore_control::{ClusterId, ClusterSettings, ClusterVersion, NodeKeys, Users};
 use kore_model::{
     Catalog, EventLogId, Layout, LogEnd, Name, NodeId, Offset, PartitionId, RaftGroupId, StreamId,
     TimeOrigin, Timestamp,
@@ -39,6 +39,8 @@ pub struct Manifest {
     /// Whether the cluster needed TLS and a login. Earlier releases did not keep it.
     #[serde(default)]
     pub(crate) secured: Option<bool>,
+    #[serde(default)]
+    pub(crate) revoked_keys: NodeKeys,
     #[serde(rename = "partitions")]
     pub(crate) groups: Vec<GroupBackup>,
     /// The objects may hold anything of this cluster version.

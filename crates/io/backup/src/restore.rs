@@ -78,6 +78,7 @@ pub fn restored_map(
         catalog: kore_model::Catalog { raft_groups, ..manifest.catalog.clone() },
         last_name_id: manifest.last_name_id,
         users: manifest.users.clone(),
+        node_keys: manifest.revoked_keys.clone(),
         ..first
     }
 }

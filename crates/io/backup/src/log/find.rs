@@ -256,15 +256,21 @@ impl Manifest {
         };
         let groups = self.groups.iter().enumerate().map(empty).collect();
         let (name, catalog, users) = (self.name.clone(), self.catalog.clone(), self.users.clone());
-        Self { name, catalog, users, groups, log: None, ..*self }
+        let revoked_keys = self.revoked_keys.clone();
+        Self { name, catalog, users, revoked_keys, groups, log: None, ..*self }
     }
 
     /// Makes a base stand for the last of the points that follow it.
     fn extend(&mut self, points: Vec<Point>, metadata: Metadata) {
         let last = points.last().expect("there is a point");
         (self.time, self.cluster_version) = (Some(last.time), last.cluster_version);
-        Metadata { catalog: self.catalog, last_name_id: self.last_name_id, users: self.users } =
-            metadata;
+        Metadata {
+            catalog: self.catalog,
+            last_name_id: self.last_name_id,
+            users: self.users,
+            secured: self.secured,
+            revoked_keys: self.revoked_keys,
+        } = metadata;
         let streams = self.catalog.retentions();
         for group in &mut self.groups {
             group.streams.retain(|copy| streams.contains_key(&copy.stream));

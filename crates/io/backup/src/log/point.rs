@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kore_control::{ClusterId, ClusterVersion, Users};
+use kore_control::{ClusterId, ClusterVersion, NodeKeys, Users};
 use kore_model::{Catalog, CutId, FenceChange, LogEnd, Name, SeriesId, TimeOrigin, Timestamp};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,11 @@ pub(super) struct Metadata {
     pub catalog: Catalog,
     pub last_name_id: u32,
     pub users: Users,
+    /// The cluster may have been secured since the base. Earlier releases did not keep this.
+    #[serde(default)]
+    pub secured: Option<bool>,
+    #[serde(default)]
+    pub revoked_keys: NodeKeys,
 }
 
 /// Consecutive entries of one group. The last of them holds a restore point.

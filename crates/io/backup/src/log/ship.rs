@@ -229,8 +229,13 @@ impl<'a, S: Source> Shipper<'a, S> {
         {
             return Ok(metadata.clone());
         }
-        let (catalog, users) = (map.catalog.clone(), map.users.clone());
-        let json = serde_json::to_vec(&Metadata { catalog, last_name_id: map.last_name_id, users });
+        let json = serde_json::to_vec(&Metadata {
+            catalog: map.catalog.clone(),
+            last_name_id: map.last_name_id,
+            users: map.users.clone(),
+            secured: Some(self.session.options.is_secured),
+            revoked_keys: map.node_keys.only_revoked(),
+        });
         packer.add(vec![json.expect("every map in it has names for keys").into()]).await
     }
 

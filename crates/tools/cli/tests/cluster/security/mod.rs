@@ -5,6 +5,7 @@ mod chosen_ids;
 mod nodes;
 mod quotas;
 mod requests;
+mod restores;
 mod revocation;
 mod secrets;
 mod shares;

@@ -33,7 +33,7 @@ fn with_open_umask(original: &Command) -> Command {
     command
 }
 
-async fn with_a_card(secure: bool) -> Kore {
+pub async fn with_a_card(secure: bool) -> Kore {
     let kore = Kore::start_with(Options { secure, ..Kore::options(1) }).await;
     let batch = Batch::new().put(key("card"), "4111").append(STREAM, Event::new("card", "4111"));
     committed(kore.client.commit_outcome(batch).await);
@@ -89,7 +89,7 @@ async fn a_node_closes_only_its_own_files_in_a_directory_that_it_shares() {
 }
 
 /// Checks that the node refuses to run without security, until it is told `--insecure`.
-async fn assert_needs_insecure(cluster: &mut Cluster) {
+pub async fn assert_needs_insecure(cluster: &mut Cluster) {
     cluster.options_mut().secure = false;
     cluster.restart(0).unwrap();
     let refusal = cluster.wait_ready().unwrap_err().to_string();
