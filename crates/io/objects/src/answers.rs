@@ -91,6 +91,17 @@ impl RequestKind {
     }
 }
 
+/// What a log may have of an error. S3 repeats the request's session token and signature in other
+/// elements than these, and another server may repeat the token anywhere.
+pub fn without_secrets(error: &str, session_token: Option<&str>) -> String {
+    let summary = match ["Code", "Message"].map(|it| text_of(error, it)) {
+        [Some(code), message] => format!("{code}: {}", message.unwrap_or_default()),
+        [None, _] => error.into(),
+    };
+    session_token
+        .map_or_else(|| summary.clone(), |token| summary.replace(token, "(the session token)"))
+}
+
 fn has_root(xml: &str, name: &str) -> bool {
     let mut reader = quick_xml::Reader::from_str(xml);
     loop {

@@ -130,7 +130,7 @@ fn open_s3(
     stall_timeout: Duration,
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
-    if !url.username().is_empty() || url.password().is_some() {
+    if has_login(url) {
         return Err(OpenError::BadSetting);
     }
     // The HTTP client takes its cryptography from the process's default, which may be set already.
@@ -143,6 +143,10 @@ fn open_s3(
     let bucket = S3Bucket::open(bucket)?;
     let prefix = object_store::path::Path::from_url_path(url.path());
     Ok(Arc::new(PrefixStore::new(bucket, prefix.map_err(|_| OpenError::BadUrl)?)))
+}
+
+fn has_login(url: &Url) -> bool {
+    !url.username().is_empty() || url.password().is_some()
 }
 
 fn s3_settings(
@@ -176,7 +180,12 @@ fn s3_settings(
     let setting = |key| builder.get_config_value(&key);
     let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
     let endpoint = endpoint.map(|it| Url::parse(&it).map_err(|_| OpenError::BadEndpoint));
-    match endpoint.transpose()?.as_ref().map(Url::scheme) {
+    let endpoint = endpoint.transpose()?;
+    // Every error of a request repeats the endpoint.
+    if endpoint.as_ref().is_some_and(has_login) {
+        return Err(OpenError::BadSetting);
+    }
+    match endpoint.as_ref().map(Url::scheme) {
         // An operator who wrote `http://` has already chosen to go without TLS.
         Some("http") => builder = builder.with_allow_http(true),
         Some("https") => {}

@@ -12,7 +12,7 @@ use object_store::client::{
     ReqwestConnector,
 };
 
-use crate::answers::RequestKind;
+use crate::answers::{RequestKind, without_secrets};
 
 /// An upload may take this much longer than it would at that rate.
 const UPLOAD_SLACK: Duration = Duration::from_secs(30);
@@ -44,6 +44,7 @@ impl S3Transport {
         request: HttpRequest,
     ) -> Result<HttpResponse, HttpError> {
         let kind = RequestKind::of(&request);
+        let token = request.headers().get("x-amz-security-token").cloned();
         let response = client.execute(request).await?;
         if kind == RequestKind::Read && response.status().is_success() {
             return Ok(response);
@@ -51,6 +52,9 @@ impl S3Transport {
         let (mut head, body) = response.into_parts();
         let mut body = String::from_utf8_lossy(&body.bytes().await?).into_owned();
         head.status = kind.judge(head.status, &mut body);
+        if !head.status.is_success() {
+            body = without_secrets(&body, token.as_ref().and_then(|it| it.to_str().ok()));
+        }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 }

@@ -1,5 +1,8 @@
 //! No message repeats a secret that was given in the wrong place.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
 use kore_client::Token;
 
 use crate::support::command::{command, finish};
@@ -13,4 +16,43 @@ fn a_token_that_is_given_as_a_files_name_is_not_printed() {
         assert!(refused.stderr.contains("a token in place of a file"), "{}", refused.stderr);
         assert!(!refused.stderr.contains(token));
     }
+}
+
+/// Starts a store that refuses every request, and repeats it. Returns its address.
+fn echoing_store() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.skip(1).take_while(|it| !it.is_empty())).join(" ");
+            let body = format!(
+                "<Error><Code>ExpiredToken</Code><Message>{head}</Message><Token-0>{head}</Token-0></Error>"
+            );
+            let length = body.len();
+            _ = write!(
+                socket,
+                "HTTP/1.1 400 Bad\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+            );
+        }
+    });
+    address
+}
+
+fn list_backups(endpoint: &str) -> String {
+    let mut list = command(&format!("backup list s3://kore/backups?endpoint=http://{endpoint}"));
+    let keys = [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")];
+    finish(list.envs(keys).env("AWS_SESSION_TOKEN", "hush-token")).stderr
+}
+
+#[test]
+fn a_session_token_that_a_store_repeats_is_not_printed() {
+    let said = list_backups(&echoing_store());
+    assert!(said.contains("ExpiredToken") && !said.contains("hush-token"), "{said}");
+}
+
+#[test]
+fn a_password_in_a_stores_endpoint_is_not_printed() {
+    let said = list_backups(&format!("me:hush-password@{}", echoing_store()));
+    assert!(said.contains("AWS_*") && !said.contains("hush-password"), "{said}");
 }
