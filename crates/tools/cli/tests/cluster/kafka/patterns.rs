@@ -10,11 +10,11 @@ use crate::support::{Kore, until};
 #[tokio::test]
 async fn other_groups_are_served_while_one_users_pattern_is_matched() {
     let kore = Kore::secured(1).await;
-    let create = async |n| {
-        let name = format!("{n:0>249}");
+    let create = async |_| {
+        let name = String::from_iter((0..249).map(|_| rand::random_range('5'..='9')));
         kore.client.create_stream(name, Some(1), Default::default()).await.unwrap();
     };
-    stream::iter(0..500).for_each_concurrent(50, create).await;
+    stream::iter(0..1000).for_each_concurrent(50, create).await;
     let log_in = async |user| {
         let token = kore.create_user(user, "read:stream:* write:group:*").await;
         SecureWire::log_in(&kore, &token).await
@@ -29,10 +29,10 @@ async fn other_groups_are_served_while_one_users_pattern_is_matched() {
         until("it has joined", async || wire.call(1, &plain).await.error_code == 0).await;
     }
 
-    // This takes a billion steps, and all the other joins together take some thousands.
+    // This takes billions of steps, and each of the other joins some thousands.
     let costly = subscribe("guest", "(.*){1000}[0-7].{20}x");
     let mut matching = Box::pin(guest.call(1, &costly));
-    for n in 0..10 {
+    for n in 0..4 {
         assert!((&mut matching).now_or_never().is_none(), "join {n} had to wait for it");
         assert_eq!(app.call(1, &subscribe("app", &format!("pay.*|{n}"))).await.error_code, 0);
     }

@@ -18,6 +18,7 @@ fn replace_settings(topic: &str) -> AlterConfigsRequest {
 #[tokio::test]
 async fn each_request_that_a_node_offers_is_known_to_need_a_right_or_none() {
     use ApiKey::*;
+    // These tell no more than the map, which every user may have.
     let open = [
         ApiVersions,
         SaslHandshake,
@@ -25,14 +26,15 @@ async fn each_request_that_a_node_offers_is_known_to_need_a_right_or_none() {
         DescribeCluster,
         FindCoordinator,
         DescribeAcls,
+        ListPartitionReassignments,
     ];
-    // `security.rs` has the refusal of each but the last two.
+    // `security.rs` has the refusal of each but the last.
     let refused = "Produce Fetch ListOffsets Metadata DescribeConfigs CreateTopics DeleteTopics \
         CreatePartitions IncrementalAlterConfigs DeleteRecords DescribeLogDirs JoinGroup SyncGroup \
         Heartbeat LeaveGroup OffsetCommit OffsetDelete OffsetFetch DescribeGroups DeleteGroups \
         ListGroups ConsumerGroupHeartbeat ConsumerGroupDescribe InitProducerId AddPartitionsToTxn \
         AddOffsetsToTxn TxnOffsetCommit EndTxn DescribeProducers DescribeTransactions \
-        ListTransactions AlterConfigs ListPartitionReassignments";
+        ListTransactions AlterConfigs";
     let kore = Kore::secured(1).await;
     let mut wire = SecureWire::log_in(&kore, &kore.create_user("app", "").await).await;
     for offered in wire.call(3, &ApiVersionsRequest::default()).await.api_keys {
@@ -41,7 +43,6 @@ async fn each_request_that_a_node_offers_is_known_to_need_a_right_or_none() {
         assert!(open.contains(&key) || is_refused, "no test has the right that {key:?} needs");
     }
     assert_eq!(wire.call(2, &replace_settings(STREAM)).await.responses[0].error_code, 29);
-    assert_eq!(wire.call(0, &ListPartitionReassignmentsRequest::default()).await.error_code, 31);
 }
 
 #[tokio::test]
