@@ -126,9 +126,9 @@ impl BrokerBackend for RigHost {
     async fn call_coordinator(&self, group: Name, request: GroupRequest) -> GroupResult {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
-        let input =
+        let to_input =
             |request| Input::Request { caller: *caller, group: group.clone(), request, user: None };
-        let (mut inputs, mut reply) = (vec![input(request.clone())], None);
+        let (mut inputs, mut reply) = (vec![to_input(request.clone())], None);
         let mut ticks = (0..TICKS_MAX).map(|_| Input::Tick);
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();
@@ -142,7 +142,7 @@ impl BrokerBackend for RigHost {
                     Effect::Reply(_, Err(GroupError::Unmatched(patterns))) => {
                         if let GroupRequest::IncrementalHeartbeat(mut beat) = request.clone() {
                             beat.matches = PatternSearch::new(patterns).finish(&map);
-                            inputs.push(input(GroupRequest::IncrementalHeartbeat(beat)));
+                            inputs.push(to_input(GroupRequest::IncrementalHeartbeat(beat)));
                         }
                     }
                     Effect::Reply(to, it) if to == *caller => reply = Some(it),
