@@ -13,6 +13,8 @@
 //! A member may commit a later offset while the transaction is open, by itself or with another
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
+use std::cmp::Ordering::{Equal, Less};
+
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
 use kore_model::transaction::TransactionTable::{
@@ -65,7 +67,7 @@ struct GroupRows {
     row: OffsetRow,
     token: Option<Row>,
     owner: Option<Row>,
-    offset: Option<Version>,
+    offset: Option<Row>,
     committers: Option<Row>,
 }
 
@@ -97,6 +99,8 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             let found = self.read_rows(&group, offsets).await?;
             if let Some(identity) = &identity {
                 self.check_owners(&group, identity, &found).await?;
+            } else if is_overtaken(current, &found, offsets) {
+                return Err(GroupError::StaleGeneration.into());
             }
             self.host.call_group(group.clone(), prepare.clone()).await?;
             let mut missing =
@@ -121,7 +125,11 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 transaction.senders.name_for_group(group.clone(), from);
                 for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
-                    let first = PendingOffset { value: Bytes::new(), token, replaces: *offset };
+                    let first = PendingOffset {
+                        value: Bytes::new(),
+                        token,
+                        replaces: offset.as_ref().map(|it| it.version),
+                    };
                     let pending = transaction.offsets.entry(row.clone()).or_insert(first);
                     pending.value = it.offset.encode().into();
                 }
@@ -149,7 +157,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 row,
                 token,
                 owner: owner.clone(),
-                offset: offset.as_ref().map(|it| it.version),
+                offset: offset.clone(),
                 committers: committers.clone(),
             };
         Ok(rows.into_iter().zip(tokens).zip(others.as_chunks().0).map(gather).collect())
@@ -243,6 +251,20 @@ impl OffsetRow {
     pub fn key(&self, table: TransactionTable) -> TransactionKey {
         TransactionKey::of_group(table, &self.0, self.1, self.2)
     }
+}
+
+/// Whether the owners of the partitions have already committed what a transaction that names no member
+/// has processed. Nothing else shows that such a one is a zombie's.
+fn is_overtaken(open: &Transaction, found: &[GroupRows], offsets: &[TransactionOffset]) -> bool {
+    let progress = |(rows, it): (&GroupRows, &TransactionOffset)| {
+        let row = rows.offset.as_ref().filter(|_| rows.owner.is_some())?;
+        Some(it.offset.valid_offset()?.cmp(&CommittedOffset::decode(&row.value).valid_offset()?))
+    };
+    let progress = Vec::from_iter(found.iter().zip(offsets).map(progress));
+    let stands_still = open.offsets.is_empty()
+        && !progress.is_empty()
+        && progress.iter().all(|it| *it == Some(Equal));
+    progress.contains(&Some(Less)) || (stands_still && !open.partitions.is_empty())
 }
 
 /// Whether the row exists, and will for much longer than any transaction lasts.

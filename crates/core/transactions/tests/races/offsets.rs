@@ -1,6 +1,7 @@
 //! What a transaction's commit does to an offset that others have changed meanwhile.
 
-use kore_model::Response;
+use kore_model::group::GroupError;
+use kore_model::{Generation, GroupTable, Response};
 
 use super::*;
 
@@ -51,4 +52,39 @@ fn a_transaction_whose_row_is_from_before_cluster_version_7_commits() {
     run(host.call(TransactionRequest::Batch(TransactionBatch::default().put(key, old.unwrap()))));
     assert_eq!(run(producer.end(true)), Err(TransactionError::MayBeLate));
     assert_eq!((run(producer.end(true)), committed(&host), &*letters(&host)), (Ok(()), 1, "a"));
+}
+
+/// Gives the partition a new owner, which publishes its first two events. Returns the old owner's
+/// producer, which has staged the same first event.
+fn overtake(host: &Host) -> Producer<'_> {
+    let [zombie, owner] = ["a", "b"].map(|id| Producer::new(host, id));
+    zombie.add(0).and_then(|()| zombie.put(0, "a")).unwrap();
+    let key = TransactionKey::of_group(TransactionTable::GroupOwners, "group", STREAM, INPUT);
+    let assign = TransactionBatch::default().put(key, GroupTable::owner("new", Generation(2)));
+    run(host.call(TransactionRequest::Batch(assign)));
+    owner.add(0).and_then(|()| owner.put(0, "ab")).unwrap();
+    run(owner.send_offset_of(2, false)).and_then(|()| run(owner.end(true))).unwrap();
+    zombie
+}
+
+#[test]
+fn an_offset_that_names_no_member_is_refused_unless_it_is_past_the_owners() {
+    let host = Host::new();
+    let zombie = overtake(&host);
+    for offset in [1, 2] {
+        assert_eq!(
+            run(zombie.send_offset_of(offset, false)),
+            Err(GroupError::StaleGeneration.into())
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 1220")]
+fn a_zombie_that_names_no_member_and_is_ahead_of_the_owner_publishes_nothing_twice() {
+    let host = Host::new();
+    let zombie = overtake(&host);
+    zombie.put(1, "bc").unwrap();
+    _ = run(zombie.send_offset_of(3, false)).and_then(|()| run(zombie.end(true)));
+    assert_eq!(letters(&host), "ab", "known issue 1220");
 }

@@ -1,0 +1,25 @@
+# A zombie that names no member, and is ahead of the new owner, publishes events twice
+
+**It is open. Nothing in the request tells such a zombie from the owner, and Kafka commits it too.**
+
+## How it showed
+
+It is what the fix of [bug 1219](bug-1219-unnamed-zombie-rewinds.md) leaves. A member processes events 0 to 2, and is paused. Its successor processes 0 and 1, and commits offset 2.
+The first then sends offset 3 with no member's ID, and commits. The same happens if both have sent their offsets before either commits.
+
+## The cause
+
+TxnOffsetCommit has only the next offset. The owner's own next request, after event 2, would be the same but for its transactional ID, and an owner may use any number of those.
+
+## What was considered
+
+| option | |
+|---|---|
+| Refuse every such offset while the group has members | KafkaJS can name no member, so it could not use transactions with groups. |
+| Let the first transactional ID after an assignment keep the partition | The zombie can be first, and a pool of producers would be fenced. |
+
+Name the member, or use one transactional ID for each input partition.
+
+## The tests
+
+`a_zombie_that_names_no_member_and_is_ahead_of_the_owner_publishes_nothing_twice`, in `transactions/tests/races`, is expected to fail.
