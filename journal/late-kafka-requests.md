@@ -20,7 +20,7 @@ The rules are in [`late.rs`](../crates/core/transactions/src/late.rs).
 
 ## Which error makes a client repeat
 
-We read the sources of librdkafka, franz-go 1.22.5, sarama 1.43 to 1.62 and KafkaJS 2.2.4, and ran those and Java's client.
+We read how librdkafka, franz-go 1.22.5, sarama 1.43 to 1.62 and KafkaJS 2.2.4 handle these codes, and ran those and Java's client.
 **We wrongly guessed** that `COORDINATOR_LOAD_IN_PROGRESS` would do for everything.
 
 | request | code | because |

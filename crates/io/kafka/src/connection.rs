@@ -26,6 +26,7 @@ use crate::listing::ListingWriter;
 use crate::produce::{ProduceOrder, UnknownOffset};
 use crate::read_queue::{Turn, keep_unless_delayed};
 use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
+use crate::requester::Requester;
 use crate::response::EncodedResponse;
 use crate::topic_partition::partitions_of;
 use crate::transactions::Sender;
@@ -60,7 +61,7 @@ struct Connection<H: BrokerBackend, W> {
 impl<H: BrokerBackend> Broker<H> {
     /// Serves one connection until it ends. `has_hung_up` says whether the client has closed it,
     /// even if some of its requests are still unread. `unknown_offset` is from its login, if it had one.
-    pub async fn serve<W: AsyncWrite + Unpin>(
+    pub async fn serve<W: AsyncWrite + Unpin + Sync>(
         self: Arc<Self>,
         incoming: impl AsyncRead + Unpin,
         outgoing: W,
@@ -111,7 +112,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
+impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
     async fn run(
         mut self,
         mut frames: RequestFrames<impl AsyncRead + Unpin>,
@@ -157,11 +158,12 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
         if !matches!(body, RequestBody::Produce(_)) {
             self.drain().await?;
         }
-        if is_harmful_if_late(&body) && (self.has_hung_up)(&self.outgoing) {
+        let has_hung_up = || (self.has_hung_up)(&self.outgoing);
+        if is_harmful_if_late(&body) && has_hung_up() {
             return Err(CloseReason::Abandoned);
         }
         let (broker, head, sender) = (&self.broker, &head, &self.sender);
-        let listing = ListingWriter { head, socket: &mut self.outgoing, claim: &mut self.unsent };
+        let listing = |socket, claim| ListingWriter { head, socket, claim };
         let response = match body {
             RequestBody::Produce(it) => return self.produce(head.clone(), it, claim, turn).await,
             RequestBody::ApiVersions(unknown_offset) => {
@@ -200,34 +202,48 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::ListOffsets(it) => {
                 EncodedResponse::new(head, &broker.list_offsets(it).await)
             }
-            RequestBody::Metadata(it) => return broker.metadata(it, listing).await,
+            RequestBody::Metadata(it) => {
+                return broker.metadata(it, listing(&mut self.outgoing, &mut self.unsent)).await;
+            }
             RequestBody::CreateTopics(it) => {
                 EncodedResponse::new(head, &broker.create_topics(it).await)
             }
-            RequestBody::DeleteTopics(it) => {
-                EncodedResponse::new(head, &broker.delete_topics(it).await)
-            }
-            RequestBody::DescribeConfigs(it) => {
-                EncodedResponse::new(head, &broker.describe_configs(it).await)
-            }
-            RequestBody::AlterConfigs(it) => {
-                EncodedResponse::new(head, &broker.alter_configs(it).await)
-            }
-            RequestBody::IncrementalAlterConfigs(it) => {
-                EncodedResponse::new(head, &broker.incremental_alter_configs(it).await)
-            }
-            RequestBody::CreatePartitions(it) => {
-                EncodedResponse::new(head, &broker.create_partitions(it).await)
-            }
-            RequestBody::DeleteRecords(it) => {
-                EncodedResponse::new(head, &broker.delete_records(it).await)
-            }
+            RequestBody::DeleteTopics(it) => EncodedResponse::new(
+                head,
+                &broker.delete_topics(it, &Requester::new(&has_hung_up)).await,
+            ),
+            RequestBody::DescribeConfigs(it) => EncodedResponse::new(
+                head,
+                &broker.describe_configs(it, &Requester::new(&has_hung_up)).await,
+            ),
+            RequestBody::AlterConfigs(it) => EncodedResponse::new(
+                head,
+                &broker.alter_configs(it, &Requester::new(&has_hung_up)).await,
+            ),
+            RequestBody::IncrementalAlterConfigs(it) => EncodedResponse::new(
+                head,
+                &broker.incremental_alter_configs(it, &Requester::new(&has_hung_up)).await,
+            ),
+            RequestBody::CreatePartitions(it) => EncodedResponse::new(
+                head,
+                &broker.create_partitions(it, &Requester::new(&has_hung_up)).await,
+            ),
+            RequestBody::DeleteRecords(it) => EncodedResponse::new(
+                head,
+                &broker.delete_records(it, &Requester::new(&has_hung_up)).await,
+            ),
             RequestBody::DescribeCluster(it) => {
                 EncodedResponse::new(head, &broker.describe_cluster(it))
             }
-            RequestBody::DescribeLogDirs(it) => return broker.describe_log_dirs(it, listing).await,
+            RequestBody::DescribeLogDirs(it) => {
+                return broker
+                    .describe_log_dirs(it, listing(&mut self.outgoing, &mut self.unsent))
+                    .await;
+            }
             RequestBody::ListPartitionReassignments(it) => {
-                return broker.list_partition_reassignments(it, listing).await;
+                return broker
+                    .list_partition_reassignments(it, listing(&mut self.outgoing, &mut self.unsent))
+                    .await;
             }
             RequestBody::DescribeAcls(it) => {
                 EncodedResponse::new(head, &cluster::describe_acls(it))

@@ -12,6 +12,7 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Offset, Response, limits, start_offsets};
 
 use crate::error::KafkaError;
+use crate::requester::Requester;
 use crate::topic_partition::{Topic, partitions_of};
 use crate::{Broker, BrokerBackend};
 
@@ -24,6 +25,7 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn delete_records(
         &self,
         request: DeleteRecordsRequest,
+        requester: &Requester<'_>,
     ) -> DeleteRecordsResponse {
         let asked = request.topics.iter().map(partitions_of!(partitions, partition_index));
         let (map, mut topics) = (&self.map_with_topics(asked).await, Vec::new());
@@ -31,7 +33,7 @@ impl<H: BrokerBackend> Broker<H> {
             let topic =
                 self.authorize(Right::Admin, &asked.name).and(Topic::named(map, &asked.name));
             let delete = |it: DeleteRecordsPartition| async move {
-                let start = async { self.delete_before(map, topic?, &it).await }.await;
+                let start = async { self.delete_before(requester, map, topic?, &it).await }.await;
                 DeleteRecordsPartitionResult::default()
                     .with_partition_index(it.partition_index)
                     .with_low_watermark(start.map_or(-1, |start| start.0 as i64))
@@ -48,6 +50,7 @@ impl<H: BrokerBackend> Broker<H> {
     /// Returns the new log start offset.
     async fn delete_before(
         &self,
+        requester: &Requester<'_>,
         map: &ClusterMap,
         topic: Topic<'_>,
         asked: &DeleteRecordsPartition,
@@ -69,6 +72,9 @@ impl<H: BrokerBackend> Broker<H> {
         let offset = if asked.offset == HIGH_WATERMARK { end } else { Offset(asked.offset as u64) };
         if offset > end {
             return Err(Code::OffsetOutOfRange);
+        } else if requester.has_hung_up() {
+            // The end may cover records that were written since.
+            return Err(Code::RequestTimedOut);
         }
         let routing_key = self.routing_keys(map).of(topic_partition.raft_partition);
         let batch = start_offsets::delete_before(topic_partition.stream, routing_key, offset);

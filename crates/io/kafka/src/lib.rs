@@ -32,6 +32,7 @@ mod operations;
 mod produce;
 mod read_queue;
 mod request;
+mod requester;
 mod response;
 mod sasl;
 mod session_budget;

@@ -24,6 +24,7 @@ use uuid::Uuid;
 
 use crate::error::KafkaError;
 use crate::request::millis;
+use crate::requester::{ConfirmedMap, Requester};
 use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, configs};
 
@@ -31,7 +32,6 @@ use crate::{Broker, BrokerBackend, configs};
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 /// How many of one request's topics are created at once.
 const CONCURRENT_CHANGES: usize = 16;
-const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 const NAMED_TWICE: &str = "the topic is named twice";
 const PLACES_REPLICAS: &str = "the cluster chooses where replicas go";
 
@@ -133,15 +133,26 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_partitions(
         &self,
         request: CreatePartitionsRequest,
+        requester: &Requester<'_>,
     ) -> CreatePartitionsResponse {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         let counts = request.topics.iter().map(|topic| &topic.name).counts();
+        let map = self.map_for(requester).await;
         for asked in request.topics.iter().unique_by(|topic| &topic.name) {
             let grow = |map: &ClusterMap, topic: Topic| match counts[&asked.name] {
                 1 => growth(map, topic, asked),
                 _ => Err(KafkaError::new(Code::InvalidRequest, NAMED_TWICE)),
             };
-            let grown = self.alter_topic(&asked.name, request.validate_only, deadline, grow).await;
+            let grown = self
+                .alter_topic(
+                    requester,
+                    map.clone(),
+                    &asked.name,
+                    request.validate_only,
+                    deadline,
+                    grow,
+                )
+                .await;
             let (code, why) = KafkaError::code_and_message(&grown);
             let result = CreatePartitionsTopicResult::default().with_name(asked.name.clone());
             results.push(result.with_error_code(code).with_error_message(why));
@@ -149,17 +160,19 @@ impl<H: BrokerBackend> Broker<H> {
         CreatePartitionsResponse::default().with_results(results)
     }
 
-    /// Commits the change that `decide` makes of the topic as it is. If the topic changes meanwhile,
+    /// Commits the change that `decide` makes of the topic in `map`. If the topic changes meanwhile,
     /// `decide` is asked again, so that concurrent edits do not undo each other.
     pub(crate) async fn alter_topic(
         &self,
+        requester: &Requester<'_>,
+        map: ConfirmedMap,
         name: &str,
         validate_only: bool,
         deadline: Instant,
         decide: impl Fn(&ClusterMap, Topic) -> Result<StreamChange, KafkaError>,
     ) -> Result<(), KafkaError> {
         self.authorize(Right::Admin, name)?;
-        let mut map = self.map_satisfying(|_| false).await;
+        let mut map = map?;
         loop {
             let topic = Topic::named(&map, name)?;
             let if_revision = Some(topic.stream.revision);
@@ -170,7 +183,7 @@ impl<H: BrokerBackend> Broker<H> {
             let change = MetadataChange::AlterStream { name: name.into(), change };
             match self.alter_cluster(change, deadline).await {
                 Err(error) if error.code == Code::InvalidRequest => {
-                    map = self.map_satisfying(|_| false).await;
+                    map = self.map_for(requester).await?;
                     if Some(Topic::named(&map, name)?.stream.revision) == if_revision {
                         return Err(error);
                     }
@@ -180,28 +193,22 @@ impl<H: BrokerBackend> Broker<H> {
         }
     }
 
-    pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+    pub(crate) async fn delete_topics(
+        &self,
+        request: DeleteTopicsRequest,
+        requester: &Requester<'_>,
+    ) -> DeleteTopicsResponse {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let asked = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id)));
-        let mut latest = None;
+        let map = self.map_for(requester).await;
         for (name, id) in asked {
-            // An older map may lack the topic, or give its name to another.
-            while latest.is_none() && Instant::now() < deadline {
-                latest = self.backend.latest_map().await;
-                if latest.is_none() {
-                    sleep(MAP_RETRY_DELAY).await;
-                }
-            }
-            let map = latest.clone();
-            let topic = map.as_deref().ok_or(Code::RequestTimedOut);
+            let topic = map.as_deref().map_err(|it| it.code);
             let topic = topic.and_then(|map| Topic::find(map, name.as_ref(), id));
             let dropped = match topic {
                 Ok(topic) => self.drop_topic(topic, !id.is_nil(), deadline).await,
                 Err(code) => Err(code.into()),
             };
-            // A drop takes a while.
-            latest.take_if(|_| dropped.is_ok());
             let (code, why) = KafkaError::code_and_message(&dropped);
             let (name, id) = topic.map_or((name, id), |it| (Some(text(it.name)), it.id()));
             let result = DeletableTopicResult::default().with_name(name).with_topic_id(id);
@@ -215,7 +222,7 @@ impl<H: BrokerBackend> Broker<H> {
         if is_taken { Err(Invalid::AlreadyExists(name.into()).into()) } else { Ok(()) }
     }
 
-    /// Others may drop the topic and use its name again first. A drop by ID then spares the new one.
+    /// Others may drop the topic and use its name again first. The drop then spares the new one.
     async fn drop_topic(
         &self,
         topic: Topic<'_>,
@@ -223,12 +230,9 @@ impl<H: BrokerBackend> Broker<H> {
         deadline: Instant,
     ) -> Result<(), KafkaError> {
         let (name, id) = (topic.name.clone(), topic.stream.id);
-        if !is_by_id {
-            return self.alter_cluster(MetadataChange::DropStream { name }, deadline).await;
-        }
         let dropped = self.alter_cluster(MetadataChange::DropTopic { name, id }, deadline).await;
         dropped.map_err(|why| match why.code {
-            Code::UnknownTopicOrPartition => Code::UnknownTopicId.into(),
+            Code::UnknownTopicOrPartition if is_by_id => Code::UnknownTopicId.into(),
             _ => why,
         })
     }

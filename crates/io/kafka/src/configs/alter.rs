@@ -15,6 +15,7 @@ use super::group::GroupSettings;
 use super::topic::{self, Setting, invalid, items};
 use super::{BROKER, GROUP, TOPIC};
 use crate::error::KafkaError;
+use crate::requester::{ConfirmedMap, Requester};
 use crate::topics::deadline;
 use crate::{Broker, BrokerBackend};
 
@@ -27,15 +28,27 @@ const SUBTRACT: i8 = 3;
 const TIMEOUT_MS: i32 = 15_000;
 
 impl<H: BrokerBackend> Broker<H> {
-    pub(crate) async fn alter_configs(&self, request: AlterConfigsRequest) -> AlterConfigsResponse {
+    pub(crate) async fn alter_configs(
+        &self,
+        request: AlterConfigsRequest,
+        requester: &Requester<'_>,
+    ) -> AlterConfigsResponse {
         let mut response = AlterConfigsResponse::default();
+        let map = self
+            .map_for_resources(
+                requester,
+                request.resources.iter().map(|it| it.resource_type).contains(&TOPIC),
+            )
+            .await;
         for resource in request.resources {
             let replace = |map: &ClusterMap, _| {
                 let asked = resource.configs.iter();
                 topic::check_all(map, asked.map(|it| (it.name.as_str(), it.value.as_deref())))
             };
             let (kind, name) = (resource.resource_type, resource.resource_name.clone());
-            let altered = self.alter_resource(kind, &name, request.validate_only, replace).await;
+            let altered = self
+                .alter_resource(requester, &map, kind, &name, request.validate_only, replace)
+                .await;
             let (code, why) = KafkaError::code_and_message(&altered);
             let result = alter_configs_response::AlterConfigsResourceResponse::default();
             let result = result.with_resource_type(kind).with_resource_name(name);
@@ -47,8 +60,15 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn incremental_alter_configs(
         &self,
         request: IncrementalAlterConfigsRequest,
+        requester: &Requester<'_>,
     ) -> IncrementalAlterConfigsResponse {
         let mut response = IncrementalAlterConfigsResponse::default();
+        let map = self
+            .map_for_resources(
+                requester,
+                request.resources.iter().map(|it| it.resource_type).contains(&TOPIC),
+            )
+            .await;
         for resource in request.resources {
             let edit = |map: &ClusterMap, configs| {
                 if !resource.configs.iter().map(|it| &it.name).all_unique() {
@@ -63,7 +83,7 @@ impl<H: BrokerBackend> Broker<H> {
                 let edit = |it: &mut _| resource.configs.iter().try_for_each(|e| edit_group(it, e));
                 self.alter_group_settings(&name, request.validate_only, edit).await
             } else {
-                self.alter_resource(kind, &name, request.validate_only, edit).await
+                self.alter_resource(requester, &map, kind, &name, request.validate_only, edit).await
             };
             let (code, why) = KafkaError::code_and_message(&altered);
             let result =
@@ -76,6 +96,8 @@ impl<H: BrokerBackend> Broker<H> {
 
     async fn alter_resource(
         &self,
+        requester: &Requester<'_>,
+        map: &ConfirmedMap,
         kind: i8,
         name: &str,
         validate_only: bool,
@@ -90,11 +112,18 @@ impl<H: BrokerBackend> Broker<H> {
                 "this request cannot alter such a resource",
             ));
         }
-        self.alter_topic(name, validate_only, deadline(TIMEOUT_MS), |map, topic| {
-            let configs = alter(map, topic.configs())?;
-            let retention = Some(topic::retention(&configs));
-            Ok(StreamChange { retention, configs: Some(configs), ..StreamChange::default() })
-        })
+        self.alter_topic(
+            requester,
+            map.clone(),
+            name,
+            validate_only,
+            deadline(TIMEOUT_MS),
+            |map, topic| {
+                let configs = alter(map, topic.configs())?;
+                let retention = Some(topic::retention(&configs));
+                Ok(StreamChange { retention, configs: Some(configs), ..StreamChange::default() })
+            },
+        )
         .await
     }
 }

@@ -14,6 +14,7 @@ use kore_model::{Name, TopicConfigs};
 
 use self::topic::{SETTINGS, Setting};
 use crate::error::KafkaError;
+use crate::requester::{ConfirmedMap, Requester};
 use crate::topic_partition::{Topic, text};
 use crate::topics::replication_factor;
 use crate::{Broker, BrokerBackend};
@@ -32,18 +33,21 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn describe_configs(
         &self,
         request: DescribeConfigsRequest,
+        requester: &Requester<'_>,
     ) -> DescribeConfigsResponse {
         // A tool that has just altered a topic through another broker must read its own write.
         let has_topic = request.resources.iter().any(|it| it.resource_type == TOPIC);
-        let map = self.map_satisfying(|_| !has_topic).await;
+        let map = self.map_for_resources(requester, has_topic).await;
         let mut response = DescribeConfigsResponse::default();
         let resources = request.resources.iter();
         for resource in
             resources.unique_by(|it| (it.resource_type, &it.resource_name)).collect_vec()
         {
             let configs = match resource.resource_type {
-                TOPIC => self.describe_topic(&map, &resource.resource_name),
-                BROKER => self.describe_broker(&map, &resource.resource_name),
+                TOPIC => {
+                    map.clone().and_then(|map| self.describe_topic(&map, &resource.resource_name))
+                }
+                BROKER => self.describe_broker(&self.backend.map(), &resource.resource_name),
                 GROUP => self.describe_group_settings(&resource.resource_name).await,
                 _ => Ok(Vec::new()),
             };
@@ -67,6 +71,11 @@ impl<H: BrokerBackend> Broker<H> {
             response.results.push(result);
         }
         response
+    }
+
+    /// Only a topic's settings need the control group.
+    async fn map_for_resources(&self, requester: &Requester<'_>, has_topic: bool) -> ConfirmedMap {
+        if has_topic { self.map_for(requester).await } else { Ok(self.backend.map()) }
     }
 
     fn describe_topic(&self, map: &ClusterMap, name: &str) -> Result<Described, KafkaError> {

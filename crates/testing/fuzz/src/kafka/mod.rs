@@ -19,7 +19,7 @@ pub fn run(bytes: &[u8]) {
     serve(RigHost::new(), bytes, tokio::io::sink());
 }
 
-fn serve(host: RigHost, incoming: &[u8], outgoing: impl AsyncWrite + Unpin) {
+fn serve(host: RigHost, incoming: &[u8], outgoing: impl AsyncWrite + Unpin + Sync) {
     // With its clock paused, a runtime skips every wait.
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("it needs nothing");

@@ -179,6 +179,25 @@ async fn a_coordinator_takes_no_partition_for_missing_without_the_control_group(
     assert_eq!(member.try_join(&mut wire, &[0]).await, Ok(()));
 }
 
+#[tokio::test]
+async fn a_node_without_the_control_group_neither_holds_a_change_of_a_topic_nor_describes_it() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    [1, 2].into_iter().for_each(|node| kore.nodes.kill(node));
+    let resource = describe_configs_request::DescribeConfigsResource::default();
+    let resources = vec![resource.with_resource_type(2).with_resource_name(text(STREAM))];
+    let described =
+        wire.call(4, &DescribeConfigsRequest::default().with_resources(resources)).await;
+    assert_eq!(result(described.results[0].error_code), Err(Code::RequestTimedOut));
+
+    let delete = DeleteTopicsRequest::default().with_topic_names(vec![text(STREAM)]);
+    wire.send(5, &delete.with_timeout_ms(i32::MAX)).await;
+    let answer = tokio::time::timeout(limits::TIMEOUT / 2, wire.receive::<DeleteTopicsRequest>(5));
+    let deleted = answer.await.expect("it is refused, and not held for its whole timeout");
+    assert_eq!(result(deleted.responses[0].error_code), Err(Code::RequestTimedOut));
+}
+
 /// Joins the group as this process's first thread of Kafka Streams.
 async fn join_as_thread(wire: &mut Wire, process: u128) -> Member {
     let mut subscription = vec![0; 6];

@@ -1,0 +1,54 @@
+//! Keeps a request that a node has held from deleting what was written after its client gave up.
+//!
+//! Such a request names a topic, and the node turns that into a stream's ID, its revision or an offset.
+//! It does so only just after the request has arrived, and while the client is still connected. The
+//! change is bound to what it found then, however long it takes to commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError as Code;
+use kore_control::ClusterMap;
+use tokio::time::{Instant, sleep};
+
+use crate::error::KafkaError;
+use crate::{Broker, BrokerBackend};
+
+/// For how long a request waits for the latest map. It is enough for an election.
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The map by which a request is decided, or the error for each of its parts.
+pub type ConfirmedMap = Result<Arc<ClusterMap>, KafkaError>;
+
+/// The client that waits for a request's answer.
+pub struct Requester<'a> {
+    since: Instant,
+    has_hung_up: &'a (dyn Fn() -> bool + Sync),
+}
+
+impl<'a> Requester<'a> {
+    pub fn new(has_hung_up: &'a (dyn Fn() -> bool + Sync)) -> Self {
+        Self { since: Instant::now(), has_hung_up }
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        (self.has_hung_up)()
+    }
+}
+
+impl<H: BrokerBackend> Broker<H> {
+    /// Returns a map that was the latest at a time when the client was waiting.
+    pub(crate) async fn map_for(&self, requester: &Requester<'_>) -> ConfirmedMap {
+        loop {
+            let latest = self.backend.latest_map().await;
+            if requester.since.elapsed() > PATIENCE || requester.has_hung_up() {
+                let why = "this node could not learn the topic's latest state in time, and changed nothing";
+                return Err(KafkaError::new(Code::RequestTimedOut, why));
+            } else if let Some(latest) = latest {
+                return Ok(latest);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
