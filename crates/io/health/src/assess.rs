@@ -140,7 +140,10 @@ fn node_causes(map: &ClusterMap, status: &NodeStatus) -> impl Iterator<Item = Pr
             .is_near
             .then_some(ProblemCause::NearLimit { node, resource: Resource::Memory }),
         status.disk.is_near.then_some(ProblemCause::NearLimit { node, resource: Resource::Disk }),
-        tier_trouble(map, status).map(|why| ProblemCause::Tier { node, why }),
+        tier_trouble(map, status).map(|why| match why == kore_wire::TierStatus::MOVED_DISK {
+            true => ProblemCause::TierAwaitsConfirmation,
+            false => ProblemCause::Tier { node, why },
+        }),
     ];
     causes.into_iter().flatten().chain(crate::disk_use::causes(map, status))
 }
@@ -180,7 +183,9 @@ fn tier_trouble(map: &ClusterMap, status: &NodeStatus) -> Option<String> {
         return map.tier.map(|_| "it was started without --tier".into());
     };
     let is_behind = tier.overdue > UPLOAD_DELAY_MAX;
-    tier.failure.clone().or(is_behind.then(|| "its uploads are far behind".into()))
+    let failure =
+        tier.failure.clone().filter(|it| !is_behind || it != kore_wire::TierStatus::MOVED_DISK);
+    failure.or(is_behind.then(|| "its uploads are far behind".into()))
 }
 
 /// What is wrong with a replica, by its own account.

@@ -113,6 +113,8 @@ pub enum ProblemCause {
         node: NodeId,
         why: String,
     },
+    /// A disk has run in two places, so this cluster may be a copy of another.
+    TierAwaitsConfirmation,
     /// Most of the wall clocks that the node hears are far from cluster time.
     ClocksDisagree {
         node: NodeId,
@@ -190,6 +192,7 @@ impl Problem {
                 | ProblemCause::LostDrop { .. }
                 | ProblemCause::StreamFull { .. }
                 | ProblemCause::DiskFilling { .. }
+                | ProblemCause::TierAwaitsConfirmation
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
@@ -330,6 +333,11 @@ impl Display for Problem {
                  See `kore stream list` and `kore table list`.",
                 list(largest)
             ),
+            ProblemCause::TierAwaitsConfirmation => {
+                write!(f, "A disk has been moved or copied, so the tier deletes no object.\n  ")?;
+                write!(f, "If no other copy of this cluster will use the store again, delete ")?;
+                write!(f, "`places/` in the cluster's directory there.")
+            }
             ProblemCause::Tier { node, why } => {
                 write!(f, "Node {node} has trouble with the tier: {why}.\n  ")?;
                 write!(f, "Writes go on until its disk limit. Reads of old events may wait.")

@@ -64,6 +64,11 @@ impl TierRoot {
         self.directory().join("running").join(who.to_string())
     }
 
+    /// The directory of the empty objects that say where each disk has run.
+    pub fn places(&self) -> Path {
+        self.directory().join("places")
+    }
+
     pub fn log(self, stream: StreamId, partition: PartitionId) -> TierLog {
         TierLog { root: self, stream, partition }
     }

@@ -29,6 +29,11 @@ pub struct TierStatus {
     pub unverified_events: u64,
 }
 
+impl TierStatus {
+    /// The `failure` of a node that does all but delete objects, until an operator confirms a move.
+    pub const MOVED_DISK: &str = "a disk has been moved or copied, so no object is deleted";
+}
+
 impl From<TierStatus> for pb::TierStatus {
     fn from(status: TierStatus) -> Self {
         Self {

@@ -54,6 +54,7 @@ use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
 use crate::shared::pacing;
+use crate::tier::DiskPlace;
 
 /// The cache of recent Raft entries, for all shards together: about a second at full load. It is
 /// smaller under a small memory limit.
@@ -234,7 +235,8 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));
     let tier = options.tier.as_ref().map(|tier| {
         let runtime = Box::leak(Box::new(runtime("kore-tier", TIER_THREADS, || {})?));
-        tier.start(&node, &gauges, runtime.handle().clone(), options.memory_limit)
+        let place = DiskPlace::read(identity.disk, &options.data_dir, has_moved);
+        tier.start(&node, &gauges, place, runtime.handle().clone(), options.memory_limit)
     });
     let fanout = Fanout::new(
         node.clone(),

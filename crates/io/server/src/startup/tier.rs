@@ -16,7 +16,7 @@ use super::joining::{Backoff, propose};
 use crate::Error;
 use crate::disk::gauges::ResourceGauges;
 use crate::shared::node::Node;
-use crate::tier::Tier;
+use crate::tier::{DiskPlace, Tier};
 
 const OBJECT_SIZE_MIN: ByteSize = ByteSize::kib(4);
 const OBJECT_SIZE_MAX: ByteSize = ByteSize::mib(256);
@@ -71,6 +71,7 @@ impl TierConfig {
         &self,
         node: &Arc<Node>,
         gauges: &Arc<ResourceGauges>,
+        place: DiskPlace,
         runtime: Handle,
         memory_limit: u64,
     ) -> Result<Arc<Tier>, Error> {
@@ -80,6 +81,7 @@ impl TierConfig {
             store,
             UnfinishedWrites::at(&self.location),
             self.settings,
+            place,
             runtime.clone(),
             memory_limit,
         );

@@ -3,6 +3,7 @@
 //! A copy of the disks has every ID that the original has, and each would take the other's objects for
 //! garbage. So each node keeps writing a random *sign* under its ID, and deletes only once it has long read
 //! no sign but its own. A node that keeps finding others writes an *alarm*, for those that have no twin.
+//! A copy that runs alone is found by [its place](super::places).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use kore_objects::object_store::ObjectStoreExt;
 use kore_objects::object_store::path::Path;
 use kore_tier::TierRoot;
+use kore_wire::TierStatus;
 use tokio::time::sleep;
 
 use super::Tier;
@@ -37,12 +39,15 @@ pub struct Watch {
     /// What was in our place before that, and still is if the write failed.
     earlier: Bytes,
     alarm: Bytes,
+    /// Whether a disk has run in two places, as of the last look.
+    has_moved_disk: Option<bool>,
 }
 
 impl Watch {
     pub fn failure(&self) -> Option<String> {
         (self.sightings >= SIGHTINGS_OF_A_COPY)
             .then(|| "a copy of this node uses the same store, so no object is deleted".into())
+            .or((self.has_moved_disk == Some(true)).then(|| TierStatus::MOVED_DISK.into()))
     }
 
     /// A process that runs, and reaches the store, writes a sign within this time.
@@ -75,7 +80,10 @@ impl Watch {
 impl Tier {
     pub(super) fn may_delete(&self) -> bool {
         let watch = self.watch.lock();
-        self.is_usable() && watch.is_current(Instant::now()) && watch.looked > watch.doubt_ends
+        self.is_usable()
+            && watch.has_moved_disk == Some(false)
+            && watch.is_current(Instant::now())
+            && watch.looked > watch.doubt_ends
     }
 
     pub(super) async fn watch_for_copies(self: Arc<Self>) {
@@ -104,6 +112,9 @@ impl Tier {
             let put = self.store.put(&path, ours.clone().into());
             self.ask("write to the store", SMALL_REQUEST_TIMEOUT, put).await?;
         }
+        let is_first = self.watch.lock().has_moved_disk.is_none();
+        let has_moved_disk = self.has_moved_disk(root, is_first).await?;
+        self.watch.lock().has_moved_disk = Some(has_moved_disk);
         Some(())
     }
 

@@ -8,6 +8,7 @@ mod copies;
 mod dropped;
 mod failures;
 mod pacer;
+mod places;
 mod probe;
 mod requests;
 mod rounds;
@@ -27,6 +28,7 @@ use tokio::sync::Semaphore;
 use self::copies::Watch;
 use self::failures::RecentFailure;
 use self::pacer::ReadPacer;
+pub use self::places::DiskPlace;
 use self::probe::StoreState;
 use crate::shared::node::Node;
 
@@ -44,6 +46,7 @@ pub struct Tier {
     store: Arc<dyn ObjectStore>,
     unfinished: UnfinishedWrites,
     settings: TierSettings,
+    place: DiskPlace,
     pub reader: TierReader,
     pub pacer: ReadPacer,
     pub failure: RecentFailure,
@@ -63,6 +66,7 @@ impl Tier {
         store: Arc<dyn ObjectStore>,
         unfinished: UnfinishedWrites,
         settings: TierSettings,
+        place: DiskPlace,
         runtime: Handle,
         memory_limit: u64,
     ) -> Arc<Self> {
@@ -74,6 +78,7 @@ impl Tier {
             store,
             unfinished,
             settings,
+            place,
             failure: RecentFailure::default(),
             pacer: ReadPacer::new(),
             state: StoreState::Unknown.into(),
