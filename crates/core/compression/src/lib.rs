@@ -38,9 +38,14 @@ type Decompressed = io::Result<Option<Bytes>>;
 
 /// Compresses the bytes with zstd, if that saves enough.
 pub fn shrink(plain: &[u8]) -> Option<Vec<u8>> {
+    shrink_to(plain, SHRUNK_PERCENT_MAX)
+}
+
+/// Compresses the bytes with zstd, if that leaves at most this percentage of them.
+pub fn shrink_to(plain: &[u8], percent: usize) -> Option<Vec<u8>> {
     let mut out = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
     COMPRESSOR.with_borrow_mut(|it| it.compress(&mut out, plain, LEVEL)).ok()?;
-    (out.len() <= plain.len() * SHRUNK_PERCENT_MAX / 100).then_some(out)
+    (out.len() <= plain.len() * percent / 100).then_some(out)
 }
 
 pub fn decompress(

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{EndOffsets, LogIndex, Term};
 
 /// Identifies one try at taking a cut. It is drawn at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CutId(pub u64);
 
 /// Identifies an unbroken chain of restore points. It is drawn at random.

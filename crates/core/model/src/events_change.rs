@@ -23,7 +23,7 @@ pub enum EventsChange {
     /// can begin twice, so it is named by its first term in the log. That is 0 for epoch 0, at a
     /// start, and after a [`Self::Discard`]. It is [`crate::NO_EPOCH`] while a replica starts over.
     Epoch { partition: PartitionId, epoch: u64 },
-    /// What the partition has in the tier. [`Self::DeleteBefore`] unlists objects.
+    /// The logged sizes, and what is in the tier. [`Self::DeleteBefore`] unlists objects.
     Tier { partition: PartitionId, update: crate::TierUpdate },
     /// Retention is to age the partition's events by these, in place of any earlier ones.
     Ages { partition: PartitionId, ages: EventAges },

@@ -10,6 +10,7 @@ pub mod changes;
 mod compaction;
 mod cut;
 mod event_ages;
+mod event_sizes;
 mod events_change;
 pub mod forgetting;
 pub mod group;
@@ -50,6 +51,7 @@ pub use cut::{
     SeriesId,
 };
 pub use event_ages::EventAges;
+pub use event_sizes::{EventSizes, LoggedSizes, SizedRange};
 pub use events_change::EventsChange;
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,

@@ -1,11 +1,11 @@
-//! What a partition's log records about the events that are in the *tier*, which is an object
-//! store. See `docs/tiered-history.md`.
+//! What a partition's log records about stored events: their sizes, where they start, and which are
+//! in the *tier*, which is an object store. See `docs/tiered-history.md`.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EventLogId, Offset, StreamId, Term, Timestamp};
+use crate::{EventLogId, EventSizes, LoggedSizes, Offset, StreamId, Term, Timestamp};
 
 /// One immutable object, which holds consecutive record batches of one stream partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,26 +24,31 @@ pub struct TierObject {
     pub max_timestamp: Timestamp,
 }
 
-/// A leader's change to the list of one stream partition's objects. A late or repeated one does
-/// nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A leader's change to that record, for one stream partition. A late or repeated one does no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TierCommand {
     pub log: EventLogId,
     pub change: TierChange,
 }
 
 /// What a [`TierCommand`] does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TierChange {
     /// The object is durable in the store. It is listed unless it overlaps a listed one, or begins
     /// before the stream's start offset.
     Add(TierObject),
-    /// A confirmed retention has passed the objects before this offset, so it becomes the start offset.
+    /// A confirmed retention has passed the events before this offset, so it becomes the start offset.
     Expire(Offset),
+    /// The sizes of the events from this offset on. They are logged if they follow the logged ones, or
+    /// begin at 0 and so replace them all.
+    Measure(Offset, EventSizes),
+    /// The objects before this offset have been read back, and disks need no longer keep their events.
+    /// A replica that lacks the events of any later object must read that back itself.
+    Evict(Offset),
 }
 
-/// What a replica tells its node's event store about one partition's objects.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What a replica tells its node's event store about one partition's record.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum TierUpdate {
     /// The state has been replaced, and these are now all of the stream's objects.
     Replaced(StreamId, Vec<TierObject>),
@@ -51,6 +56,9 @@ pub enum TierUpdate {
     /// This node's checkpoint lists objects for these offsets. No other local event may give way to
     /// the tier, because `kore cluster recover` may continue from that checkpoint alone.
     Saved(StreamId, Vec<Range<Offset>>),
+    Measured(StreamId, Box<LoggedSizes>),
+    /// See [`TierChange::Evict`].
+    Evicted(StreamId, Offset),
     /// This replica leads in this term, and its stored events are now those of its log's history.
     Leading(Term),
 }

@@ -18,6 +18,7 @@ mod entry;
 mod epoch;
 mod evaluate;
 mod event_ages;
+mod event_sizes;
 mod expiry;
 mod fence;
 mod hash_index;
@@ -105,4 +106,5 @@ pub struct EncodedTypes<'a> {
     sub_batch: (SubBatchHeader, u32, BatchPart<'a>),
     stored_outcome: kore_model::FinalOutcome,
     tier_key: tier::TierKey,
+    logged_sizes: kore_model::LoggedSizes,
 }

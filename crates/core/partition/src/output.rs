@@ -4,7 +4,7 @@
 use std::hash::{Hash, Hasher};
 
 use kore_model::{
-    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, Receipt, TierObject,
+    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, Receipt, TierUpdate,
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -71,8 +71,8 @@ pub enum ApplyOutput {
     Unfinished(Box<PartitionCommand>),
     /// A dropped stream was freed, and its events are to be deleted.
     Unpublished { log: EventLogId },
-    /// An object of the tier has been listed.
-    Tiered { log: EventLogId, object: Box<TierObject> },
+    /// The event store is to be told of a new object of the tier, or of new sizes.
+    Tiered { log: EventLogId, update: TierUpdate },
     /// A Cut was applied. Every replica keeps the state as it is now.
     Cut(CutId),
     /// A RestorePoint was applied. Every replica keeps the entries that follow.

@@ -21,6 +21,7 @@ use crate::slab_map::SlabMap;
 use crate::snapshots::Snapshots;
 use crate::table::{DroppedOrders, RowRef, Table};
 use crate::tears::TearDetector;
+use crate::tier::is_about_events;
 use crate::time::Timeline;
 use crate::unload::LoadedSize;
 use crate::{
@@ -312,7 +313,12 @@ impl Partition {
     pub fn stats(&self) -> PartitionStats {
         PartitionStats {
             bytes: self.bytes(),
-            keys: self.tables.values().map(Table::len).sum(),
+            keys: self
+                .tables
+                .iter()
+                .filter(|it| !is_about_events(*it.0))
+                .map(|it| it.1.len())
+                .sum(),
             request_ids: self.request_ids.len(),
             intents: self.intents.all.len(),
             oldest_intent: self.intents.all.values().map(|intent| intent.since).min(),
@@ -394,6 +400,7 @@ impl Partition {
                     self.next_offsets.remove(&log);
                     self.forget_start_offset(log);
                     self.forget_objects(log);
+                    self.forget_sizes(log);
                     out.push(ApplyOutput::Unpublished { log });
                 }
             }

@@ -12,7 +12,7 @@ use crate::table::RowRef;
 use crate::{ApplyOutput, KeyRef, Partition};
 
 impl Partition {
-    /// The start offset of each stream that has had events deleted on request.
+    /// The start offset of each stream that has had events deleted.
     pub fn start_offsets(&self) -> impl Iterator<Item = (EventLogId, Offset)> {
         self.next_offsets.keys().filter_map(|&log| Some((log, self.start_offset(log)?)))
     }
@@ -55,7 +55,7 @@ impl Partition {
         }
     }
 
-    /// The offset before which the stream's events have been deleted on request, if any have.
+    /// The offset before which the stream's events have been deleted, if any have.
     pub fn start_offset(&self, log: EventLogId) -> Option<Offset> {
         let row =
             self.row(KeyRef { table: START_OFFSETS_ID, bytes: &row_key(log, self.layout) })?;

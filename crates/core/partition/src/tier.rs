@@ -9,12 +9,14 @@
 
 use std::ops::Range;
 
+use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
-    EventLogId, LogIndex, Offset, TableId, TierChange, TierCommand, TierObject, Version,
+    EventLogId, LogIndex, Offset, TableId, TierChange, TierCommand, TierObject, TierUpdate, Version,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::event_sizes::EVENT_SIZES_ID;
 use crate::output::Outputs;
 use crate::table::RowRef;
 use crate::{ApplyOutput, KeyRef, Partition};
@@ -30,6 +32,13 @@ pub(crate) enum TierKey {
     Covered(EventLogId),
     /// The object that begins at this offset.
     Object(EventLogId, Offset),
+    /// The offset of the last [`TierChange::Evict`].
+    Evicted(EventLogId),
+}
+
+/// Whether the table's rows describe stored events, and are no client's keys.
+pub(crate) fn is_about_events(table: TableId) -> bool {
+    [START_OFFSETS_ID, TIER_ID, EVENT_SIZES_ID].contains(&table)
 }
 
 impl Partition {
@@ -52,6 +61,11 @@ impl Partition {
         index.flatten().unwrap_or(LogIndex(0))
     }
 
+    /// See [`TierChange::Evict`].
+    pub fn evicted_to(&self, log: EventLogId) -> Option<Offset> {
+        self.tier_row(TierKey::Evicted(log))
+    }
+
     /// Lists the object if that is allowed, and returns whether it did.
     pub fn add_object(&mut self, log: EventLogId, object: TierObject) -> bool {
         let mut covered = self.covered(log).unwrap_or_default();
@@ -72,16 +86,26 @@ impl Partition {
 
     pub(crate) fn apply_tier_command(&mut self, command: TierCommand, out: &mut Outputs) {
         let TierCommand { log, change } = command;
-        match change {
-            TierChange::Add(object) if self.add_object(log, object) => {
-                out.push(ApplyOutput::Tiered { log, object: object.into() })
+        let update = match change {
+            TierChange::Add(object) => {
+                self.add_object(log, object).then(|| TierUpdate::Added(log.stream, object.into()))
             }
-            TierChange::Add(_) => {}
             TierChange::Expire(offset) => {
                 let version = Version(self.next_position().0);
-                self.set_start_offset(log, offset, version, out);
+                return self.set_start_offset(log, offset, version, out);
             }
-        }
+            TierChange::Measure(from, sizes) => {
+                let logged = self.log_sizes(log, from, &sizes);
+                logged.map(|it| TierUpdate::Measured(log.stream, it.into()))
+            }
+            TierChange::Evict(to) => {
+                (self.covered(log).is_some() && Some(to) > self.evicted_to(log)).then(|| {
+                    self.put_tier_row(TierKey::Evicted(log), &to);
+                    TierUpdate::Evicted(log.stream, to)
+                })
+            }
+        };
+        out.extend(update.map(|update| ApplyOutput::Tiered { log, update }));
     }
 
     /// Unlists the objects that end at or before `start`.
@@ -100,6 +124,7 @@ impl Partition {
     pub(crate) fn forget_objects(&mut self, log: EventLogId) {
         self.unlist_objects(log, Offset(u64::MAX));
         self.delete_tier_row(TierKey::Covered(log));
+        self.delete_tier_row(TierKey::Evicted(log));
     }
 
     /// Unlists every object. A restored cluster must not use those of the original.
@@ -129,7 +154,7 @@ impl Partition {
     }
 }
 
-fn encoded(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encoded(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("memory has no limit")
 }
 

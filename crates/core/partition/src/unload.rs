@@ -5,11 +5,9 @@
 
 use std::mem::take;
 
-use kore_model::start_offsets::START_OFFSETS_ID;
-
 use crate::Partition;
 use crate::request_ids::RequestIds;
-use crate::tier::TIER_ID;
+use crate::tier::is_about_events;
 
 /// The sizes that an unloaded state has once it is loaded.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -28,7 +26,7 @@ impl Partition {
         self.assert_is_loaded();
         self.unloaded = Some(LoadedSize { bytes: self.bytes(), memory_bytes: self.memory_bytes() });
         self.snapshots.clear();
-        self.tables.retain(|&id, _| id == START_OFFSETS_ID || id == TIER_ID);
+        self.tables.retain(|&id, _| is_about_events(id));
         self.request_ids = RequestIds::new(self.request_ids.window());
     }
 

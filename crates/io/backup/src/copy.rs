@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -125,6 +126,9 @@ impl<S: Source> Copier<'_, S> {
             if next > from {
                 add(&self.event_bytes, contents.len() as u64);
                 self.session.pace(contents.len() as u64).await;
+                if copy.objects.is_empty() {
+                    copy.clean_to = compacted_to(&contents);
+                }
                 copy.last_batch = last_batch(&contents);
                 copy.objects.push((self.put(group, contents).await?, next));
             }
@@ -137,7 +141,7 @@ impl<S: Source> Copier<'_, S> {
             add(&self.events, next.max(start).0 - from.0);
             from = next.max(start);
             if from == end {
-                return Ok(copy);
+                return Ok(StreamBackup { start_at_cut: start_at_cut.min(end), ..copy });
             }
         }
     }
@@ -151,16 +155,44 @@ impl<S: Source> Copier<'_, S> {
         base: &StreamBackup,
     ) -> Result<bool, Error> {
         let Some((from, _)) = base.last_batch else { return Ok(false) };
-        let EventLogId { stream, partition } = base.log(group);
-        let read = ReadEvents { stream, partition, first_term, from, end: base.end, bytes: 1 };
-        for node in self.session.replicas(group) {
+        let contents = self.first_batch(base.log(group), first_term, from..base.end).await?;
+        Ok(contents.is_some_and(|it| last_batch(&it) == base.last_batch))
+    }
+
+    /// Whether compaction has removed events that an earlier backup has. Reusing that would bring them
+    /// back, and a chain of backups would grow for ever. `retained` are the offsets at the cut.
+    pub async fn is_compacted_since(
+        &self,
+        group: RaftGroupId,
+        first_term: u64,
+        base: &StreamBackup,
+        retained: Range<Offset>,
+    ) -> Result<bool, Error> {
+        let catalog = &self.session.map().catalog;
+        let stream = catalog.streams.values().find(|it| it.id == base.stream);
+        if !stream.is_some_and(|it| catalog.was_ever_compacted(it)) {
+            return Ok(false);
+        }
+        let contents = self.first_batch(base.log(group), first_term, retained).await?;
+        Ok(contents.is_some_and(|it| compacted_to(&it) > base.clean_to))
+    }
+
+    /// The first record batch of `offsets`, as the first replica that answers has it.
+    async fn first_batch(
+        &self,
+        EventLogId { stream, partition }: EventLogId,
+        first_term: u64,
+        Range { start: from, end }: Range<Offset>,
+    ) -> Result<Option<Bytes>, Error> {
+        let read = ReadEvents { stream, partition, first_term, from, end, bytes: 1 };
+        for node in self.session.replicas(self.session.map().layout().group_of(partition)) {
             if let NodeResponse::Events { contents, .. } =
                 self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
             {
-                return Ok(last_batch(&contents) == base.last_batch);
+                return Ok(Some(contents));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Returns record batches, the offset before which the copy needs nothing, and their end.
@@ -345,6 +377,10 @@ fn batches(mut contents: &[u8]) -> impl Iterator<Item = RecordBatch> {
         contents = &contents[batch.len..];
         Some(batch)
     })
+}
+
+fn compacted_to(contents: &[u8]) -> Offset {
+    batches(contents).next().and_then(|it| it.compacted).map_or(Offset(0), |it| it.clean_to)
 }
 
 fn last_batch(mut contents: &[u8]) -> Option<(Offset, String)> {

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -203,7 +204,7 @@ impl<S: Source> Copier<'_, S> {
         }
         let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
         let copy = async |(id, first_term, log, end)| {
-            let reused = self.reusable_events(id, first_term, log, end).await?;
+            let reused = self.reusable_events(id, first_term, log, cut.start(log)..end).await?;
             self.copy_events(id, first_term, cut.start(log), reused).await.map(|copy| (id, copy))
         };
         let copies =
@@ -225,13 +226,14 @@ impl<S: Source> Copier<'_, S> {
         group: RaftGroupId,
         first_term: u64,
         log: EventLogId,
-        end: Offset,
+        Range { start, end }: Range<Offset>,
     ) -> Result<StreamBackup, Error> {
         let base = self.session.options.base.as_ref();
         let base = base.map(|base| &base.groups[group.0 as usize]);
         let old = base.and_then(|base| base.streams.iter().find(|it| it.log(group) == log));
         if let Some(old) = old.filter(|old| old.end <= end)
             && self.is_same_history(group, first_term, old).await?
+            && !self.is_compacted_since(group, first_term, old, start..end).await?
         {
             return Ok(StreamBackup { end, ..old.clone() });
         }

@@ -90,6 +90,12 @@ pub(crate) struct StreamBackup {
     /// The first offset and the hash of the last record batch. It has a commit time, so a cluster
     /// that still has it has not gone back in time and written other events at these offsets.
     pub last_batch: Option<(Offset, String)>,
+    /// Where the stream partition started at the cut. The first object may have earlier events.
+    #[serde(default)]
+    pub start_at_cut: Offset,
+    /// How far compaction had made the first record batch clean when that was copied, or else 0.
+    #[serde(default)]
+    pub clean_to: Offset,
 }
 
 /// One immutable object of a few megabytes.
@@ -206,7 +212,8 @@ impl StreamBackup {
     /// A copy that has yet to get any of the events before `end`.
     pub fn new(EventLogId { stream, partition }: EventLogId, end: Offset) -> Self {
         let partition = Some(partition);
-        Self { stream, partition, start: Offset(0), end, objects: Vec::new(), last_batch: None }
+        let (start, objects, last_batch, start_at_cut, clean_to) = Default::default();
+        Self { stream, partition, start, end, objects, last_batch, start_at_cut, clean_to }
     }
 
     /// `group` is the one whose backup has this copy.

@@ -183,7 +183,7 @@ impl ReadEvents {
             (Vec::new(), store.held_from(stream, partition), from);
         while start <= next && next < end && contents.len() < wanted {
             let before = next;
-            match store.read_held(stream, partition, next, wanted - contents.len())? {
+            match store.read_held(stream, partition, next..end, wanted - contents.len())? {
                 Ok(fetched) => {
                     for mut page in fetched.record_batches {
                         while let Some((batch, after)) = take_batch(&mut page, next..end) {
@@ -211,13 +211,17 @@ impl ReadEvents {
         })
     }
 
-    /// Answers for events that the node no longer has. A backup copies those too, so that it outlives
-    /// their retention in the tier. `read` gives about so many bytes from an offset, and their end.
+    /// Answers from the tier, unless the `local` answer has events. A backup copies those too, so that it
+    /// outlives their retention there. `read` gives about so many bytes from an offset, and their end.
     pub async fn answer_from_tier<F: Future<Output = Option<(Bytes, Offset)>>>(
         self,
         store: &EventStore,
+        local: NodeResponse,
         read: impl Fn(Offset, usize) -> F,
     ) -> NodeResponse {
+        if matches!(local, NodeResponse::Events { next, .. } if next > self.from) {
+            return local;
+        }
         let Self { stream, partition, first_term, from, end, bytes } = self;
         let wanted = bytes.min(OBJECT_BYTES_MAX) as usize;
         let is_same_history = || store.first_term(partition) == first_term;
@@ -238,7 +242,7 @@ impl ReadEvents {
         let start = store.held_from(stream, partition).min(from);
         match next > from && is_same_history() {
             true => NodeResponse::Events { contents: contents.into(), start, next },
-            false => NodeResponse::Unavailable,
+            false => local,
         }
     }
 }

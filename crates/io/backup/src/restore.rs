@@ -14,7 +14,7 @@ use kore_model::{
     Timestamp,
 };
 use kore_partition::Partition;
-use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, StoreTime, Wal, WalConfig};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Wal, WalConfig};
 use object_store::ObjectStore;
 
 use crate::load::{load_events, load_state};
@@ -106,10 +106,9 @@ impl<'a> Restore<'a> {
                     events.skip_dropped(&mut hole, copy.start);
                 }
             }
-            // This deletes nothing. It saves each log start offset, and sets the size of segments.
             let streams = || manifest.catalog.streams.values();
             let retention = |id| streams().find(|it| it.id == id).map(|it| it.retention);
-            events.apply_retention(StoreTime::default(), retention)?;
+            events.follow_retention(retention)?;
             let checkpoints = Checkpoints::open(disks.disk.clone())?;
             checkpoints.claim(map.cluster.0)?;
             nodes.push((disks, checkpoints, events));
@@ -231,7 +230,7 @@ impl<'a> Restore<'a> {
         state: &mut Partition,
     ) -> Result<(), Error> {
         let group = state.id();
-        let start = state.start_offset(log).unwrap_or_default();
+        let start = state.start_offset(log).unwrap_or_default().max(copy.start_at_cut);
         let mut writer = self
             .tier
             .and_then(|store| TierWriter::new(store, self.map, (stream, partition), start));
@@ -276,6 +275,7 @@ impl<'a> Restore<'a> {
         let time = time.map(|time| (time, manifest.cluster_version));
         for (disks, _, events) in &self.nodes {
             assert!(events.holes().is_empty(), "every group has been written");
+            events.maintain()?;
             let chunk = kore_node::restored_log(map, disks.node, time, term_of);
             Wal::open(disks.disk.clone(), disks.wal)?.flush(chunk.as_slice())?;
         }

@@ -224,14 +224,14 @@ impl<'a, S: Source> Session<'a, S> {
         Ok(answers)
     }
 
-    /// Tells every node that holds a group, and waits only briefly. One that misses it does no
+    /// Tells every node, because any may come to lead or to plan moves. It waits only briefly. One that misses it does no
     /// harm, because a hold lasts for many renewals, and ends by itself.
     pub async fn tell_holders(&self, request: HoldEvents) {
         let timeout = match request {
             HoldEvents::Renew(_) => STEP_TIMEOUT / 2,
             HoldEvents::Release(_) => RELEASE_TIMEOUT,
         };
-        let nodes = self.map().placements.iter().flat_map(|it| it.holders()).collect();
+        let nodes = self.map().ring.iter().copied().collect();
         _ = self.hold_events(nodes, request, timeout).await;
     }
 

@@ -11,7 +11,6 @@ use std::time::Duration;
 use kore_control::ClusterMap;
 use kore_model::{EventLogId, EventsChange, RaftGroupId, Timestamp};
 use kore_partition::Partition;
-use kore_storage::StoreTime;
 
 use crate::{Error, Manifest, Restore, Verified};
 
@@ -68,18 +67,17 @@ impl<'a> Standby<'a> {
             (self.groups.lock().expect("none panics"), at.catalog.retentions());
         for (&group, WarmGroup { state, .. }) in groups.iter() {
             for (.., events) in self.restore.holders(group) {
-                state.partitions().for_each(|it| events.set_ages(it, state.event_ages().clone()));
                 for (EventLogId { stream, partition }, start) in state.start_offsets() {
-                    events.delete_before(stream, partition, start);
+                    if events.retained_offsets(stream, partition).start < start {
+                        events.delete_before(stream, partition, start);
+                    }
                 }
             }
         }
-        let age = groups.values().map(|it| it.state.age()).min().unwrap_or_default();
-        let now = StoreTime { age, ..StoreTime::steady(at.time.unwrap_or_default().reached) };
         for (.., events) in &self.restore.nodes {
             events.remove_streams(|id| !retentions.contains_key(&id));
             events.flush_if_due()?;
-            events.apply_retention(now, |id| retentions.get(&id).copied())?;
+            events.follow_retention(|id| retentions.get(&id).copied())?;
         }
         Ok(())
     }

@@ -22,6 +22,6 @@ pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk, create_private_direc
 pub use error::{Error, Result};
 pub use events::{
     CompactionPass, EventLookup, EventStore, EventStoreConfig, Evictable, FetchedEvents, Hole,
-    LocalLimits, ObjectList, ReadMiss, RetentionPlan, StoreTime,
+    LocalLimits, ObjectList, ReadMiss, RetentionPlan, StoreTime, StreamLimits,
 };
 pub use wal::{Flush, Wal, WalConfig, WalHealth, WalPreallocator, WalReader, WalReplay};

@@ -6,7 +6,7 @@
 //!
 //! A request may be carried out at any later time, whatever has become of its node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::{
@@ -34,7 +34,7 @@ const DELETES_MAX: usize = 1000;
 /// The size of each object that a request found.
 pub type Found = BTreeMap<ObjectName, u64>;
 
-/// A request of the store, about one stream partition's directory. An answer that lacks an object
+/// A request of the store, about one stream partition's directory. What an answer has or lacks
 /// counts only if the store then still has the [marker](crate::TierRoot::marker).
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -58,9 +58,12 @@ pub struct LogKeeper {
     /// The object that is stored and proposed, and how long to wait for it to be listed.
     proposed: Option<(TierObject, Instant)>,
     behind_since: Option<Instant>,
-    /// The list's [`ObjectList::kept_from`] when this leader last looked for garbage.
+    /// The result of [`kept_from`] when this leader last looked for garbage.
     swept_at: Option<Offset>,
     garbage: Vec<ObjectName>,
+    /// This leader's uploads that may yet be listed. A second try may have more events than the first, and
+    /// only one of the two is listed.
+    unlisted: BTreeSet<ObjectName>,
     inventoried: Option<Instant>,
     /// This replica cannot make the absent objects before this offset, as of the last inventory.
     unrepairable_to: Offset,
@@ -75,6 +78,7 @@ pub struct LogKeeper {
 enum Work {
     Inventory,
     Verify,
+    ReadBack,
     Evict,
     Repair,
     Delete,
@@ -90,6 +94,7 @@ enum Awaited {
         start: Offset,
     },
     Verify(Vec<TierObject>),
+    ReadBack(TierObject),
     Evict(Evictable),
     Repair(TierObject),
     Delete,
@@ -97,8 +102,15 @@ enum Awaited {
 }
 
 impl Work {
-    const ALL: [Self; 6] =
-        [Self::Inventory, Self::Verify, Self::Evict, Self::Repair, Self::Delete, Self::Upload];
+    const ALL: [Self; 7] = [
+        Self::Inventory,
+        Self::Verify,
+        Self::ReadBack,
+        Self::Evict,
+        Self::Repair,
+        Self::Delete,
+        Self::Upload,
+    ];
 }
 
 impl LogKeeper {
@@ -130,9 +142,13 @@ impl LogKeeper {
         let Some(work) = self.next_work(cx) else { return Ok(None) };
         let names = |objects: &[TierObject]| objects.iter().map(Into::into).collect();
         let next = match work {
-            Work::Inventory => cx.with_objects(|list| {
-                let (start, objects) = (list.kept_from(), list.from(Offset(0)).copied().collect());
+            Work::Inventory => {
+                let start = kept_from(cx);
+                let objects = cx.with_objects(|list| list.from(Offset(0)).copied().collect());
                 Some((Request::List, Awaited::Inventory { objects, start }))
+            }
+            Work::ReadBack => cx.with_objects(|list| list.unread().next().copied()).map(|it| {
+                (Request::ReadBack { unread: vec![it], others: Vec::new() }, Awaited::ReadBack(it))
             }),
             Work::Verify => {
                 let unseen: Vec<_> =
@@ -140,8 +156,7 @@ impl LogKeeper {
                 Some((Request::Head(names(&unseen)), Awaited::Verify(unseen)))
             }
             Work::Evict => evictable(cx).map(|due| {
-                let is_read = |it: &&TierObject| self.read_back.contains_key(&(*it).into());
-                let (read, unread): (Vec<_>, _) = due.objects.iter().partition(is_read);
+                let (read, unread) = self.split_by_read(&due);
                 (Request::ReadBack { unread, others: names(&read) }, Awaited::Evict(due))
             }),
             Work::Delete => {
@@ -169,31 +184,38 @@ impl LogKeeper {
     ) -> Result<Option<(Term, TierCommand)>> {
         let (work, awaited) = self.awaited.take().expect("a request is under way");
         let (stream, partition) = (cx.log.stream, cx.log.partition);
+        if let Awaited::Upload(object, _) = &awaited
+            && self.unlisted.len() < DELETES_MAX
+        {
+            self.unlisted.insert(object.into());
+        }
         let Some(found) = answer else {
             self.retry_at.insert(work, cx.now + RETRY_PAUSE);
             return Ok(None);
         };
-        let note = |objects: &[TierObject]| {
-            for object in objects {
-                let is_found = found.get(&object.into()) == Some(&ChunkIndex::position(object).end);
-                cx.events.set_found(stream, partition, object, is_found);
-            }
-        };
+        let is_found =
+            |it: &TierObject| found.get(&it.into()) == Some(&ChunkIndex::position(it).end);
+        let note = |all: &[TierObject]| cx.events.set_found(stream, partition, all, is_found);
+        let note_read = |it: &TierObject| cx.events.set_intact(stream, partition, it, is_found(it));
         match awaited {
             Awaited::Inventory { objects, start } => {
                 note(&objects);
                 (self.inventoried, self.unrepairable_to) = (Some(cx.now), Offset(0));
                 if let Some(term) = self.term {
-                    (self.swept_at, self.garbage) = (Some(start), garbage(cx, term, found));
+                    (self.swept_at, self.garbage) =
+                        (Some(start), garbage(cx, term, found.into_keys()));
                 }
             }
             Awaited::Verify(objects) => note(&objects),
+            Awaited::ReadBack(object) => note_read(&object),
             Awaited::Evict(due) => {
-                note(&due.objects);
+                let (read, unread) = self.split_by_read(&due);
+                note(&read);
+                unread.iter().for_each(note_read);
                 self.read_back = found;
                 cx.events.evict(stream, partition, &due)?;
             }
-            Awaited::Repair(object) => cx.events.set_found(stream, partition, &object, true),
+            Awaited::Repair(object) => cx.events.set_intact(stream, partition, &object, true),
             Awaited::Delete => drop(self.garbage.drain(..self.garbage.len().min(DELETES_MAX))),
             Awaited::Upload(object, term) => {
                 self.proposed = Some((object, cx.now + LISTING_TIMEOUT));
@@ -204,9 +226,18 @@ impl LogKeeper {
         Ok(None)
     }
 
+    /// The objects that the last eviction has read back already, and the rest.
+    fn split_by_read(&self, due: &Evictable) -> (Vec<TierObject>, Vec<TierObject>) {
+        due.objects.iter().partition(|it| self.read_back.contains_key(&(*it).into()))
+    }
+
     fn next_work(&mut self, cx: &LogContext) -> Option<Work> {
         if self.term != cx.term {
             *self = Self { term: cx.term, inventoried: self.inventoried, ..Self::default() };
+        }
+        if let Some(term) = self.term.filter(|_| !self.unlisted.is_empty()) {
+            self.garbage.extend(garbage(cx, term, self.unlisted.iter().copied()));
+            cx.with_objects(|list| self.unlisted.retain(|it| may_be_listed(list, it)));
         }
         let since_inventory = cx.now - *self.inventoried.get_or_insert(cx.now);
         let is_behind = self.uploader.may_be_due(cx);
@@ -214,9 +245,11 @@ impl LogKeeper {
         self.retry_at.retain(|_, at| cx.now < *at);
         let is_due = |work: &Work| match work {
             Work::Inventory => {
-                cx.with_objects(|list| self.is_inventory_due(cx, list, since_inventory))
+                let may_sweep = self.term.is_some() && self.swept_at < Some(kept_from(cx));
+                cx.with_objects(|list| Self::is_inventory_due(cx, list, may_sweep, since_inventory))
             }
             Work::Verify => cx.with_objects(|list| list.unseen().next().is_some()),
+            Work::ReadBack => cx.with_objects(|list| list.unread().next().is_some()),
             Work::Evict => evictable(cx).is_some(),
             Work::Repair => self.next_absent(cx).is_some(),
             Work::Delete => !self.garbage.is_empty(),
@@ -225,9 +258,14 @@ impl LogKeeper {
         Work::ALL.into_iter().filter(|work| !self.retry_at.contains_key(work)).find(is_due)
     }
 
-    fn is_inventory_due(&self, cx: &LogContext, list: &ObjectList, since_last: Duration) -> bool {
+    fn is_inventory_due(
+        cx: &LogContext,
+        list: &ObjectList,
+        may_sweep: bool,
+        since_last: Duration,
+    ) -> bool {
         let pause = INVENTORY_PAUSE_PER_OBJECT * list.count() as u32;
-        let period = if self.term.is_some() && self.swept_at != Some(list.kept_from()) {
+        let period = if may_sweep {
             Duration::ZERO
         } else if list.absent().next().is_some() {
             INVENTORY_PERIOD_WITH_ABSENT
@@ -266,6 +304,12 @@ fn evictable(cx: &LogContext) -> Option<Evictable> {
     cx.events.evictable(cx.log.stream, cx.log.partition, Timestamp(before))
 }
 
+/// No object that ends by this offset is listed, or kept for a backup.
+fn kept_from(cx: &LogContext) -> Offset {
+    let held_from = cx.events.objects_held_from(cx.log.stream, cx.log.partition);
+    cx.with_objects(ObjectList::kept_from).min(held_from)
+}
+
 /// Whether the partition's log would accept the object now. One that it would not, it never will.
 fn may_be_listed(list: &ObjectList, name: &ObjectName) -> bool {
     name.first >= list.start() && list.overlapping(name.first..name.end).next().is_none()
@@ -276,14 +320,25 @@ fn may_be_listed(list: &ObjectList, name: &ObjectName) -> bool {
 /// An object of a later epoch is of a history that this replica has not heard of, and may have any
 /// offsets. One of an earlier epoch stays until it has expired, because an operator may yet go back
 /// to the history that lists it.
-fn garbage(cx: &LogContext, term: Term, found: Found) -> Vec<ObjectName> {
+fn garbage(
+    cx: &LogContext,
+    term: Term,
+    names: impl Iterator<Item = ObjectName>,
+) -> Vec<ObjectName> {
     let ours = cx.events.first_term(cx.log.partition);
+    // A hold that is taken after this begins no earlier than this start offset.
+    let start = cx.with_objects(ObjectList::start);
+    let held_from = cx.events.objects_held_from(cx.log.stream, cx.log.partition);
     let is_garbage = |name: &ObjectName| {
         cx.with_objects(|list| {
             let is_kept = list.from(name.first).next().is_some_and(|it| *name == it.into());
             let is_rival = name.first_term == ours && !may_be_listed(list, name);
-            !is_kept && name.first_term <= term.0 && (is_rival || name.end <= list.start())
+            let is_needless = match name.end <= list.start() {
+                true => name.end <= start.min(held_from),
+                false => is_rival,
+            };
+            !is_kept && name.first_term <= term.0 && is_needless
         })
     };
-    found.into_keys().filter(is_garbage).collect()
+    names.filter(is_garbage).collect()
 }

@@ -43,6 +43,7 @@ pub struct ReadError {
     why: String,
     /// The store says that it has no such object.
     pub is_not_found: bool,
+    is_damaged: bool,
 }
 
 /// An object, and where a chunk or the index begins in it.
@@ -192,6 +193,7 @@ impl TierReader {
                 let answer = timeout(REQUEST_TIMEOUT, request).await;
                 is_store_slow.store(began.elapsed() > SLOW_REQUEST, Relaxed);
                 let is_not_found = matches!(answer, Ok(Err(object_store::Error::NotFound { .. })));
+                let is_damaged = matches!(answer, Ok(Ok(_)));
                 let why = match answer {
                     Ok(Ok(bytes)) if xxh3_64(&bytes) == checksum => return Ok(bytes),
                     Ok(Ok(_)) => Damaged.to_string(),
@@ -199,7 +201,7 @@ impl TierReader {
                     Err(_) => "the store did not answer".into(),
                 };
                 cache.lock().remove(key);
-                Err(ReadError { path: path.to_string(), why, is_not_found })
+                Err(ReadError { path: path.to_string(), why, is_not_found, is_damaged })
             });
             task.map(|joined| joined.expect("a panic ends the process")).boxed().shared()
         };
@@ -207,11 +209,11 @@ impl TierReader {
     }
 }
 
-/// Has the node look again for an object that a read did not find.
+/// Has the node check an object that a read did not find, or found damaged.
 fn doubt(events: &EventStore, log: &TierLog, object: &TierObject) -> impl Fn(&ReadError) {
     |error| {
-        if error.is_not_found {
-            events.doubt_object(log.stream, log.partition, object.first);
+        if error.is_not_found || error.is_damaged {
+            events.doubt_object(log.stream, log.partition, object.first, error.is_damaged);
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, TierId};
 use kore_model::{
-    CutId, Event, EventAges, Instant, Offset, PartitionId, Retention, StreamId, Term, TierChange,
-    TierCommand, TierObject, TierUpdate, Timestamp,
+    CutId, Event, EventAges, Instant, LoggedSizes, Offset, PartitionId, Retention, StreamId, Term,
+    TierChange, TierCommand, TierObject, TierUpdate, Timestamp,
 };
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, ReadMiss, StoreTime};
 use object_store::ObjectStoreExt;
@@ -35,12 +35,13 @@ const SOON: Timestamp = Timestamp(50_000);
 const AFTER_SPANS: Timestamp = Timestamp(200_000);
 const LATER: Timestamp = Timestamp(1_000_000);
 
-/// A leader whose log accepts every command at once, and its store.
+/// A leader whose log accepts a command at once or never, and its store.
 struct Replica {
     events: EventStore,
     keeper: LogKeeper,
     store: BTreeMap<ObjectName, NewObject>,
     now: Instant,
+    logs_commands: bool,
 }
 
 impl Replica {
@@ -63,7 +64,13 @@ impl Replica {
             events.append(STREAM, PARTITION, Offset(n), Timestamp(1000 * n), &[event]).unwrap();
         }
         events.sync(STREAM, PARTITION).unwrap();
-        Self { events, keeper: LogKeeper::default(), store: BTreeMap::new(), now: Instant(0) }
+        Self {
+            events,
+            keeper: LogKeeper::default(),
+            store: BTreeMap::new(),
+            now: Instant(0),
+            logs_commands: true,
+        }
     }
 
     /// Does all that falls due within a few seconds.
@@ -85,7 +92,7 @@ impl Replica {
             let found = self.store.iter().filter(|(_, it)| !reads || it.is_intact());
             let found: Found = found.map(|(&name, it)| (name, it.contents.len() as u64)).collect();
             let command = self.keeper.finish(&cx, Some(found)).unwrap();
-            command.into_iter().for_each(|it| self.apply(it));
+            command.into_iter().filter(|_| self.logs_commands).for_each(|it| self.apply(it));
         }
     }
 
@@ -95,6 +102,14 @@ impl Replica {
                 self.events.update_tier(PARTITION, &TierUpdate::Added(STREAM, new.into()))
             }
             TierChange::Expire(offset) => self.events.delete_before(STREAM, PARTITION, offset),
+            TierChange::Measure(from, sizes) => {
+                assert_eq!(from, Offset(0));
+                let logged = LoggedSizes { sizes, ..LoggedSizes::default() };
+                self.events.update_tier(PARTITION, &TierUpdate::Measured(STREAM, logged.into()))
+            }
+            TierChange::Evict(to) => {
+                self.events.update_tier(PARTITION, &TierUpdate::Evicted(STREAM, to))
+            }
         }
     }
 
@@ -105,8 +120,10 @@ impl Replica {
 
     /// The commands that retention gives, if its settings are confirmed.
     fn expire(&self, retention: Retention, is_confirmed: bool) -> Vec<(Term, TierCommand)> {
-        let plan = self.events.plan_retention(StoreTime::steady(LATER), |_| Some(retention));
-        plan.unwrap().carry_out(|_| is_confirmed)
+        let (now, limits) = (StoreTime::steady(LATER), |_| Some(retention.into()));
+        let mut plan = self.events.plan_retention(now, limits, |_, _| true).unwrap();
+        plan.take_reports().into_iter().for_each(|it| self.apply(it));
+        plan.confirmed(|_| is_confirmed)
     }
 
     fn listed(&self) -> Vec<TierObject> {
@@ -170,6 +187,21 @@ fn an_object_is_deleted_only_if_it_can_never_be_listed() {
     replica.events.delete_before(STREAM, PARTITION, Offset(10));
     replica.work(SOON);
     assert_eq!(replica.stored(), [(0, 7), (10, 20), (20, 25)]);
+}
+
+#[test]
+fn a_leader_deletes_its_own_upload_as_soon_as_a_rival_is_listed() {
+    let mut replica = Replica::with(0..15, 4000);
+    replica.work(SOON);
+    replica.logs_commands = false;
+    replica.work(AFTER_SPANS);
+    assert_eq!((replica.stored(), replica.listed().len()), (vec![(0, 10), (10, 15)], 1));
+    let event = [Event::new("key", "value")];
+    replica.events.append(STREAM, PARTITION, Offset(15), Timestamp(15_000), &event).unwrap();
+    replica.events.sync(STREAM, PARTITION).unwrap();
+    replica.logs_commands = true;
+    replica.work(AFTER_SPANS);
+    assert_eq!(replica.stored(), [(0, 10), (10, 16)]);
 }
 
 #[test]
@@ -239,6 +271,7 @@ fn a_new_replica_is_whole_only_once_it_has_seen_the_objects_and_saved_their_list
 fn retention_unlists_whole_objects_and_only_once_it_is_confirmed() {
     let mut replica = Replica::with(0..30, 4000);
     replica.work(LATER);
+    assert_eq!(replica.expire(Retention::FOR_EVER, true), []);
     replica.checkpoint();
     replica.work(LATER);
     let keeping = |bytes| Retention { bytes: Some(bytes), ..Retention::FOR_EVER };
@@ -258,8 +291,9 @@ fn retention_unlists_whole_objects_and_only_once_it_is_confirmed() {
 #[test]
 fn a_leaders_own_log_start_offset_is_never_proposed() {
     let mut replica = Replica::with(0..30, 4000);
-    // Its retention has passed these events, and is raised before the other replicas apply it.
-    assert_eq!(replica.expire(for_seconds(995), true), []);
+    // An earlier release has deleted these events here, and not on the other replicas.
+    let mut hole = replica.events.hole(STREAM, PARTITION, Offset(0)..Offset(30));
+    replica.events.skip_dropped(&mut hole, Offset(4));
     replica.work(SOON);
     assert_eq!(replica.stored(), [(4, 14), (14, 24)]);
     let mut hole = replica.events.hole(STREAM, PARTITION, Offset(4)..Offset(30));
@@ -282,6 +316,60 @@ fn an_expired_object_stays_while_a_backup_holds_its_events() {
     replica.expire(for_seconds(975), true);
     replica.work(LATER);
     assert_eq!(replica.stored(), [(20, 30)]);
+}
+
+#[test]
+fn a_leader_that_never_applied_a_cut_deletes_no_object_while_that_backup_runs() {
+    let mut replica = Replica::with(0..30, 4000);
+    replica.work(LATER);
+    replica.expire(for_seconds(975), true).into_iter().for_each(|it| replica.apply(it));
+    assert_eq!(replica.events.renew_holds(CutId(1), LATER), []);
+    replica.work(LATER);
+    assert_eq!(replica.store.len(), 3);
+    replica.events.release_holds(CutId(1));
+    replica.work(LATER);
+    assert_eq!(replica.stored(), [(20, 30)]);
+}
+
+#[test]
+fn a_new_replica_relies_on_an_object_that_peers_still_have_only_once_it_has_read_that_back() {
+    let (mut old, mut new) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
+    old.work(AFTER_SPANS);
+    let limits = |_| Some(Retention::FOR_EVER.into());
+    let plan = old.events.plan_retention(StoreTime::steady(LATER), limits, |_, _| true);
+    new.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, old.listed()));
+    plan.unwrap().take_reports().into_iter().for_each(|it| new.apply(it));
+    new.events.extend_to(STREAM, PARTITION, Offset(30));
+    new.checkpoint();
+    new.store = old.store.clone();
+    damage(new.store.values_mut().next().unwrap());
+    // That is long enough for several listings, which show the right size.
+    for _ in 0..3 {
+        new.work(LATER);
+        assert_eq!((new.missing(), &new.events.holes()[0].offsets), (10, &(Offset(0)..Offset(10))));
+    }
+    new.store = old.store;
+    new.work(LATER);
+    assert_eq!(new.missing(), 0);
+}
+
+fn damage(new: &mut NewObject) {
+    let mut damaged = new.contents.to_vec();
+    damaged[100] ^= 1;
+    new.contents = damaged.into();
+}
+
+#[tokio::test]
+async fn an_object_that_a_reader_finds_damaged_is_uploaded_again() {
+    let (mut replica, store) = (Replica::with(0..10, 4000), Arc::new(InMemory::new()));
+    replica.work(AFTER_SPANS);
+    let (&name, new) = replica.store.iter_mut().next().unwrap();
+    damage(new);
+    store.put(&LOG.path(name), new.contents.clone().into()).await.unwrap();
+    let reader = TierReader::new(store, tokio::runtime::Handle::current(), 1 << 20);
+    assert!(reader.read(&replica.events, &LOG, Offset(0), 1).await.is_err());
+    replica.work(AFTER_SPANS);
+    assert!(replica.store[&name].is_intact());
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kore_model::{EventAges, EventLogId, EventsChange, Instant, Offset, PartitionId, TierUpdate};
+use kore_model::{EventAges, EventLogId, EventsChange, Instant, Offset, PartitionId};
 use kore_partition::{
     ApplyOutput, ApplyRole, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
 };
@@ -165,8 +165,8 @@ fn publish(
             effects.push(Effect::Events(EventsChange::DeleteBefore { stream, partition, offset }))
         }
         ApplyOutput::EventsAged(ages) => effects.extend(event_ages(state, &ages)),
-        ApplyOutput::Tiered { log, object } => {
-            effects.push(super::tier::effect(log.partition, TierUpdate::Added(log.stream, object)))
+        ApplyOutput::Tiered { log, update } => {
+            effects.push(super::tier::effect(log.partition, update))
         }
         other => return Some(other),
     }

@@ -1,4 +1,4 @@
-//! Tells the driver which of a replica's events are in the tier. See [`kore_model::TierUpdate`].
+//! Tells the driver which of a replica's events are in the tier, and their logged sizes. See [`kore_model::TierUpdate`].
 
 use kore_model::{EventLogId, EventsChange, PartitionId, Term, TierUpdate};
 use kore_partition::Partition;
@@ -22,11 +22,16 @@ impl SavedLists {
     }
 }
 
-/// Announces all the objects of a state that has been loaded.
+/// Announces all the objects and sizes of a state that has been loaded.
 pub(super) fn announce_objects(state: &Partition, effects: &mut Vec<Effect>) {
     effects.extend(state.tiered_offsets().map(|(log @ EventLogId { stream, partition }, _)| {
         effect(partition, TierUpdate::Replaced(stream, state.tier_objects(log).collect()))
     }));
+    for &log in state.next_offsets().keys() {
+        let evicted = state.evicted_to(log).map(|to| TierUpdate::Evicted(log.stream, to));
+        let sizes = state.logged_sizes(log).map(|it| TierUpdate::Measured(log.stream, it.into()));
+        effects.extend(evicted.into_iter().chain(sizes).map(|it| effect(log.partition, it)));
+    }
 }
 
 pub(super) fn announce_leading(state: &Partition, term: Term, effects: &mut Vec<Effect>) {

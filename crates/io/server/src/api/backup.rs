@@ -84,15 +84,9 @@ impl Api {
                         NodeResponse::Unavailable
                     })
                 });
-                match local.await {
-                    NodeResponse::Unavailable => {
-                        let (stream, partition) = (read.stream, read.partition);
-                        let page =
-                            |from, bytes| self.fanout.tier_batches(stream, partition, from, bytes);
-                        read.answer_from_tier(&self.node.events, page).await
-                    }
-                    answer => answer,
-                }
+                let (stream, partition) = (read.stream, read.partition);
+                let page = |from, bytes| self.fanout.tier_batches(stream, partition, from, bytes);
+                read.answer_from_tier(&self.node.events, local.await, page).await
             }
         }
     }

@@ -29,18 +29,21 @@ pub fn monitor(node: &Node, gauges: &ResourceGauges) {
         // The disk has no limit until it has been measured.
         let limit = if disk.limit == 0 { u64::MAX } else { disk.limit };
         let used = disk.used + node.events.unwritten_bytes();
-        let sizes = shares.can_any_be_full(used, limit).then(|| node.events.stream_sizes());
+        let sizes = shares
+            .can_any_be_full(used, limit)
+            .then(|| node.events.quota_sizes(|id| shares.get(id)));
         let mut sizes = sizes.unwrap_or_default();
         let full = shares.full_streams(&sizes, used, limit);
         sizes.retain(|stream, _| full.contains(stream));
         if std::mem::replace(&mut *gauges.full_streams.lock(), full.clone()) != full {
             node.inbox(WorkerId::SYSTEM).post([Input::FullStreams(full)]);
         }
-        // Events in memory count uncompressed, and no new ones come to make a flush due.
+        // Events in memory count uncompressed, and no new ones come to make a flush or a pass due.
         for (&stream, _) in
             sizes.iter().filter(|&(stream, size)| last_sizes.get(stream) != Some(size))
         {
             is_disk_full_or_halt(node.events.write_stream(stream));
+            node.events.compact_soon(stream);
         }
         last_sizes = sizes;
         sleep(if pacing::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE });

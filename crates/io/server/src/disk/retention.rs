@@ -1,7 +1,7 @@
 //! Applies retention and compaction to stored events, and scrubs those that remain. See
 //! `journal/history.md`.
 //!
-//! The node's map may be of any age. So each deletion is first planned, and is carried out only once
+//! The node's map may be of any age. So each deletion is first planned, and is proposed only once
 //! the control group has confirmed the stream's settings as of a later moment. A node that is
 //! starting or cut off therefore keeps everything.
 
@@ -11,10 +11,10 @@ use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, QuotaShares};
 use kore_model::{Compaction, PartitionId, Retention, StreamId, limits};
 use kore_node::{Input, WorkerId};
-use kore_storage::{CompactionPass, Error, RetentionPlan, StoreTime};
+use kore_storage::{CompactionPass, Error, RetentionPlan, StoreTime, StreamLimits};
 use tracing::warn;
 
 use super::maintenance::is_disk_full_or_halt;
@@ -37,6 +37,7 @@ struct Settings {
     map: Weak<ClusterMap>,
     last_name_id: u32,
     retentions: BTreeMap<StreamId, Retention>,
+    shares: QuotaShares,
     ever_compacted: BTreeSet<StreamId>,
 }
 
@@ -52,11 +53,22 @@ impl Settings {
         let compacted = catalog.streams.values().filter(|it| catalog.was_ever_compacted(it));
         let (retentions, ever_compacted) =
             (catalog.retentions(), compacted.map(|it| it.id).collect());
-        Rc::new(Self { map: Arc::downgrade(&map), last_name_id, retentions, ever_compacted })
+        let shares = QuotaShares::new(&map, node.id);
+        Rc::new(Self {
+            map: Arc::downgrade(&map),
+            last_name_id,
+            retentions,
+            shares,
+            ever_compacted,
+        })
     }
 
     fn retention(&self, id: StreamId) -> Option<Retention> {
         self.retentions.get(&id).copied()
+    }
+
+    fn limits(&self, id: StreamId) -> Option<StreamLimits> {
+        Some(StreamLimits { retention: self.retention(id)?, share: self.shares.get(id) })
     }
 
     /// A stream that is missing from our map was dropped, unless it is newer than the map. No later map
@@ -81,14 +93,16 @@ pub fn apply_retention(node: &Node) {
         {
             let current = map.catalog.retentions();
             node.propose_for_tier(
-                plan.carry_out(|id| current.get(&id) == settings.retentions.get(&id)),
+                plan.confirmed(|id| current.get(&id) == settings.retentions.get(&id)),
             );
         }
         settings = settings.refresh(node);
         node.events.remove_streams(|id| settings.is_dropped(id));
         is_disk_full_or_halt(node.events.maintain());
-        let plan = node.events.plan_retention(store_time(node), |id| settings.retention(id));
-        is_disk_full_or_halt(plan.map(|plan| {
+        let leads = |partition, term| node.term_led(partition) == Ok(term);
+        let plan = node.events.plan_retention(store_time(node), |id| settings.limits(id), leads);
+        is_disk_full_or_halt(plan.map(|mut plan| {
+            node.propose_for_tier(plan.take_reports());
             if waiting.is_none() && !plan.is_empty() {
                 waiting = Some((plan, settings.clone(), clock::instant()));
             }

@@ -3,8 +3,8 @@
 //! The peer gets a `direct` fetch, which it answers from its own replica or not at all. So a
 //! request cannot be forwarded in a cycle.
 //!
-//! Each replica applies retention on its own, so a reader may come with an offset that one replica gave
-//! it and another has deleted. That is read from a peer too.
+//! A replica's files may start after the log's start offset, as an earlier release or a lost history left
+//! them. So a reader may come with an offset that only this replica has deleted. That is read from a peer too.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

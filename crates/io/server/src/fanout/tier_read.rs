@@ -75,8 +75,9 @@ impl Fanout {
     pub fn unreadable(&self, cursor: &ReadCursor) -> NotAttempted {
         let (events, stream, partition) = (&self.node.events, cursor.stream, cursor.raft_partition);
         let is_in_tier = match cursor.at {
-            Start::Offset(offset) => events
-                .with_objects(stream, partition, |it| it.readable_from(offset).next().is_some()),
+            Start::Offset(offset) => events.with_objects(stream, partition, |it| {
+                it.readable_from(offset).next().is_some() && !it.is_damaged(offset)
+            }),
             Start::Time(time) => events.object_at(stream, partition, time).is_some(),
             Start::End => false,
         };

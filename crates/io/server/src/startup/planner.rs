@@ -42,7 +42,14 @@ pub async fn run(node: Arc<Node>) {
         let reports = reports_of(statuses);
         // A large cluster's plan can take a tenth of a second, and consumers share this runtime.
         let plan = || planner.plan(clock::instant(), node.view.now(), &map, &reports);
+        // A leaving replica may have the only copy of events that were deleted since a backup's cut. But
+        // the repair that a silent node needs must not wait.
+        let awaits_backup =
+            node.events.is_backup_running(node.view.time().0) && reports.len() == map.ring.len();
         for change in tokio::task::block_in_place(plan) {
+            if awaits_backup && matches!(change, MetadataChange::FinishMoves(_)) {
+                continue;
+            }
             log(&change, &map);
             let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
             match node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {

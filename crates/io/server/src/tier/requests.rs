@@ -56,7 +56,8 @@ impl Tier {
                         found.remove(&object.into());
                     }
                 }
-                Some(found)
+                // A volume may have been unmounted meanwhile, and its mount point may have such objects too.
+                self.probe(log.root).await.then_some(found)
             }
             Request::List => {
                 let listed = self.list(&log.directory()).await?.into_iter();
@@ -125,7 +126,7 @@ impl Tier {
             let size = self.ask("look for an object", SMALL_REQUEST_TIMEOUT, self.size_of(&path));
             found.extend(size.await?.map(|size| (name, size)));
         }
-        (found.len() == names.len() || self.probe(log.root).await).then_some(found)
+        self.probe(log.root).await.then_some(found)
     }
 
     /// Reads the whole object, past the cache.

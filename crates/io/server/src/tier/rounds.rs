@@ -137,7 +137,9 @@ fn add_to_totals(totals: &mut TierStatus, cx: &LogContext, behind_since: Option<
         (list.count(), list.bytes(), list.absent().find(|it| it.end > start).copied())
     });
     if let Some(object) = absent {
-        totals.failure = Some(format!("the store has lost {}", cx.log.path(&object)));
+        let is_damaged = cx.with_objects(|list| list.is_damaged(object.first));
+        let what = if is_damaged { "lost or damaged" } else { "lost" };
+        totals.failure = Some(format!("the store has {what} {}", cx.log.path(&object)));
     }
     if cx.term.is_some() {
         totals.objects += objects as u64;

@@ -37,7 +37,6 @@ impl EventStore {
             EventsChange::Cut { id, partition, ref next_offsets } => {
                 let now = now();
                 for (&stream, &end) in next_offsets {
-                    self.hold_compaction(stream, partition, end, now);
                     self.hold_events(stream, partition, id, end, now);
                 }
             }

@@ -18,16 +18,15 @@
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Compaction, Offset, Retention, StreamId, Timestamp};
+use kore_model::{Compaction, EventSizes, Offset, Retention, StreamId, Timestamp};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::partition_log::PartitionLog;
 use super::purge::PurgeState;
-use super::record_set::RecordSet;
+use super::record_set::{RecordSet, record_bytes_max};
 use super::segment::{DraftSegment, EventSegment};
 use super::segment_list::SegmentList;
 use crate::{Error, Result};
@@ -38,8 +37,6 @@ const STEP_BYTES: usize = 1 << 20;
 const KEYS_MAX: usize = 800_000;
 /// Unless they are overdue, dirty events are left until they would fill this fraction of a segment.
 const DIRTY_BYTES_DIVISOR: u64 = 16;
-/// How long a backup has to copy the events before its cut.
-pub const HOLD: Duration = Duration::from_secs(3600);
 
 /// One pass of compaction over one partition log. Call [`Self::step`] until it returns `None`.
 #[derive(Debug)]
@@ -60,6 +57,8 @@ pub struct CompactionPass {
     clean_to: Offset,
     /// For the hash of each key, the offset of its latest event.
     latest: HashMap<[u64; 2], Offset>,
+    /// What the live keys take in the segments that it has written.
+    live: EventSizes,
     stage: Stage,
 }
 
@@ -78,6 +77,8 @@ struct Rewrite {
     gap: Range<Offset>,
     is_gap_purged: bool,
     last_commit_time: Timestamp,
+    /// At least what its tombstones take.
+    tombstone_bytes: usize,
 }
 
 impl PartitionLog {
@@ -100,16 +101,15 @@ impl PartitionLog {
         };
         let PurgeState { allowed_to: purge_to, wanted, .. } = *self.purge.lock();
         let wanted = if wanted <= self.end() { wanted } else { Offset(0) };
-        self.roll(is_overdue, worth_a_pass, wanted)?;
+        let asked = self.live_keys.lock().wanted_pass();
+        self.roll(is_overdue, worth_a_pass, wanted.max(asked.unwrap_or_default()))?;
 
-        let hold = self.compaction_hold.lock().filter(|&(_, until)| now < until);
         let (mut next, mut segments) = (self.start_offset(), VecDeque::new());
         let segment_list = self.segment_list.lock();
         for segment in segment_list.intact().filter(|it| it.summary.end > self.start_offset()) {
             let is_old =
                 segment.summary.compacted.is_some() || segment.summary.last_commit_time < cutoff;
-            let is_held = hold.is_some_and(|(end, _)| segment.summary.end > end);
-            if segment.file_id.first > next || !segment.is_closed() || !is_old || is_held {
+            if segment.file_id.first > next || !segment.is_closed() || !is_old {
                 break;
             }
             next = segment.summary.end;
@@ -129,6 +129,7 @@ impl PartitionLog {
         let is_due = dirty().map(|it| it.bytes).sum::<u64>() >= worth_a_pass
             || dirty().next().is_some_and(|it| is_overdue(it.last_commit_time))
             || (was_clean_to < wanted && wanted <= next)
+            || asked.is_some_and(|end| end <= next)
             || segments.iter().any(can_purge);
         // With a hole before its last purge, the log cannot be made clean that far.
         let reaches_purge = was_clean_to >= self.segment_list.lock().purged_to();
@@ -142,6 +143,7 @@ impl PartitionLog {
             was_clean_to,
             clean_to: was_clean_to,
             latest: HashMap::new(),
+            live: EventSizes::default(),
             stage: Stage::NotingKeys,
         }))
     }
@@ -242,6 +244,7 @@ impl CompactionPass {
     fn begin_rewrite(&mut self) -> Result<Option<Rewrite>> {
         let Some(first) = self.segments.front().filter(|it| it.file_id.first < self.clean_to)
         else {
+            self.log.note_finished_pass(self.clean_to, &self.live);
             return Ok(None);
         };
         let (limits, mut bytes) = (self.log.segment_limits(self.retention), 0);
@@ -256,7 +259,14 @@ impl CompactionPass {
         let directory = &self.log.directory;
         let draft = DraftSegment::create(directory, directory.new_file_id(self.log.id, start))?;
         let (gap, last_commit_time) = (start..start, Timestamp(0));
-        Ok(Some(Rewrite { draft, inputs, gap, is_gap_purged: false, last_commit_time }))
+        Ok(Some(Rewrite {
+            draft,
+            inputs,
+            gap,
+            is_gap_purged: false,
+            last_commit_time,
+            tombstone_bytes: 0,
+        }))
     }
 
     fn rewrite_batch(
@@ -302,18 +312,26 @@ impl CompactionPass {
             let offsets = rewrite.gap.start..Offset(last.offset.0 + 1);
             rewrite.gap.start = offsets.end;
             rewrite.is_gap_purged = is_purged && offsets.end < batch.end();
+            let before = out.len();
             kore_records::encode_compacted(offsets, batch.time, compacted, &records, out);
+            let tombstones = records.iter().filter(|it| is_tombstone(it));
+            rewrite.tombstone_bytes += match records.iter().all(is_tombstone) {
+                true => out.len() - before,
+                false => tombstones.map(|it| record_bytes_max(&it.event)).sum(),
+            };
         }
         (rewrite.gap.end, rewrite.last_commit_time) = (batch.end(), batch.time);
     }
 
     /// Puts the new segment in the place of its inputs. Returns false if the log has changed.
-    fn replace(&mut self, Rewrite { draft, inputs, .. }: Rewrite) -> Result<bool> {
+    fn replace(&mut self, rewrite: Rewrite) -> Result<bool> {
+        let Rewrite { draft, inputs, tombstone_bytes, .. } = rewrite;
+        let live_bytes = draft.sizes().bytes().saturating_sub(tombstone_bytes as u64);
+        self.live = self.live.followed_by(&draft.sizes().scaled_to(live_bytes));
         // Later segments count too, because their events are why earlier ones are removed.
         let is_as_planned =
             |list: &SegmentList| self.segments.iter().all(|segment| list.is_intact(segment));
-        let replaced = Vec::from_iter(self.segments.range(..inputs).map(|it| it.name()));
-        let is_replaced = self.log.replace_segments(draft, &replaced, is_as_planned)?;
+        let is_replaced = self.log.replace_segments(draft, is_as_planned)?;
         self.segments.drain(..inputs);
         Ok(is_replaced)
     }

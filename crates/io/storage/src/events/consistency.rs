@@ -50,6 +50,11 @@ impl EventSegment {
         self.summary.compacted.map_or(self.file_id.first, |it| it.clean_to)
     }
 
+    /// Whether an event from `end` on may have replaced one of its own.
+    pub fn is_compacted_past(&self, end: Offset) -> bool {
+        self.summary.compacted.is_some_and(|it| it.clean_to > end)
+    }
+
     /// A truncation lowers it, because new events take the offsets that were cut off.
     pub fn purged_to(&self) -> Offset {
         self.summary.compacted.map_or(Offset(0), |it| it.purged_to.min(self.summary.end))

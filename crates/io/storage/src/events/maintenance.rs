@@ -48,7 +48,8 @@ impl PartitionLog {
             if sets.is_empty() {
                 return Ok(());
             }
-            self.write(&sets.iter().flat_map(RecordSet::batches).collect::<Vec<_>>(), *write_lock)?;
+            let limits = write_lock.map(|it| self.segment_limits(it));
+            self.write(&sets.iter().flat_map(RecordSet::batches).collect::<Vec<_>>(), limits)?;
             self.tail.lock().mark_written(sets.len());
             // A record batch that overlaps a segment was not written, and may now leave a hole.
             self.flag.raise();
@@ -83,7 +84,10 @@ impl PartitionLog {
         }
         self.unsynced_backfill.fetch_add(next.0 - hole.start.0, SeqCst);
         let batches: Vec<_> = sets.iter().flat_map(RecordSet::batches).collect();
-        self.write(&batches, *write_lock)?;
+        self.copies.lock().note_backfill(next);
+        let limits =
+            write_lock.map(|it| SegmentLimits { is_copy: true, ..self.segment_limits(it) });
+        self.write(&batches, limits)?;
         drop(write_lock);
         // Events in memory may have become stale. In a segment they are quarantined.
         if self.segment_list.lock().purged_to() > purged_to {
@@ -98,8 +102,10 @@ impl PartitionLog {
         let (_file_lock, disk) = (self.file_lock.lock(), &*self.directory.disk);
         let (write_lock, mut segment_list) = (self.write_lock.lock(), self.segment_list.lock());
         let (unsynced, finished) = (segment_list.mark_synced(), segment_list.finished());
-        let (filled, replaced) =
-            (self.unsynced_backfill.load(SeqCst), segment_list.drop_replaced(self.start_offset()));
+        let (filled, replaced) = (
+            self.unsynced_backfill.load(SeqCst),
+            segment_list.drop_replaced(self.start_offset(), &self.held()),
+        );
         drop((segment_list, write_lock));
         for segment in unsynced {
             // A full disk is ignored, because recovery can rebuild the index of an open segment.
@@ -111,11 +117,12 @@ impl PartitionLog {
         finished.iter().try_for_each(|segment| self.close(segment))
     }
 
-    /// The offset before which `retention` allows events to be deleted. Those with dates before
-    /// `cutoff` are old enough.
-    pub fn expiry(&self, retention: Retention, cutoff: Timestamp) -> Result<Offset> {
-        if let Some(known) = self.write_lock.lock().as_mut() {
+    /// Sizes new segments by `retention`, and writes the events that it may soon pass. Those with dates
+    /// before `cutoff` are old enough.
+    pub fn prepare_for(&self, retention: Retention, cutoff: Timestamp) -> Result<()> {
+        if let Some(known) = self.write_lock.lock().as_mut().filter(|it| **it != retention) {
             *known = retention;
+            self.flag.raise();
         }
         // A quiet node seldom flushes events, and retention can delete only those in segments.
         let is_overdue = {
@@ -126,7 +133,7 @@ impl PartitionLog {
         if is_overdue {
             unless_full(self.write_tail())?;
         }
-        Ok(self.expiry_by_age(retention, cutoff)?.max(self.expiry_by_bytes(retention)?))
+        Ok(())
     }
 
     /// Closes the last segment if it `is_due`. Later events go to a new one.
@@ -140,12 +147,11 @@ impl PartitionLog {
         finished.map_or(Ok(()), |()| self.sync())
     }
 
-    /// Puts the draft in the place of the segments that it overlaps, whose files are `replaced`.
+    /// Puts the draft in the place of the segments that it overlaps.
     /// Returns false if the log is no longer as planned.
     pub fn replace_segments(
         &self,
         draft: DraftSegment,
-        replaced: &[EventFileName],
         is_as_planned: impl Fn(&SegmentList) -> bool,
     ) -> Result<bool> {
         draft.sync()?;
@@ -158,7 +164,7 @@ impl PartitionLog {
         self.directory.sync()?;
         // Memory may still have the events that are being removed.
         self.evict();
-        {
+        let replaced = {
             let (_write_lock, mut segment_list) =
                 (self.write_lock.lock(), self.segment_list.lock());
             // A backfill needs no `file_lock` to make them stale, and to take their place.
@@ -166,21 +172,25 @@ impl PartitionLog {
                 segment_list.put_quarantined(segment);
                 return Ok(false);
             }
-            segment_list.replace(segment);
-        }
-        self.directory.remove_gradually(replaced.iter().copied()).map(|()| true)
+            segment_list.replace(segment, &self.held())
+        };
+        self.directory.remove_gradually(replaced.iter().map(|it| it.name())).map(|()| true)
     }
 
     /// Deletes the segments below `start_offset`, which must be durable. Then syncs any backfilled
-    /// events, and closes finished segments.
+    /// events, closes finished segments and deletes replaced ones.
     pub fn delete_expired(&self, start_offset: Offset) -> Result<()> {
         let dropped = {
             let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
             self.segment_list.lock().drop_before(start_offset, &self.held())
         };
         self.directory.remove_gradually(dropped.iter().map(|segment| segment.name()))?;
-        let has_finished = !self.segment_list.lock().finished().is_empty();
-        if has_finished || self.unsynced_backfill.load(SeqCst) > 0 { self.sync() } else { Ok(()) }
+        let is_due = {
+            let (list, held) = (self.segment_list.lock(), self.held());
+            !list.finished().is_empty()
+                || list.quarantined().iter().any(|it| list.is_replaced(it, start_offset, &held))
+        };
+        if is_due || self.unsynced_backfill.load(SeqCst) > 0 { self.sync() } else { Ok(()) }
     }
 
     /// Drops the events from `end` on, because newer events are taking their offsets. That happens
@@ -189,6 +199,8 @@ impl PartitionLog {
         let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
         self.tail.lock().end = end;
         self.purge.lock().truncate();
+        self.copies.lock().truncate(end);
+        *self.live_keys.lock() = Default::default();
         let truncated = self.segment_list.lock().drop_after(end);
         for (segment, is_intact) in truncated {
             if segment.file_id.first < end {
@@ -221,11 +233,9 @@ impl PartitionLog {
     }
 
     /// Writes those of `batches` that are neither stored already nor below the start offset. The
-    /// caller must hold `write_lock`, and pass its value as `retention`.
-    fn write(&self, mut batches: &[RecordBatchRef], retention: Option<Retention>) -> Result<()> {
-        let Some(limits) = retention.map(|retention| self.segment_limits(retention)) else {
-            return Ok(());
-        };
+    /// caller must hold `write_lock`, and pass no `limits` if that says that the log is deleted.
+    fn write(&self, mut batches: &[RecordBatchRef], limits: Option<SegmentLimits>) -> Result<()> {
+        let Some(limits) = limits else { return Ok(()) };
         let mut may_extend = true;
         while let Some(RecordBatchRef { batch, .. }) = batches.first() {
             let segment_list = self.segment_list.lock();
@@ -319,6 +329,7 @@ impl PartitionLog {
                 .mul_f64(stagger),
             extent_bytes: config.extent_bytes,
             compresses: config.compresses,
+            is_copy: false,
         }
     }
 }

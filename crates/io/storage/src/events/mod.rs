@@ -8,7 +8,7 @@
 //! - A failed write loses no event, because events stay in memory until a flush succeeds.
 //! - Unlike a flush of the write-ahead log, an event flush syncs nothing. Until
 //!   [`EventStore::sync`], the write-ahead log is the durable copy.
-//! - Only retention, compaction, [`EventStore::delete_before`], [`EventStore::remove`],
+//! - Only compaction, [`EventStore::delete_before`], [`EventStore::remove`],
 //!   [`EventStore::truncate`] and [`EventStore::keep_shared`] drop events. Any other missing range is
 //!   in the tier, or else a [`Hole`], to be backfilled from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
@@ -23,8 +23,10 @@ mod directory;
 pub(crate) mod file_name;
 mod hold;
 mod index;
+mod live_keys;
 mod logs;
 mod maintenance;
+mod measuring;
 mod object_list;
 mod oversized;
 mod packing;
@@ -52,7 +54,9 @@ use parking_lot::Mutex;
 pub use self::compaction::CompactionPass;
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
+use self::hold::HoldLeases;
 use self::logs::{LogTable, log_id};
+pub use self::measuring::StreamLimits;
 pub use self::object_list::ObjectList;
 use self::partition_log::PartitionLog;
 pub use self::retention::{RetentionPlan, StoreTime};
@@ -148,6 +152,7 @@ pub struct EventStore {
     flush_lock: Mutex<Vec<Weak<PartitionLog>>>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     ages: Mutex<BTreeMap<PartitionId, EventAges>>,
+    holds: HoldLeases,
     usage: Arc<TailMemory>,
 }
 
@@ -165,15 +170,17 @@ impl EventStore {
         let open =
             |(id, names)| Ok((id, PartitionLog::open(id, names, &directory, &usage)?.into()));
         let logs = LogTable::new(files.into_iter().map(open).collect::<Result<_>>()?);
-        Ok(Self {
+        let store = Self {
             directory,
             logs,
             removed: Mutex::default(),
             flush_lock: Mutex::default(),
             epochs: Mutex::default(),
             ages: Mutex::default(),
+            holds: HoldLeases::default(),
             usage,
-        })
+        };
+        store.load_holds().map(|()| store)
     }
 
     /// Marks new files as this cluster's, and fails if any file is another's.
@@ -439,14 +446,14 @@ impl EventStore {
         self.epochs.lock().insert(partition, epoch);
     }
 
-    /// For each partition, how many events are in holes, have been backfilled but not yet synced, or
+    /// For each partition, how many events are in holes, were backfilled or skipped but not yet synced, or
     /// are in objects that it cannot yet rely on. A partition with none may be left out.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for log in self.changed_logs() {
             let in_holes: u64 = log.missing().iter().map(|hole| hole.end.0 - hole.start.0).sum();
             *missing.entry(log.id.partition).or_default() +=
-                in_holes + log.unsynced_backfill.load(SeqCst);
+                in_holes + log.unsynced_backfill.load(SeqCst) + *log.unsaved_skips.lock();
         }
         missing
     }
@@ -472,8 +479,10 @@ impl EventStore {
     pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) -> bool {
         let Some(log) = self.log_of(hole) else { return false };
         let Some(_guard) = log.lock_unless_truncated(hole.truncations) else { return false };
+        let (mut unsaved, before) = (log.unsaved_skips.lock(), log.start_offset());
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
         log.advance_start_offset(hole.offsets.start);
+        *unsaved += log.start_offset().0.saturating_sub(before.0);
         true
     }
 
@@ -511,20 +520,6 @@ impl EventStore {
         let log = self.find_or_create(stream, partition);
         log.advance_start_offset(offset);
         self.unlist_before(&log, offset);
-    }
-
-    /// For an hour, or until the next call, no event from `end` on replaces an earlier one. A backup
-    /// that ends there needs the earlier one.
-    pub fn hold_compaction(
-        &self,
-        stream: StreamId,
-        partition: PartitionId,
-        end: Offset,
-        now: Timestamp,
-    ) {
-        if let Some(log) = self.find(stream, partition) {
-            *log.compaction_hold.lock() = Some((end, now + compaction::HOLD));
-        }
     }
 
     /// Plans a pass of compaction for each partition log that is due one, as the caller gets to it.
@@ -620,14 +615,22 @@ impl EventStore {
     /// segments and syncs backfilled events. Call it about once a second.
     pub fn maintain(&self) -> Result<()> {
         self.delete_removed()?;
-        let mut start_offsets = Vec::new();
+        let (mut start_offsets, mut saved_skips) = (Vec::new(), Vec::new());
         for log in self.changed_logs() {
+            let skips = *log.unsaved_skips.lock();
             let start_offset = log.start_offset();
             // On a full disk, delete even if the start offset cannot be saved: that frees space.
-            unless_full(log.save_start_offset(start_offset))?;
+            let saved = log.save_start_offset(start_offset);
+            saved_skips.extend((saved.is_ok() && skips > 0).then(|| (skips, log.clone())));
+            unless_full(saved)?;
             start_offsets.push((start_offset, log));
         }
+        unless_full(self.save_holds())?;
         self.directory.sync()?;
+        for (skips, log) in saved_skips {
+            let mut unsaved = log.unsaved_skips.lock();
+            *unsaved = unsaved.saturating_sub(skips);
+        }
         start_offsets
             .iter()
             .try_for_each(|(start_offset, log)| log.delete_expired(*start_offset))?;

@@ -1,5 +1,5 @@
 //! A replica's copy of the list of one stream partition's objects in the tier, and what its node has
-//! found out about them.
+//! found out about them. The logged start offset and sizes come with it.
 //!
 //! The copy follows the replica's state, so it may be old. Every answer here is safe with an old one.
 //! None of it is durable: a restart says the list again, and the node looks in the store again.
@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kore_model::{Offset, TierObject, Timestamp};
+use kore_model::{LoggedSizes, Offset, SizedRange, TierObject, Timestamp};
 use rangemap::RangeSet;
 
 /// The objects of one stream partition. They never overlap, but there may be offsets between them.
@@ -26,6 +26,15 @@ pub struct ObjectList {
     unseen: RangeSet<Offset>,
     /// Those that it has looked for, and not found.
     absent: RangeSet<Offset>,
+    /// Those that it must read back before it relies on them.
+    unread: RangeSet<Offset>,
+    /// Those whose last read-back failed. Only a read-back or an upload clears that.
+    damaged: RangeSet<Offset>,
+    /// See [`kore_model::TierChange::Evict`].
+    pub(super) evicted_to: Option<Offset>,
+    /// The end of the last segment that this process has evicted.
+    pub(super) evicted_here_to: Offset,
+    pub(super) sizes: Option<LoggedSizes>,
 }
 
 impl ObjectList {
@@ -36,6 +45,10 @@ impl ObjectList {
     /// No object that ends by this offset is listed, or kept for a backup.
     pub fn kept_from(&self) -> Offset {
         self.objects.front().map_or(self.start, |it| it.first.min(self.start))
+    }
+
+    pub fn sizes(&self) -> Option<&LoggedSizes> {
+        self.sizes.as_ref()
     }
 
     pub fn count(&self) -> usize {
@@ -66,9 +79,18 @@ impl ObjectList {
         self.unseen.iter().flat_map(|offsets| self.overlapping(offsets.clone()))
     }
 
-    /// The listed objects that the store was found to lack.
+    pub fn unread(&self) -> impl Iterator<Item = &TierObject> {
+        self.unread.iter().flat_map(|offsets| self.overlapping(offsets.clone()))
+    }
+
+    /// Whether the object with this offset failed its read-back. Some of its chunks may still be read.
+    pub fn is_damaged(&self, offset: Offset) -> bool {
+        self.damaged.contains(&offset) && !self.absent.contains(&offset)
+    }
+
+    /// The listed objects that the store was found to lack, or to have damaged.
     pub fn absent(&self) -> impl Iterator<Item = &TierObject> {
-        let all = self.absent.iter().flat_map(|offsets| self.overlapping(offsets.clone()));
+        let all = self.absent.union(&self.damaged).flat_map(|offsets| self.overlapping(offsets));
         all.filter(|it| it.end > self.start)
     }
 
@@ -77,9 +99,10 @@ impl ObjectList {
         if offsets.is_empty() { Vec::new() } else { self.covered.gaps(&offsets).collect() }
     }
 
-    /// The same, and those whose objects are absent.
+    /// The same, and those whose objects are absent or damaged.
     pub(super) fn unreadable(&self, offsets: Range<Offset>) -> Vec<Range<Offset>> {
-        let absent = self.absent.overlapping(&offsets).cloned();
+        let absent =
+            self.absent.overlapping(&offsets).chain(self.damaged.overlapping(&offsets)).cloned();
         union_within(&offsets, absent.chain(self.unlisted(offsets.clone())))
     }
 
@@ -88,9 +111,10 @@ impl ObjectList {
         union_within(&offsets, self.saved.gaps(&offsets).chain(self.unreadable(offsets.clone())))
     }
 
-    /// The same, and those whose objects are unseen. The replica can rely on the tier for the rest.
+    /// The same, and those whose objects are unseen or unread. The replica can rely on the tier for the rest.
     pub(super) fn unverified(&self, offsets: Range<Offset>) -> Vec<Range<Offset>> {
-        let unseen = self.unseen.overlapping(&offsets).cloned();
+        let unseen =
+            self.unseen.overlapping(&offsets).chain(self.unread.overlapping(&offsets)).cloned();
         union_within(&offsets, unseen.chain(self.unsaved(offsets.clone())))
     }
 
@@ -105,18 +129,31 @@ impl ObjectList {
         self.objects.get(self.index_at(time).max(self.index_of(from)))
     }
 
-    /// The end of the last listed object that retention allows to be deleted. The objects must keep
-    /// `bytes` between them, and those with dates before `cutoff` are old enough.
-    pub(super) fn expiry(&self, bytes: Option<u64>, cutoff: Timestamp) -> Option<Offset> {
-        let mut later_bytes = self.bytes;
-        let expired = self.objects.iter().take_while(|object| {
-            later_bytes -= object.bytes;
-            object.last_commit_time < cutoff || bytes.is_some_and(|limit| later_bytes >= limit)
-        });
-        expired.last().map(|object| object.end).filter(|&end| end > self.start)
+    /// The end of the objects whose events all have dates before `cutoff`.
+    pub(super) fn end_before(&self, cutoff: Timestamp) -> Offset {
+        let old = self.objects.iter().take_while(|it| it.last_commit_time < cutoff);
+        old.last().map_or(Offset(0), |it| it.end)
+    }
+
+    /// About what these offsets take in each object.
+    pub(super) fn sizes_in(&self, offsets: Range<Offset>) -> Vec<SizedRange> {
+        let part = |object: &TierObject| {
+            let (first, end) = (object.first.max(offsets.start), object.end.min(offsets.end));
+            let bytes = object.bytes * (end.0 - first.0) / (object.end.0 - object.first.0);
+            SizedRange { end, bytes }
+        };
+        self.overlapping(offsets.clone()).filter(|_| !offsets.is_empty()).map(part).collect()
     }
 
     pub(super) fn add(&mut self, object: TierObject) {
+        // A replay lists again what a backup's hold has kept through a restart.
+        while let Some(old) = self.objects.get(self.index_of(object.first)).copied()
+            && old.first < object.end
+            && old.end <= self.start
+        {
+            self.objects.remove(self.index_of(old.first));
+            self.forget(&old);
+        }
         assert!(!self.covered.overlaps(&object.offsets()), "a stream's objects never overlap");
         self.bytes += object.bytes;
         self.covered.insert(object.offsets());
@@ -126,8 +163,10 @@ impl ObjectList {
 
     /// Takes the list of a later state of the same history.
     pub(super) fn replace(&mut self, objects: &[TierObject]) {
-        let Self { start, objects: old, saved, .. } = std::mem::take(self);
+        let Self { start, objects: old, saved, damaged, .. } = std::mem::take(self);
         (self.start, self.saved) = (start, saved);
+        let still_damaged = objects.iter().filter(|it| damaged.contains(&it.first));
+        self.damaged = still_damaged.map(TierObject::offsets).collect();
         old.iter().filter(|it| it.end <= start).chain(objects).for_each(|object| self.add(*object));
     }
 
@@ -135,31 +174,59 @@ impl ObjectList {
         self.saved = offsets.iter().cloned().collect();
     }
 
-    /// Notes whether the store has the object, if that is still listed.
-    pub(super) fn set_found(&mut self, object: &TierObject, is_found: bool) {
+    /// Notes whether the store has an object of the right size, if that is still listed. `is_lacking`
+    /// says that this replica does not have all its events.
+    pub(super) fn set_found(&mut self, object: &TierObject, is_found: bool, is_lacking: bool) {
+        if self.from(object.first).next() != Some(object) {
+            return;
+        }
+        let is_new = self.unseen.contains(&object.first) || self.absent.contains(&object.first);
+        self.unseen.remove(object.offsets());
+        if !is_found {
+            self.unread.remove(object.offsets());
+            return self.absent.insert(object.offsets());
+        }
+        self.absent.remove(object.offsets());
+        // A peer's disk may still have the events, and may give them up once this replica is whole.
+        let replaces_a_copy = is_lacking && self.evicted_to.is_some_and(|to| to < object.end);
+        if (is_new && replaces_a_copy) || self.damaged.contains(&object.first) {
+            self.unread.insert(object.offsets());
+        }
+    }
+
+    /// Notes whether the store has all the object's bytes, if that is still listed.
+    pub(super) fn set_intact(&mut self, object: &TierObject, is_intact: bool) {
         if self.from(object.first).next() == Some(object) {
             self.unseen.remove(object.offsets());
-            match is_found {
-                true => self.absent.remove(object.offsets()),
-                false => self.absent.insert(object.offsets()),
+            self.unread.remove(object.offsets());
+            if is_intact {
+                self.absent.remove(object.offsets());
+                self.damaged.remove(object.offsets());
+            } else {
+                self.damaged.insert(object.offsets());
             }
         }
     }
 
-    /// Has the node look again for the object that holds `offset`.
-    pub(super) fn doubt(&mut self, offset: Offset) {
-        let offsets = self.readable_from(offset).next().map(TierObject::offsets);
-        self.unseen.extend(offsets);
+    /// Has the node look again for the object that holds `offset`, or read it back if it `is_there`.
+    pub(super) fn doubt(&mut self, offset: Offset, is_there: bool) {
+        let object = self.readable_from(offset).next().filter(|_| !self.is_damaged(offset));
+        let offsets = object.map(TierObject::offsets);
+        if is_there { self.unread.extend(offsets) } else { self.unseen.extend(offsets) }
     }
 
     /// Raises the start offset, and forgets the objects that end by both it and `held_from`.
     pub(super) fn trim(&mut self, start: Offset, held_from: Offset) {
         self.start = self.start.max(start);
-        for object in self.objects.drain(..self.index_of(self.start.min(held_from))) {
-            self.bytes -= object.bytes;
-            for set in [&mut self.covered, &mut self.unseen, &mut self.absent] {
-                set.remove(object.offsets());
-            }
+        let passed = Vec::from_iter(self.objects.drain(..self.index_of(self.start.min(held_from))));
+        passed.iter().for_each(|object| self.forget(object));
+    }
+
+    fn forget(&mut self, object: &TierObject) {
+        let Self { bytes, covered, unseen, absent, unread, damaged, .. } = self;
+        *bytes -= object.bytes;
+        for set in [covered, unseen, absent, unread, damaged] {
+            set.remove(object.offsets());
         }
     }
 

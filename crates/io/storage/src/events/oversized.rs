@@ -7,6 +7,9 @@
 //! - The copy needs room only for what the limit keeps.
 //! - The copy is durable before the segment is deleted. If a crash leaves both, the later file wins.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
 use kore_model::{Offset, Retention, Timestamp};
 
 use super::hold::overlaps_any;
@@ -35,50 +38,46 @@ impl PartitionLog {
         Ok(last.map_or(whole, |it| it.end.min(next.summary.end).max(whole)))
     }
 
-    /// The offset before which the limit in bytes allows events to be deleted.
-    pub fn expiry_by_bytes(&self, retention: Retention) -> Result<Offset> {
-        let oldest =
-            retention.bytes.and_then(|limit| self.segment_list.lock().oldest_within(limit));
-        let Some((segment, excess)) = oldest else { return Ok(Offset(0)) };
-        let mut bytes = 0;
-        let is_excess = |it: &&Extent| {
-            bytes += it.len as u64;
-            bytes <= excess
-        };
-        let may_cut = excess > self.segment_limits(retention).bytes;
-        let is_due = may_cut && self.is_oversized(&segment, retention);
-        let extents = if is_due { self.extents(&segment)? } else { vec![] };
-        let last = extents.iter().take_while(is_excess).last();
-        Ok(last.map_or(segment.file_id.first, |it| it.end.min(segment.summary.end)))
-    }
-
     /// Replaces the segment that holds `start_offset` by a copy of its retained part, if that frees
     /// more than a new segment would hold, in bytes or in time. The start offset must be durable.
     pub fn shorten_first_segment(&self, start_offset: Offset) -> Result<()> {
         let Some(retention) = *self.write_lock.lock() else { return Ok(()) };
-        let holder = || self.segment_list.lock().containing(start_offset).cloned();
-        let Some(segment) = holder().filter(|it| it.file_id.first < start_offset) else {
+        let due = self.due_shortening(start_offset, retention)?;
+        self.awaits_shortening.store(due.is_some(), SeqCst);
+        let Some((segment, first)) = due else { return Ok(()) };
+        if overlaps_any(&self.held(), segment.file_id.first..first) {
             return Ok(());
+        }
+        self.finish_last_segment(|last| last.file_id == segment.file_id)?;
+        let holder = self.segment_list.lock().containing(start_offset).cloned();
+        match holder.filter(|it| it.file_id == segment.file_id && it.is_closed()) {
+            Some(closed) => self.copy_from(&closed, first, retention),
+            None => Ok(()),
+        }
+    }
+
+    /// The segment to be shortened, if any, and the offset at which its copy begins.
+    fn due_shortening(
+        &self,
+        start_offset: Offset,
+        retention: Retention,
+    ) -> Result<Option<(Arc<EventSegment>, Offset)>> {
+        let holder = self.segment_list.lock().containing(start_offset).cloned();
+        let Some(segment) = holder.filter(|it| it.file_id.first < start_offset) else {
+            return Ok(None);
         };
         let quarter =
             self.first_quarter_before(&segment, retention, segment.summary.last_commit_time)?;
         let is_overlong = quarter.is_some_and(|end| end <= start_offset);
         if !is_overlong && !self.is_oversized(&segment, retention) {
-            return Ok(());
+            return Ok(None);
         }
         let extents = self.extents(&segment)?;
         let dropped = &extents[..extents.partition_point(|it| it.end <= start_offset)];
         let first = dropped.last().map_or(segment.file_id.first, |it| it.end);
         let least = if is_overlong { 0 } else { self.segment_limits(retention).bytes };
         let is_worth_it = dropped.iter().map(|it| it.len as u64).sum::<u64>() > least;
-        if !is_worth_it || overlaps_any(&self.held(), segment.file_id.first..first) {
-            return Ok(());
-        }
-        self.finish_last_segment(|last| last.file_id == segment.file_id)?;
-        match holder().filter(|it| it.file_id == segment.file_id && it.is_closed()) {
-            Some(closed) => self.copy_from(&closed, first, retention),
-            None => Ok(()),
-        }
+        Ok(is_worth_it.then_some((segment, first)))
     }
 
     /// It gives up if the segment is deleted, truncated, compacted or quarantined meanwhile.
@@ -95,7 +94,7 @@ impl PartitionLog {
             next = end;
         }
         let is_intact = |list: &SegmentList| list.is_intact(segment);
-        self.replace_segments(draft, &[segment.name()], is_intact).map(drop)
+        self.replace_segments(draft, is_intact).map(drop)
     }
 
     /// Whether the segment is far larger than the retention would now let it grow.

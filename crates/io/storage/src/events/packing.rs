@@ -28,6 +28,8 @@ const RUN_BYTES_MIN: usize = 256;
 const RUN_BYTES_MAX: usize = 2 * RECORD_BATCH_BYTES_MAX;
 /// After a run that did not shrink, this many times its size is not even tried.
 const SKIP_FACTOR: usize = 32;
+/// A copy of a run is packed if that leaves at most this much of it.
+const COPY_PERCENT_MAX: usize = 97;
 
 thread_local! {
     static IS_HURRIED: Cell<bool> = const { Cell::new(false) };
@@ -51,16 +53,18 @@ pub struct Packer {
 
 impl Packer {
     /// `run` is in `out`, from `at` to its end. Replaces it there by a packed record batch and returns
-    /// that one's header, if that saves enough.
+    /// that one's header, if that saves enough. Its producer may have compressed a run that `is_copy`,
+    /// so that is always tried, and hardly needs to save anything.
     pub fn pack(
         &mut self,
         run: &[RecordBatchRef],
         out: &mut Vec<u8>,
         at: usize,
+        is_copy: bool,
     ) -> Option<RecordBatch> {
         let (plain, first, last) = (&out[at..], run.first()?.batch.first, run.last()?.batch);
         let span = last.end().0 - first.0;
-        if (self.skip_bytes > 0 && plain.len() <= 2 * self.failed_bytes)
+        if (!is_copy && self.skip_bytes > 0 && plain.len() <= 2 * self.failed_bytes)
             || last.is_packed
             || IS_HURRIED.get()
             || !(RUN_BYTES_MIN..=RUN_BYTES_MAX).contains(&plain.len())
@@ -69,7 +73,11 @@ impl Packer {
             self.skip_bytes = self.skip_bytes.saturating_sub(plain.len());
             return None;
         }
-        let Some(body) = kore_compression::shrink(plain) else {
+        let body = match is_copy {
+            true => kore_compression::shrink_to(plain, COPY_PERCENT_MAX),
+            false => kore_compression::shrink(plain),
+        };
+        let Some(body) = body else {
             (self.failed_bytes, self.skip_bytes) = (plain.len(), plain.len() * SKIP_FACTOR);
             return None;
         };

@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use kore_model::{Offset, Retention, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
@@ -17,7 +17,9 @@ use super::consistency::has_stale;
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, PartitionLogId};
 use super::hold::BackupHold;
+use super::live_keys::LiveKeys;
 use super::logs::ChangeFlag;
+use super::measuring::CopiedEvents;
 use super::purge::PurgeState;
 use super::record_set::part_of_oversized;
 use super::segment::EventSegment;
@@ -46,11 +48,16 @@ pub struct PartitionLog {
     pub tail: Mutex<MemoryTail>,
     /// The log start offset. Earlier events have been dropped. It only rises, within one history.
     start_offset: AtomicU64,
+    /// How many events of holes were given up since the start offset was saved. A restart makes them a
+    /// hole again, and only a peer can then say that they were deleted.
+    pub unsaved_skips: Mutex<u64>,
     /// How many backfilled events have yet to be synced.
     pub unsynced_backfill: AtomicU64,
-    /// Until this time, compaction does not look past this offset.
-    pub compaction_hold: Mutex<Option<(Offset, Timestamp)>>,
-    /// No other lock is taken while one of these two is held.
+    /// Whether the first segment was last found to be worth [shortening](super::oversized).
+    pub awaits_shortening: AtomicBool,
+    /// No other lock is taken while one of these four is held.
+    pub copies: Mutex<CopiedEvents>,
+    pub live_keys: Mutex<LiveKeys>,
     pub backup_holds: Mutex<Vec<BackupHold>>,
     pub purge: Mutex<PurgeState>,
 }
@@ -94,11 +101,14 @@ impl PartitionLog {
             file_lock: start_offset_file.into(),
             write_lock: Some(Retention::default()).into(),
             truncated_at: directory.truncations.load(SeqCst).into(),
+            unsaved_skips: 0.into(),
             tail: MemoryTail::new(segment_list.end().max(start_offset), usage.clone(), size).into(),
+            copies: CopiedEvents::found(segment_list.end()).into(),
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),
-            compaction_hold: None.into(),
+            awaits_shortening: false.into(),
+            live_keys: Mutex::default(),
             backup_holds: Mutex::default(),
             purge: Mutex::default(),
         })
@@ -127,7 +137,9 @@ impl PartitionLog {
         // A backfill counts its events as unsynced before it closes the hole, so look in this order.
         self.missing().is_empty()
             && self.unsynced_backfill.load(SeqCst) == 0
+            && *self.unsaved_skips.lock() == 0
             && saved == start
+            && !self.awaits_shortening.load(SeqCst)
             && self.segment_list.lock().is_settled(start)
     }
 

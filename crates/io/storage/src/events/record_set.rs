@@ -14,12 +14,17 @@ pub const RECORD_BATCH_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
 const RECORD_OVERHEAD: usize = 32;
 const HEADER_OVERHEAD: usize = 8;
 
+/// The most that the event takes of a record batch.
+pub fn record_bytes_max(event: &Event) -> usize {
+    event.size() + RECORD_OVERHEAD + HEADER_OVERHEAD * event.headers.len()
+}
+
 /// Splits events into record batches, by a rule that depends on nothing else.
 pub fn split(mut events: &[Event]) -> impl Iterator<Item = &[Event]> {
     std::iter::from_fn(move || {
         let mut bytes = RecordBatch::HEADER_BYTES;
         let fits = |event: &&Event| {
-            bytes += event.size() + RECORD_OVERHEAD + HEADER_OVERHEAD * event.headers.len();
+            bytes += record_bytes_max(event);
             bytes <= RECORD_BATCH_BYTES_MAX
         };
         events.split_off(..events.iter().take_while(fits).count().max(1))

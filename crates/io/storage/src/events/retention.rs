@@ -1,28 +1,32 @@
-//! Decides what retention deletes, ahead of deleting it.
+//! Decides what retention deletes. Only a leader does, and only its log then moves the start offset.
+//! So every replica, standby and restore keeps the same events. See `journal/logged-sizes.md`.
 //!
 //! A node may have stale settings, and learns only afterwards that they were current. So it first
-//! plans, then checks its settings, and then carries out the plan. Whatever it deletes had
-//! therefore expired at a moment when those settings held.
+//! plans, then checks its settings, and then proposes the plan. Whatever it deletes had therefore
+//! expired at a moment when those settings held.
 //!
-//! Only its partition's [`EventAges`] say how old an event is. One that they do not cover is kept.
-//!
-//! Objects in the tier expire by the same plan. A leader then has its log unlist them, so that they
-//! can be deleted. It goes by the objects' own ages and sizes, and never by its log start offset,
-//! which may have passed events that other replicas rightly keep.
+//! - Only its partition's [`EventAges`] say how old an event is. One that they do not cover is kept.
+//! - Only the [logged sizes](super::measuring) count towards a limit in bytes, and of a compacted
+//!   stream only the [live keys](super::live_keys).
+//! - A leader never proposes its own log start offset. An earlier release may have moved that past
+//!   events that other replicas rightly keep.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{
-    EventAges, EventLogId, Instant, Offset, PartitionId, Retention, StreamId, Term, TierChange,
-    TierCommand, Timestamp,
+    EventAges, EventLogId, EventSizes, Instant, LoggedSizes, PartitionId, Retention, StreamId,
+    Term, TierChange, TierCommand, TierUpdate, Timestamp,
 };
 
 use super::EventStore;
 use super::file_name::PartitionLogId;
+use super::measuring::StreamLimits;
 use super::partition_log::PartitionLog;
 use super::streams::Chore;
 use crate::Result;
+
+/// One plan has commands for at most this many logs. The next takes the rest.
+const COMMANDS_MAX: usize = 8192;
 
 /// One moment, by each of the clocks that the store goes by.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,14 +39,11 @@ pub struct StoreTime {
 }
 
 /// The events that had expired at one moment, by the settings that it was given.
-#[derive(Debug)]
+/// Each command must be proposed in its term, or not at all.
+#[derive(Debug, Default)]
 pub struct RetentionPlan {
-    /// The store's count of truncations, before the plan was made.
-    truncations: u64,
-    /// Each log that has expired events, and the offset at which they end.
-    expired: Vec<(Arc<PartitionLog>, Offset)>,
-    /// What to propose for the objects that have expired, each with the last term that was led.
-    commands: Vec<(Term, TierCommand)>,
+    expiries: Vec<(Term, TierCommand)>,
+    reports: Vec<(Term, TierCommand)>,
 }
 
 impl StoreTime {
@@ -72,70 +73,116 @@ impl EventStore {
         self.ages.lock().get(&partition).map_or(Timestamp(0), |ages| ages.date_at(then))
     }
 
-    /// Finds what `retention` allows to be deleted at `now`, and deletes nothing. A stream whose
-    /// retention is unknown loses nothing.
+    /// Finds what `limits` allow to be deleted at `now`, and deletes nothing. A stream whose limits are
+    /// unknown loses nothing. `leads` says whether this node still leads a partition in a term.
     pub fn plan_retention(
         &self,
         now: StoreTime,
-        retention: impl Fn(StreamId) -> Option<Retention>,
+        limits: impl Fn(StreamId) -> Option<StreamLimits>,
+        leads: impl Fn(PartitionId, Term) -> bool,
     ) -> Result<RetentionPlan> {
-        let (truncations, mut expired) = (self.truncations(), Vec::new());
-        let mut commands = Vec::new();
+        let mut plan = RetentionPlan::default();
+        self.end_expired_holds(now.date);
         for log in self.due_logs(Chore::Retention, |_| true) {
-            log.end_expired_holds(now.date);
             self.release_objects(&log);
             let PartitionLogId { stream, partition } = log.id;
             // It is read first, because a later term may have other events at the same offsets.
-            let term = self.term_led(partition);
-            let Some(retention) = retention(stream) else { continue };
-            let (end, cutoff) = (log.end(), self.cutoff(partition, retention.age, now));
-            let of_objects = log.objects_expiry(retention, cutoff);
-            let command = |end| TierCommand {
-                log: EventLogId { stream, partition },
-                change: TierChange::Expire(end),
-            };
-            commands.extend(term.zip(of_objects.map(command)));
-            let expiry =
-                log.expiry(retention, cutoff)?.max(of_objects.unwrap_or_default()).min(end);
-            if expiry > log.start_offset() {
-                // The caller may drop this plan.
+            let term = self.term_led(partition).filter(|&it| leads(partition, it));
+            let Some(limits @ StreamLimits { retention, .. }) = limits(stream) else { continue };
+            let cutoff = self.cutoff(partition, retention.age, now);
+            log.prepare_for(retention, cutoff)?;
+            log.live_keys.lock().note_limit(term.and(retention.compaction).and(retention.bytes));
+            let Some(term) = term else { continue };
+            let count = plan.expiries.len() + plan.reports.len();
+            if count < COMMANDS_MAX {
+                let id = EventLogId { stream, partition };
+                let command = |change| (term, TierCommand { log: id, change });
+                let (sizes, measured) = log.measure(limits)?;
+                plan.expiries.extend(log.expiry(retention, cutoff, &sizes)?.map(command));
+                plan.reports
+                    .extend(measured.into_iter().chain(log.eviction(now.date)).map(command));
+            }
+            // The caller may drop this plan, and the log may lose a command.
+            if count >= COMMANDS_MAX || count < plan.expiries.len() + plan.reports.len() {
                 self.directory.streams.note_change(stream);
-                expired.push((log, expiry));
             }
         }
-        Ok(RetentionPlan { truncations, expired, commands })
+        Ok(plan)
     }
 
-    /// Plans, carries out the plan and deletes the files, for a caller whose settings cannot change.
+    /// Sizes segments by `retention`, and deletes the files below the start offsets. It moves none of
+    /// those, so it suits a store that only follows a log.
+    pub fn follow_retention(
+        &self,
+        retention: impl Fn(StreamId) -> Option<Retention>,
+    ) -> Result<()> {
+        self.plan_retention(StoreTime::default(), |id| Some(retention(id)?.into()), |_, _| false)?;
+        self.maintain()
+    }
+
+    /// Measures every event anew, and deletes what has expired. It is for a store with no log and no peer.
     pub fn apply_retention(
         &self,
         now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Result<()> {
-        self.plan_retention(now, retention)?.carry_out(|_| true);
+        for (stream, partition) in self.stream_partitions() {
+            self.update_tier(
+                partition,
+                &TierUpdate::Measured(stream, LoggedSizes::default().into()),
+            );
+            self.update_tier(partition, &TierUpdate::Leading(Term(0)));
+        }
+        let plan = self.plan_retention(now, |id| Some(retention(id)?.into()), |_, _| true)?;
+        for (_, TierCommand { log, change }) in plan.expiries {
+            let TierChange::Expire(offset) = change else { unreachable!("it is an expiry") };
+            self.delete_before(log.stream, log.partition, offset);
+        }
         self.maintain()
     }
 }
 
+impl PartitionLog {
+    /// The command that deletes what `retention` allows, if that is anything. Events with dates before
+    /// `cutoff` are old enough.
+    fn expiry(
+        &self,
+        retention: Retention,
+        cutoff: Timestamp,
+        sizes: &EventSizes,
+    ) -> Result<Option<TierChange>> {
+        let (start, end) = (self.with_objects(|list| list.start()), self.end());
+        let by_bytes = retention.bytes.map_or(start, |limit| match sizes.expiry(limit) {
+            expiry if expiry <= start || retention.compaction.is_none() => expiry,
+            expiry => expiry.min(self.live_keys.lock().expiry(limit, sizes, end)),
+        });
+        if retention.compaction.is_some() && self.live_keys.lock().wanted_pass().is_some() {
+            self.directory.streams.note_change(self.id.stream);
+        }
+        let of_objects = self.with_objects(|list| list.end_before(cutoff));
+        let expiry = self.expiry_by_age(retention, cutoff)?.max(of_objects).max(by_bytes).min(end);
+        Ok((expiry > start).then_some(TierChange::Expire(expiry)))
+    }
+}
+
 impl RetentionPlan {
+    /// Whether it deletes nothing.
     pub fn is_empty(&self) -> bool {
-        self.expired.is_empty() && self.commands.is_empty()
+        self.expiries.is_empty()
     }
 
-    /// Raises the log start offsets of the streams that `is_confirmed` selects. Their settings must
-    /// have held at some moment after the plan was made. [`EventStore::maintain`] deletes the files.
-    /// Returns the commands that the caller must have proposed, each in its term or not at all.
-    pub fn carry_out(
+    /// Takes the commands that delete nothing, and so need no confirmation.
+    pub fn take_reports(&mut self) -> Vec<(Term, TierCommand)> {
+        std::mem::take(&mut self.reports)
+    }
+
+    /// The commands that raise the start offsets of the streams that `is_confirmed` selects. Their
+    /// settings must have held at some moment after the plan was made.
+    pub fn confirmed(
         mut self,
         is_confirmed: impl Fn(StreamId) -> bool,
     ) -> Vec<(Term, TierCommand)> {
-        for (log, expiry) in self.expired.iter().filter(|(log, _)| is_confirmed(log.id.stream)) {
-            // A truncation may since have given these offsets to new events.
-            if let Some(_guard) = log.lock_unless_truncated(self.truncations) {
-                log.advance_start_offset(*expiry);
-            }
-        }
-        self.commands.retain(|(_, command)| is_confirmed(command.log.stream));
-        self.commands
+        self.expiries.retain(|(_, command)| is_confirmed(command.log.stream));
+        self.expiries
     }
 }

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Offset, Timestamp};
+use kore_model::{EventSizes, Offset, SizedRange, Timestamp};
 use kore_records::RecordBatch;
 
 use super::consistency::{CompactedSegment, is_stale};
@@ -78,7 +78,8 @@ impl OpenState {
             *summary = summary.with(batch);
             out.extend_from_slice(bytes);
         }
-        let packed = limits.compresses.then(|| self.packer.pack(run, out, at)).flatten();
+        let packed =
+            limits.compresses.then(|| self.packer.pack(run, out, at, limits.is_copy)).flatten();
         summary.bytes = bytes + (out.len() - at) as u64;
         let plain = if packed.is_some() { &[] } else { run };
         for batch in packed.iter().chain(plain.iter().map(|it| &it.batch)) {
@@ -105,6 +106,8 @@ pub struct SegmentLimits {
     pub span: Duration,
     pub extent_bytes: usize,
     pub compresses: bool,
+    /// Whether the record batches have been stored before, and were unpacked to be copied.
+    pub is_copy: bool,
 }
 
 /// Writing.
@@ -499,6 +502,37 @@ impl EventSegment {
         })
     }
 
+    /// The offsets and the size of as much as is known to end by `end`, with no read of the file.
+    pub fn part_before(&self, end: Offset) -> Option<(Range<Offset>, u64)> {
+        if self.summary.end <= end {
+            return Some((self.offsets(), self.summary.bytes));
+        }
+        let extents = &self.open.as_ref()?.index.0;
+        let before = &extents[..extents.partition_point(|it| it.end <= end)];
+        Some((self.file_id.first..before.last()?.end, before.iter().map(|it| it.len as u64).sum()))
+    }
+
+    /// What its events from `from` on take, by extent. It reads the extent that `from` divides, if any.
+    pub fn sizes_from(&self, disk: &dyn Disk, from: Offset) -> Result<Vec<SizedRange>> {
+        let (extents, mut sizes) = (self.extents(disk)?, Vec::new());
+        if extents.last().is_none_or(|it| it.end < self.summary.end) {
+            return Err(self.damage(INDEX_AT));
+        }
+        for extent in extents.iter().filter(|it| from < it.end && it.first < self.summary.end) {
+            let mut bytes = extent.len as u64;
+            if extent.first < from {
+                let (_, batches) = self.load(disk, |index| index.covering(from, 0))?;
+                let part = |(_, it): &LocatedBatch| {
+                    let wanted = it.end().0.saturating_sub(from.max(it.first).0);
+                    it.len as u64 * wanted / u64::from(it.span)
+                };
+                bytes = batches.iter().map(part).sum();
+            }
+            sizes.push(SizedRange { end: extent.end.min(self.summary.end), bytes });
+        }
+        Ok(sizes)
+    }
+
     /// Reads and verifies the extents that `choose` picks. Returns their bytes, and the position of
     /// each record batch in them.
     fn load(
@@ -575,11 +609,24 @@ impl DraftSegment {
             }
             let is_oversized = self.summary.bytes / 2 > self.directory.config.segment_bytes;
             let compresses = limits.compresses || is_oversized;
-            let limits = SegmentLimits { compresses, extent_bytes: self.extent_bytes, ..*limits };
-            self.open.packer = Packer::default();
+            let limits = SegmentLimits {
+                compresses,
+                is_copy: true,
+                extent_bytes: self.extent_bytes,
+                ..*limits
+            };
             self.open.add_run(run, &mut self.summary, (start, &mut bytes), &limits);
         }
         self.directory.disk.open(&self.path())?.write_at(start as u64, &bytes)
+    }
+
+    pub fn sizes(&self) -> EventSizes {
+        self.open
+            .index
+            .0
+            .iter()
+            .map(|it| SizedRange { end: it.end, bytes: it.len as u64 })
+            .collect()
     }
 
     /// Writes the index, and syncs the file.

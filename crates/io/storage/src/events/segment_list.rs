@@ -82,7 +82,7 @@ impl SegmentList {
     /// Whether an event from `end` on may have replaced an earlier one.
     pub fn is_compacted_past(&self, end: Offset) -> bool {
         let mut segments = self.intact.iter().chain(&self.quarantined);
-        segments.any(|it| it.summary.compacted.is_some_and(|it| it.clean_to > end))
+        segments.any(|it| it.is_compacted_past(end))
     }
 
     /// The offset after the last event of any segment.
@@ -127,10 +127,10 @@ impl SegmentList {
         finished.map(|(segment, _)| segment.clone()).collect()
     }
 
-    /// Whether no segment is to be closed, replaced, shortened or deleted, if the log starts at `start`.
+    /// Whether no segment is to be closed, replaced or deleted, if the log starts at `start`.
     pub fn is_settled(&self, start: Offset) -> bool {
         self.quarantined.is_empty()
-            && self.intact.front().is_none_or(|it| it.file_id.first >= start)
+            && self.intact.front().is_none_or(|it| it.summary.end > start)
             && self.finished().is_empty()
     }
 
@@ -163,12 +163,18 @@ impl SegmentList {
         }
     }
 
-    /// Puts a rewritten segment in the place of the intact ones that it overlaps.
-    pub fn replace(&mut self, segment: EventSegment) {
-        let Range { start, end } = segment.offsets();
-        self.intact.drain(self.index_of(start)..self.index_of(end));
-        self.put(segment);
+    /// Puts a rewritten segment in the place of the intact ones that it overlaps, and returns those.
+    /// Any that a `held` backup needs, because the new one is compacted past its cut, is quarantined.
+    pub fn replace(&mut self, new: EventSegment, held: &[Range<Offset>]) -> Vec<Arc<EventSegment>> {
+        let Range { start, end } = new.offsets();
+        let overlapped = self.intact.drain(self.index_of(start)..self.index_of(end));
+        let (kept, replaced): (Vec<_>, _) = overlapped.partition(|old| {
+            held.iter().any(|it| old.serves_backup(it) && new.is_compacted_past(it.end))
+        });
+        self.quarantined.extend(kept);
+        self.put(new);
         self.recount();
+        replaced
     }
 
     fn quarantine_stale(&mut self, purged_to: Offset) {
@@ -228,18 +234,7 @@ impl SegmentList {
         old.map(|segment| segment.summary.end).max().unwrap_or_default()
     }
 
-    /// The oldest segment that is needed to keep `limit` bytes, and how many of its bytes are not. A
-    /// hole counts as zero bytes, so it can only make us keep more.
-    pub fn oldest_within(&self, limit: u64) -> Option<(Arc<EventSegment>, u64)> {
-        let mut bytes = 0;
-        let oldest = self.intact.iter().rev().find(|segment| {
-            bytes += segment.summary.bytes;
-            bytes >= limit
-        });
-        oldest.map(|segment| (segment.clone(), bytes - limit))
-    }
-
-    /// Removes and returns the segments that lie wholly before `start_offset`, but for intact ones
+    /// Removes and returns the segments that lie wholly before `start_offset`, but for those
     /// with `held` offsets.
     pub fn drop_before(
         &mut self,
@@ -251,7 +246,9 @@ impl SegmentList {
             before.partition(|it| overlaps_any(held, it.offsets()));
         kept.into_iter().rev().for_each(|it| self.intact.push_front(it));
         self.recount();
-        dropped.extend(self.quarantined.extract_if(.., |it| it.summary.end <= start_offset));
+        dropped.extend(self.quarantined.extract_if(.., |it| {
+            it.summary.end <= start_offset && !overlaps_any(held, it.offsets())
+        }));
         dropped
     }
 
@@ -279,12 +276,25 @@ impl SegmentList {
         dropped
     }
 
-    /// Removes and returns the quarantined segments whose retained offsets are all in intact ones.
-    pub fn drop_replaced(&mut self, start_offset: Offset) -> Vec<Arc<EventSegment>> {
-        let is_replaced = |it: &EventSegment| {
-            self.gaps(it.file_id.first.max(start_offset)..it.summary.end).is_empty()
+    /// Whether intact segments have all that readers and the `held` backups need of a quarantined one.
+    pub fn is_replaced(&self, old: &EventSegment, start: Offset, held: &[Range<Offset>]) -> bool {
+        let Range { start: first, end } = old.offsets();
+        let is_needed = |held: &Range<Offset>| {
+            old.serves_backup(held)
+                && (self.is_compacted_past(held.end)
+                    || !self.gaps(first.max(held.start)..end.min(held.end)).is_empty())
         };
-        let (replaced, kept) = self.quarantined.iter().cloned().partition(|it| is_replaced(it));
+        self.gaps(first.max(start)..end).is_empty() && !held.iter().any(is_needed)
+    }
+
+    /// Removes and returns the quarantined segments that are [replaced](Self::is_replaced).
+    pub fn drop_replaced(
+        &mut self,
+        start: Offset,
+        held: &[Range<Offset>],
+    ) -> Vec<Arc<EventSegment>> {
+        let (replaced, kept) =
+            self.quarantined.iter().cloned().partition(|it| self.is_replaced(it, start, held));
         self.quarantined = kept;
         replaced
     }

@@ -5,6 +5,7 @@
 //!   their object, or if the node cannot use the cluster's store.
 //! - They count as [missing](EventStore::missing_events) until this process has seen their object,
 //!   and the node's checkpoint lists it. So no replica passes for whole on the list's word alone.
+//!   It must have read the object back, if a peer may still have the events on its disk.
 //! - A read of one that is no longer here is [`super::ReadMiss::Missing`].
 
 use std::collections::BTreeMap;
@@ -14,11 +15,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use kore_model::{
-    Offset, PartitionId, Retention, StreamId, Term, TierObject, TierUpdate, Timestamp,
+    Offset, PartitionId, Retention, StreamId, Term, TierChange, TierObject, TierUpdate, Timestamp,
 };
 use parking_lot::{Mutex, RwLock};
 
 use super::file_name::PartitionLogId;
+use super::hold::overlaps_any;
 use super::logs::log_id;
 use super::maintenance::SEGMENTS_PER_RETENTION;
 use super::object_list::ObjectList;
@@ -90,26 +92,58 @@ impl EventStore {
             TierUpdate::Replaced(stream, all) => self.change_list(id(stream), |it| it.replace(all)),
             TierUpdate::Added(stream, new) => self.change_list(id(stream), |it| it.add(**new)),
             TierUpdate::Saved(stream, all) => self.change_list(id(stream), |it| it.set_saved(all)),
+            TierUpdate::Measured(stream, logged) => {
+                self.change_list(id(stream), |it| it.sizes = Some((**logged).clone()))
+            }
+            TierUpdate::Evicted(stream, to) => {
+                self.change_list(id(stream), |it| it.evicted_to = Some(*to))
+            }
             TierUpdate::Leading(term) => {
                 _ = self.directory.tier.terms.lock().insert(partition, *term)
             }
         }
     }
 
-    /// Notes whether the cluster's store has the object.
+    /// Notes which of the objects the cluster's store has, going by their names and sizes.
     pub fn set_found(
         &self,
         stream: StreamId,
         partition: PartitionId,
-        object: &TierObject,
-        is_found: bool,
+        objects: &[TierObject],
+        is_found: impl Fn(&TierObject) -> bool,
     ) {
-        self.change_list(log_id(stream, partition), |list| list.set_found(object, is_found));
+        let (end, lacking) = match self.find(stream, partition) {
+            Some(log) => (log.end(), log.lacking()),
+            None => Default::default(),
+        };
+        for object in objects {
+            let is_lacking = object.end > end || overlaps_any(&lacking, object.offsets());
+            let note = |list: &mut ObjectList| list.set_found(object, is_found(object), is_lacking);
+            self.change_list(log_id(stream, partition), note);
+        }
     }
 
-    /// Says that the object with this offset seems to be gone, so that the node looks for it again.
-    pub fn doubt_object(&self, stream: StreamId, partition: PartitionId, offset: Offset) {
-        self.change_list(log_id(stream, partition), |list| list.doubt(offset));
+    /// Notes whether the cluster's store has all the object's bytes.
+    pub fn set_intact(
+        &self,
+        stream: StreamId,
+        partition: PartitionId,
+        object: &TierObject,
+        is_intact: bool,
+    ) {
+        self.change_list(log_id(stream, partition), |list| list.set_intact(object, is_intact));
+    }
+
+    /// Says that the object with this offset seems to be gone, or damaged if it `is_there`, so that the
+    /// node checks it again.
+    pub fn doubt_object(
+        &self,
+        stream: StreamId,
+        partition: PartitionId,
+        offset: Offset,
+        is_there: bool,
+    ) {
+        self.change_list(log_id(stream, partition), |list| list.doubt(offset, is_there));
     }
 
     /// Deletes the segments, if their objects have all been found. The log start offset stays.
@@ -125,10 +159,13 @@ impl EventStore {
                     && log.with_objects(|list| list.unverified(offsets).is_empty())
             })
         };
+        if let Some(end) = dropped.iter().map(|it| it.summary.end).max() {
+            self.change_list(log.id, |list| list.evicted_here_to = list.evicted_here_to.max(end));
+        }
         self.directory.remove(dropped.iter().map(|segment| segment.name()))
     }
 
-    fn change_list(&self, id: PartitionLogId, change: impl FnOnce(&mut ObjectList)) {
+    pub(super) fn change_list(&self, id: PartitionLogId, change: impl FnOnce(&mut ObjectList)) {
         let mut lists = self.directory.tier.lists.write();
         change(lists.entry(id.partition).or_default().entry(id.stream).or_default());
         drop(lists);
@@ -139,6 +176,9 @@ impl EventStore {
     pub(super) fn unlist_before(&self, log: &PartitionLog, start: Offset) {
         let held_from = log.first_held();
         self.change_list(log.id, |list| list.trim(start, held_from));
+        if held_from < start && log.with_objects(|list| list.count() > 0) {
+            self.holds.note_change();
+        }
     }
 
     /// Forgets the unlisted objects that no backup needs any longer.
@@ -196,17 +236,10 @@ impl EventStore {
     /// About how many bytes this replica holds of these offsets.
     pub fn bytes_in(&self, stream: StreamId, partition: PartitionId, of: &Range<Offset>) -> u64 {
         let Some(log) = self.find(stream, partition) else { return 0 };
-        let share = |Range { start, end }: Range<Offset>, bytes: u64| {
-            let within = end.min(of.end).0.saturating_sub(start.max(of.start).0);
-            (bytes as f64 * within as f64 / end.0.saturating_sub(start.0).max(1) as f64) as u64
-        };
-        let written: u64 = (log.segment_list.lock().intact().rev())
-            .take_while(|segment| segment.summary.end > of.start)
-            .map(|segment| share(segment.offsets(), segment.summary.bytes))
-            .sum();
+        let written = log.written_bytes_in(of);
         let tail = log.tail.lock();
         let unwritten = tail.unwritten_offsets().into_iter().reduce(|a, b| a.start..b.end);
-        written + unwritten.map_or(0, |offsets| share(offsets, tail.unwritten_bytes() as u64))
+        written + unwritten.map_or(0, |offsets| share(of, offsets, tail.unwritten_bytes() as u64))
     }
 
     /// The first segment whose events all committed before `before`, and are in objects that this
@@ -287,16 +320,28 @@ impl PartitionLog {
         self.lacking_parts(|list, it| Some(list.not_older(it, time)).filter(|it| !it.is_empty()))
     }
 
-    /// The end of the listed objects that `retention` allows to be deleted, if there are any. Of the
-    /// local events, only the segments wholly after the last object count towards a limit in bytes.
-    pub fn objects_expiry(&self, retention: Retention, cutoff: Timestamp) -> Option<Offset> {
-        let listed_to = self.with_objects(|list| Some(list.from(list.start()).next_back()?.end))?;
-        let bytes = retention.bytes.map(|limit| {
-            let segments = self.segment_list.lock();
-            let later = segments.intact().rev().take_while(|it| it.file_id.first >= listed_to);
-            limit.saturating_sub(later.map(|it| it.summary.bytes).sum())
-        });
-        self.with_objects(|list| list.expiry(bytes, cutoff))
+    /// About how many bytes of these offsets its segments hold.
+    pub fn written_bytes_in(&self, of: &Range<Offset>) -> u64 {
+        (self.segment_list.lock().intact().rev())
+            .take_while(|segment| segment.summary.end > of.start)
+            .map(|segment| share(of, segment.offsets(), segment.summary.bytes))
+            .sum()
+    }
+
+    /// The leader's next [`TierChange::Evict`], if one is due. It passes the objects whose events this
+    /// replica has evicted, and those that it lacks if they are too old for any disk to keep.
+    pub fn eviction(&self, now: Timestamp) -> Option<TierChange> {
+        let age = self.directory.tier.limits.get()?.age;
+        let (logged, due) = self.with_objects(|list| {
+            let listed_to = list.from(Offset(0)).next_back()?.end;
+            let done = list.evicted_to.unwrap_or_default().max(list.evicted_here_to);
+            let recent = list.from(done).find(|it| now <= it.last_commit_time + age);
+            Some((list.evicted_to, recent.map_or(listed_to, |it| it.first)))
+        })?;
+        let local = self.segment_list.lock().intact().next().map(|it| it.file_id.first);
+        let missing = self.missing().first().map(|it| it.start);
+        let to = local.into_iter().chain(missing).fold(due, Offset::min);
+        (Some(to) > logged).then_some(TierChange::Evict(to))
     }
 
     /// What this node's disk keeps of a stream with this retention, for the sizing of segments.
@@ -335,4 +380,10 @@ impl PartitionLog {
     fn retained_part(&self, segment: &EventSegment) -> Range<Offset> {
         segment.file_id.first.max(self.held_from())..segment.summary.end
     }
+}
+
+/// The part of `bytes` that falls to the offsets `of`, if they are spread evenly over the second range.
+fn share(of: &Range<Offset>, Range { start, end }: Range<Offset>, bytes: u64) -> u64 {
+    let within = end.min(of.end).0.saturating_sub(start.max(of.start).0);
+    (bytes as f64 * within as f64 / end.0.saturating_sub(start.0).max(1) as f64).ceil() as u64
 }

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{
+    Event, Offset, PartitionId, Retention, StreamId, Term, TierChange, TierCommand, TierUpdate,
+    Timestamp,
+};
 use kore_storage::{Disk, EventStore, EventStoreConfig, MemoryDisk, StoreTime};
 
 const STREAMS: u32 = 50;
@@ -121,9 +124,18 @@ fn a_hole_that_a_replayed_batch_does_not_fill_is_reported_again() {
 fn retention_visits_quiet_logs_in_turn_and_changed_ones_at_once() {
     let (store, all) = (settled(), u64::from(STREAMS * PARTITIONS));
     let pass = |age| {
-        let retention = |_| Some(Retention { age, ..Retention::default() });
+        let retention = |_| Some(Retention { age, ..Retention::default() }.into());
         let now = StoreTime::steady(Timestamp(2));
-        visits(&store, || _ = store.plan_retention(now, retention).unwrap().carry_out(|_| true))
+        for (_, partition) in store.stream_partitions() {
+            store.update_tier(partition, &TierUpdate::Leading(Term(1)));
+        }
+        visits(&store, || {
+            let plan = store.plan_retention(now, retention, |_, _| true).unwrap();
+            for (_, TierCommand { log, change }) in plan.confirmed(|_| true) {
+                let TierChange::Expire(offset) = change else { panic!("{change:?}") };
+                store.delete_before(log.stream, log.partition, offset);
+            }
+        })
     };
     let week = Retention::default().age;
     assert_eq!(pass(week), all);

@@ -70,12 +70,8 @@ impl Cluster {
         let events = &self[host].process().expect("only a process is asked").events;
         let page =
             |from, bytes| ready(self.tier_page(host, (read.stream, read.partition), from, bytes));
-        match read.answer(events) {
-            Ok(NodeResponse::Unavailable) | Err(_) => read
-                .answer_from_tier(events, page)
-                .now_or_never()
-                .expect("it awaits only what is ready"),
-            Ok(answer) => answer,
-        }
+        let local = read.answer(events).unwrap_or(NodeResponse::Unavailable);
+        let answer = read.answer_from_tier(events, local, page).now_or_never();
+        answer.expect("it awaits only what is ready")
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use kore_control::QuotaShares;
 use kore_model::{Instant, PartitionId, Retention, StreamId, Timestamp};
 use kore_node::{Input, WorkerId};
-use kore_storage::{CompactionPass, RetentionPlan, StoreTime};
+use kore_storage::{CompactionPass, RetentionPlan, StoreTime, StreamLimits};
 
 use super::events::SOUND;
 use super::{Cluster, HostId};
@@ -23,7 +23,9 @@ impl Cluster {
     pub(super) fn check_quotas(&mut self, host: HostId) {
         let process = self.running(host);
         let shares = QuotaShares::new(&process.map, process.node);
-        let full = shares.full_streams(&process.events.stream_sizes(), 0, u64::MAX);
+        let sizes = process.events.quota_sizes(|id| shares.get(id));
+        let full = shares.full_streams(&sizes, 0, u64::MAX);
+        full.iter().for_each(|&it| process.events.compact_soon(it));
         if std::mem::replace(&mut process.full_streams, full.clone()) != full {
             self.post(host, WorkerId::SYSTEM, Input::FullStreams(full));
         }
@@ -36,7 +38,11 @@ impl Cluster {
         let (store, retentions) = (&process.events, process.map.catalog.retentions());
         let retention = |id| retentions.get(&id).copied();
         store.maintain().expect(SOUND);
-        let expired = store.plan_retention(now, retention).expect(SOUND);
+        let shares = QuotaShares::new(&process.map, process.node);
+        let limits = |id| Some(StreamLimits { retention: retention(id)?, share: shares.get(id) });
+        let leads = |id, term| process.term_led(process.map.group_of(id)) == Some(term);
+        let mut expired = store.plan_retention(now, limits, leads).expect(SOUND);
+        let reports = expired.take_reports();
         let passes: Vec<_> =
             store.plan_compaction(now, retention).map(|it| it.expect(SOUND)).collect();
         let peers = |id: PartitionId| {
@@ -55,6 +61,7 @@ impl Cluster {
         if process.deletions.is_some() {
             self.post(host, WorkerId::SYSTEM, Input::CheckMap { asked: instant });
         }
+        self.propose_for_tier(host, reports);
         for (to, progress) in questions {
             self.post(host, WorkerId::SYSTEM, Input::Compaction { to, progress });
         }
@@ -66,7 +73,7 @@ impl Cluster {
         let (current, (now, _)) =
             (process.map.catalog.retentions(), process.time.expect("it planned at some time"));
         let is_confirmed = |id| current.get(&id) == plan.retentions.get(&id);
-        let commands = plan.expired.carry_out(is_confirmed);
+        let commands = plan.expired.confirmed(is_confirmed);
         process.events.maintain().expect(SOUND);
         for mut pass in plan.passes.into_iter().filter(|it| is_confirmed(it.stream())) {
             while pass.step(now).expect(SOUND).is_some() {}

@@ -478,8 +478,7 @@ fn crash_after_summaries(was_restoring: bool, changes: usize) -> Judgement<bool>
         let before = files(&mut story.world);
         story.world.run_until(10 * A_MOMENT, |world| files(world) != before)?;
     }
-    // The start offset is a row too.
-    let is_done = story.replica(b).keys == 4 && !story.replica(b).restoring;
+    let is_done = story.replica(b).keys == 3 && !story.replica(b).restoring;
     if changes.is_multiple_of(2) {
         story.world.cluster.cut_power(b);
     } else {
@@ -510,7 +509,7 @@ fn crash_after_summaries(was_restoring: bool, changes: usize) -> Judgement<bool>
     }
     story.run_until("B has the rows and events that are left", |story| {
         let held = story.replica(b);
-        (held.keys, held.restoring, held.on_probation) == (4, false, false)
+        (held.keys, held.restoring, held.on_probation) == (3, false, false)
             && story.world.cluster.stored_from(b, of, Offset(3)) == events
     })?;
     Ok(is_done)

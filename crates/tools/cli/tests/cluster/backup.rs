@@ -257,11 +257,6 @@ async fn a_compacted_stream_is_restored_as_it_was_at_the_cut() {
     let retention = Retention { compaction: Some(compaction), ..Retention::default() };
     let change = StreamChange { retention: Some(retention), ..StreamChange::default() };
     kore.client.alter_stream(STREAM, change).await.unwrap();
-
-    // Each cut holds compaction back, and the next one lets it go on that far.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(offsets(&kore.client).await[0], 0);
-    create("other", "");
     until("the tombstone is purged", async || offsets(&kore.client).await == [3]).await;
 
     // The base has the deleted key, and the node no longer has its tombstone.

@@ -82,6 +82,21 @@ async fn back_up(
     Ok(events)
 }
 
+/// The same, and `meanwhile` runs once the backup has its states, and before it reads any event.
+pub async fn back_up_with_a_pause(
+    kore: Kore,
+    meanwhile: impl AsyncFn(&mut Kore),
+) -> Result<u64, Error> {
+    let (client, kore, has_run) = (kore.client.clone(), Mutex::new(kore), Cell::new(false));
+    back_up(client, async |_, request: &NodeRequest| {
+        if matches!(request, NodeRequest::ReadEvents(_)) && !has_run.replace(true) {
+            meanwhile(&mut *kore.lock().await).await;
+        }
+        true
+    })
+    .await
+}
+
 async fn append(kore: &Kore, count: u64) {
     for number in 0..count {
         let batch = Batch::new().append(STREAM, kore.event_on(0, number));
@@ -297,4 +312,36 @@ async fn a_replica_that_has_lost_a_cut_does_not_pass_a_later_deletion_for_an_ear
         until_caught_up(kore).await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_backup_gets_its_events_through_a_trim_and_the_removal_of_every_node() {
+    let flags = vec!["--log-size=1MiB".into()];
+    let kore = Kore::start_with(Nodes { flags, partitions: 1, ..Kore::options(3) }).await;
+    append(&kore, 10).await;
+    let events = back_up_with_a_pause(kore, async |kore| {
+        delete_before(kore, 10).await;
+        // The log then no longer has the events.
+        for _ in 0..50 {
+            kore.client.put(kore.key_on(0, "filler"), vec![0; 100_000]).await.unwrap();
+        }
+        (0..3).for_each(|_| _ = kore.nodes.add().unwrap());
+        kore.nodes.wait_ready().unwrap();
+        for node in 0..3 {
+            let remove = kore.command(&format!("cluster remove {}", kore.nodes.address(node)));
+            let (mut remove, began) =
+                (crate::backup_follow::Running::start(remove), std::time::Instant::now());
+            // A move that waits for the backup never ends here.
+            while remove.child.try_wait().unwrap().is_none() {
+                if began.elapsed() > Duration::from_secs(10) {
+                    return;
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        let has_events =
+            |node| fs::read_dir(kore.nodes.data_dir(node).join("events")).unwrap().count() > 1;
+        until("the old nodes have no segment", async || !(0..3).any(has_events)).await;
+    });
+    assert_eq!(events.await.unwrap(), 10);
 }

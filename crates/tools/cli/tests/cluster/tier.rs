@@ -22,6 +22,7 @@ use kore_wire::{TierStatus, pb};
 use tempfile::TempDir;
 
 use crate::backup;
+use crate::backup_faults::back_up_with_a_pause;
 use crate::kafka::wire::{self, Wire, text};
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, committed, soon, until};
@@ -76,7 +77,9 @@ fn objects(dir: &Path) -> Vec<PathBuf> {
         .into_iter()
         .filter(|path| !path.ends_with("marker") && !path.ends_with("in-use"))
         .filter(|path| {
-            !path.parent().is_some_and(|it| it.ends_with("running") || it.ends_with("restored"))
+            !path.parent().is_some_and(|it| {
+                ["running", "restored", "places"].iter().any(|name| it.ends_with(name))
+            })
         })
         .collect()
 }
@@ -236,7 +239,7 @@ async fn while_the_store_is_away_writes_go_on_until_the_disk_limit_and_nothing_i
 #[tokio::test]
 async fn delete_records_retention_and_a_drop_each_delete_objects() {
     let dir = tempfile::tempdir().unwrap();
-    let mut kore = Kore::start_with(options(dir.path().to_str().unwrap(), None)).await;
+    let mut kore = Kore::start_uncompressed(options(dir.path().to_str().unwrap(), None)).await;
     kore.run(&format!("stream alter {STREAM} --retention forever")).text();
     write(&kore, STREAM, 0..EVENTS).await;
     until_only_in_tier(&kore).await;
@@ -434,6 +437,46 @@ async fn no_event_is_lost_by_an_upload_to_the_bare_mount_point_of_the_tier() {
 }
 
 #[tokio::test]
+async fn no_segment_gives_way_to_objects_in_a_store_that_has_just_lost_its_marker() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut kore =
+        Kore::start_with(Options { nodes: 1, ..options(dir.path().to_str().unwrap(), None) }).await;
+    let is_usable = async || total(&kore, |it| it.is_usable.into()).await == 1;
+    until("it has a tier", async || is_usable().await).await;
+    let marker = files(dir.path()).into_iter().find(|it| it.ends_with("marker")).unwrap();
+    fs::remove_file(&marker).unwrap();
+    until("it has noticed", async || !is_usable().await).await;
+    fs::write(&marker, "").unwrap();
+    // The next regular probe is then as far away as it can be.
+    until("it has the store again", async || is_usable().await).await;
+    fs::remove_file(&marker).unwrap();
+    write(&kore, STREAM, 0..50).await;
+    until("it has noticed again", async || !is_usable().await).await;
+
+    kore.nodes.kill_all();
+    objects(dir.path()).iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::write(&marker, "").unwrap();
+    backup::start(&mut kore.nodes);
+    assert_eq!(kore.replay(0).await.len(), 50);
+}
+
+#[tokio::test]
+async fn a_backup_gets_its_tiered_events_through_a_trim_and_a_restart_of_every_node() {
+    let (kore, _shared, _) = start_with_history().await;
+    let events = back_up_with_a_pause(kore, async |kore| {
+        kore.run(&format!("stream trim {STREAM} --partition 0 --before {EVENTS} --yes")).text();
+        let has_saved = |node| crate::history::start_offset_on_disk(kore, node) == EVENTS;
+        until("every node has deleted them", async || (0..3).all(has_saved)).await;
+        // The log then no longer has the cut.
+        for _ in 0..50 {
+            kore.client.put(kore.key_on(0, "filler"), vec![0; 100_000]).await.unwrap();
+        }
+        restart_all(kore).await;
+    });
+    assert_eq!(events.await.unwrap(), EVENTS);
+}
+
+#[tokio::test]
 async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objects_alone() {
     let (kore, s3) = start().await;
     let (url, backups) = (s3.url("tier"), tempfile::tempdir().unwrap());
@@ -559,8 +602,36 @@ async fn a_copy_of_a_running_cluster_deletes_none_of_its_objects() {
     assert!(kore.replay(0).await == records);
 
     copy.kill_all();
+    confirm_places(dir.path());
     kore.client.drop_stream(STREAM).await.unwrap();
     until("the original deletes again", async || objects(dir.path()).is_empty()).await;
+}
+
+fn confirm_places(dir: &Path) {
+    let places = files(dir).into_iter().filter(|it| it.parent().unwrap().ends_with("places"));
+    places.for_each(|it| fs::remove_file(it).unwrap());
+}
+
+#[tokio::test]
+async fn a_copy_of_a_stopped_cluster_deletes_no_object_until_an_operator_confirms() {
+    let dir = tempfile::tempdir().unwrap();
+    let (kore, mut copy, _) = original_and_copy(dir.path()).await;
+    let stored = objects(dir.path());
+    backup::start(&mut copy);
+    let run = |line: &str| finish(kore.command(line).env("KORE_SERVERS", copy.address(0)));
+    run(&format!("stream drop {STREAM} --yes")).text();
+    // That is longer than a node waits after its start before it deletes.
+    let dropped = Instant::now();
+    until("the copy has long known that it may be one", async || {
+        assert_eq!(objects(dir.path()), stored);
+        dropped.elapsed() > Duration::from_secs(18) && {
+            let status = run("cluster status");
+            status.code == 0 && status.stdout.contains("delete `places/`")
+        }
+    })
+    .await;
+    confirm_places(dir.path());
+    until("it deletes", async || objects(dir.path()).is_empty()).await;
 }
 
 #[tokio::test]

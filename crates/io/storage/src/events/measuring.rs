@@ -1,0 +1,188 @@
+//! Measures events for the partition's log, and counts a quota by what that has logged. See
+//! [`kore_model::EventSizes`] and `journal/logged-sizes.md`.
+//!
+//! - An event is measured once, by what it takes in the leader's segments. Its logged size never rises.
+//! - A *copy* may take more than the events first did. If any were copied before they were measured,
+//!   the sizes are scaled down until they put the stream over no limit.
+//! - A hole counts as no bytes, so it can only make a stream keep more.
+
+use std::collections::BTreeMap;
+
+use kore_model::{EventSizes, LoggedSizes, Offset, Retention, SizedRange, StreamId, TierChange};
+
+use super::EventStore;
+use super::partition_log::PartitionLog;
+use super::segment::EventSegment;
+use crate::Result;
+
+/// A stream with no limit is measured once this much is new. That spares the log a command for each flush.
+const UNLIMITED_BYTES_MIN: u64 = 4 << 20;
+/// The same for its first events, and for copies.
+const FIRST_BYTES_MIN: u64 = 64 << 10;
+/// Scaled sizes leave this part of a limit free.
+const HEADROOM_DIVISOR: u64 = 16;
+
+/// What limits one stream on this node.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamLimits {
+    pub retention: Retention,
+    /// The node's share of its quota.
+    pub share: Option<u64>,
+}
+
+/// Which of a partition log's events may be stored otherwise than they first were.
+#[derive(Debug, Default)]
+pub struct CopiedEvents {
+    /// The end of those that were on the disk at the start. An earlier release may have copied them.
+    found_to: Offset,
+    backfilled_to: Offset,
+    /// The limit in bytes and the share, when unmeasured copies were first seen. Limits that are
+    /// lowered later are meant to take effect.
+    limits: Option<[u64; 2]>,
+}
+
+impl From<Retention> for StreamLimits {
+    fn from(retention: Retention) -> Self {
+        Self { retention, share: None }
+    }
+}
+
+impl CopiedEvents {
+    pub fn found(found_to: Offset) -> Self {
+        Self { found_to, ..Self::default() }
+    }
+
+    pub fn note_backfill(&mut self, end: Offset) {
+        self.backfilled_to = self.backfilled_to.max(end);
+    }
+
+    pub fn truncate(&mut self, end: Offset) {
+        (self.found_to, self.backfilled_to) = (self.found_to.min(end), self.backfilled_to.min(end));
+    }
+
+    /// If any event from `from` on is a copy, the limit in bytes and the share that it must fit.
+    fn room(
+        &mut self,
+        from: Offset,
+        logged: Option<&LoggedSizes>,
+        limits: StreamLimits,
+    ) -> Option<[u64; 2]> {
+        let [bytes, share] =
+            [limits.retention.bytes, limits.share].map(|it| it.unwrap_or(u64::MAX));
+        let is_copied = from < self.backfilled_to || logged.is_some_and(|it| from < it.restored_to);
+        if !is_copied && (logged.is_some() || from >= self.found_to) {
+            self.limits = None;
+            return None;
+        }
+        let [first_bytes, first_share] = *self.limits.get_or_insert([bytes, share]);
+        // An upgrade changes no file, so it takes a stream no nearer to its quota.
+        Some([bytes.max(first_bytes), if is_copied { share.max(first_share) } else { u64::MAX }])
+    }
+}
+
+impl PartitionLog {
+    /// Returns the sizes of the retained events, and the command that logs them if they are new.
+    pub fn measure(&self, limits: StreamLimits) -> Result<(EventSizes, Option<TierChange>)> {
+        let (start, logged) = self.with_objects(|list| (list.start(), list.sizes().cloned()));
+        let known = logged.as_ref().map(|it| it.sizes.split(start).1).unwrap_or_default();
+        let from = known.end().max(start);
+        if let Some(lacking) = self.lacking().pop() {
+            self.copies.lock().note_backfill(lacking.end);
+        }
+        let room = self.copies.lock().room(from, logged.as_ref(), limits);
+        let least = match limits.retention.bytes.or(limits.share) {
+            Some(_) => 1,
+            // Once the events have left the disk, only their uncompressed size is known.
+            None if self.with_objects(|list| list.from(from).next().is_some()) => 0,
+            None if logged.is_none() || room.is_some() => FIRST_BYTES_MIN,
+            None => UNLIMITED_BYTES_MIN,
+        };
+        let is_due = self.written_bytes_in(&(from..Offset(u64::MAX))) >= least;
+        let new = if is_due { self.sizes_of(from, self.end())? } else { EventSizes::default() };
+        if new.end() <= from {
+            let compacted = self.compacted_sizes(start, &known)?;
+            let change = compacted.clone().map(|it| TierChange::Measure(Offset(0), it));
+            return Ok((compacted.unwrap_or(known), change));
+        }
+        let all = known.followed_by(&new);
+        match room.map(|it| self.bytes_that_fit(&all, it).max(known.bytes())) {
+            Some(bytes) if bytes < all.bytes() => {
+                let scaled = all.scaled_to(bytes);
+                Ok((scaled.clone(), Some(TierChange::Measure(Offset(0), scaled))))
+            }
+            _ => Ok((all, Some(TierChange::Measure(from, new)))),
+        }
+    }
+
+    /// The most that `sizes` may add up to, within the limit in bytes and this log's part of the share.
+    fn bytes_that_fit(&self, sizes: &EventSizes, [limit, share]: [u64; 2]) -> u64 {
+        let below = |limit: u64| limit - limit.div_ceil(HEADROOM_DIVISOR);
+        let (bytes, of_stream) = (sizes.bytes(), self.directory.streams.bytes(self.id.stream));
+        let by_limit = if bytes < limit { bytes } else { below(limit) };
+        match of_stream < share.max(1) {
+            true => by_limit,
+            false => by_limit.min((bytes as f64 * below(share) as f64 / of_stream as f64) as u64),
+        }
+    }
+
+    /// The `known` sizes with those of the compacted segments in their place, if that lowers them.
+    fn compacted_sizes(&self, start: Offset, known: &EventSizes) -> Result<Option<EventSizes>> {
+        let first = self.start_offset();
+        let clean_to = self.segment_list.lock().clean_to(first);
+        let (before, after) = known.split(clean_to);
+        if clean_to == first || before.bytes() <= self.written_bytes_in(&(Offset(0)..clean_to)) {
+            return Ok(None);
+        }
+        let compacted = self.sizes_of(start, clean_to)?;
+        Ok((compacted.end() == clean_to).then(|| compacted.followed_by(&after)))
+    }
+
+    /// What the events from `from` take in segments, or else in objects, up to about `end`. It stops
+    /// at any that are only in memory.
+    fn sizes_of(&self, mut from: Offset, end: Offset) -> Result<EventSizes> {
+        let unwritten = self.tail.lock().unwritten_offsets();
+        let end = unwritten.iter().find(|it| it.end > from).map_or(end, |it| it.start.min(end));
+        let mut sizes = Vec::new();
+        while from < end {
+            let read = |it: &EventSegment| {
+                Ok((it.file_id.first, it.sizes_from(&*self.directory.disk, from)?))
+            };
+            let (first, local) = self.read_segment(|it| it.at_or_after(from), read)?.unzip();
+            let lacking = from..first.unwrap_or(end);
+            sizes.extend(self.with_objects(|list| list.sizes_in(lacking)));
+            let Some(local) = local.filter(|it| !it.is_empty()) else { break };
+            sizes.extend(local);
+            from = sizes.last().map_or(end, |it: &SizedRange| it.end);
+        }
+        Ok(sizes.into_iter().collect())
+    }
+
+    /// By how much its segments exceed the logged sizes of their retained events.
+    fn excess_bytes(&self) -> u64 {
+        let (start, segments) = (self.start_offset(), self.segment_list.lock());
+        self.with_objects(|list| {
+            let nothing = LoggedSizes::default();
+            let LoggedSizes { sizes, restored_to } = list.sizes().unwrap_or(&nothing);
+            let known_to = sizes.end().max(*restored_to).max(start);
+            let known = segments.intact().map_while(|it| it.part_before(known_to));
+            let (offsets, bytes) =
+                known.reduce(|a, b| (a.0.start..b.0.end, a.1 + b.1)).unwrap_or_default();
+            bytes.saturating_sub(sizes.bytes_around(offsets.start.max(start)..offsets.end))
+        })
+    }
+}
+
+impl EventStore {
+    /// Like [`Self::stream_sizes`], but a stream reaches its `share` of a quota only if it does so by its
+    /// logged sizes too.
+    pub fn quota_sizes(&self, share: impl Fn(StreamId) -> Option<u64>) -> BTreeMap<StreamId, u64> {
+        let mut sizes = self.stream_sizes();
+        for (&stream, bytes) in &mut sizes {
+            if share(stream).is_some_and(|share| *bytes >= share) {
+                let excess = self.logs.of_stream(stream).iter().map(|it| it.excess_bytes()).sum();
+                *bytes = bytes.saturating_sub(excess);
+            }
+        }
+        sizes
+    }
+}

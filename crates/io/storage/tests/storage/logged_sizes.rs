@@ -1,0 +1,235 @@
+//! Limits go by what the leader has logged, and never by what a copy takes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kore_model::{
+    Compaction, Event, LoggedSizes, Offset, Retention, Term, TierChange, TierUpdate, Timestamp,
+};
+use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, StoreTime, StreamLimits};
+
+use crate::events::{FIRST, STREAM};
+
+/// An event takes a little more than this, unless it is compressed.
+const VALUE_BYTES: usize = 1000;
+const LIMIT: u64 = 50_000;
+const LIMITED: Retention = Retention { bytes: Some(LIMIT), ..Retention::FOR_EVER };
+const QUOTA: StreamLimits = StreamLimits { retention: Retention::FOR_EVER, share: Some(LIMIT) };
+
+/// A replica whose log accepts every command at once.
+pub struct Replica {
+    pub disk: MemoryDisk,
+    pub store: EventStore,
+}
+
+impl Replica {
+    pub fn on(disk: MemoryDisk, compresses: bool) -> Self {
+        let config = EventStoreConfig { compresses, extent_bytes: 4000, ..Default::default() };
+        let store = EventStore::open(Arc::new(disk.clone()), config).unwrap();
+        store.update_tier(FIRST, &TierUpdate::Leading(Term(1)));
+        Self { disk, store }
+    }
+
+    pub fn new(compresses: bool) -> Self {
+        Self::on(MemoryDisk::new(), compresses)
+    }
+
+    pub fn write(&self, keys: impl IntoIterator<Item = u64>, has_values: bool) {
+        for key in keys {
+            let mut event = Event::new(format!("{key:0100}"), vec![0; VALUE_BYTES]);
+            event.value.take_if(|_| !has_values);
+            self.store.append(STREAM, FIRST, self.offsets().end, Timestamp(0), &[event]).unwrap();
+        }
+        self.store.sync(STREAM, FIRST).unwrap();
+    }
+
+    pub fn offsets(&self) -> Range<Offset> {
+        self.store.retained_offsets(STREAM, FIRST)
+    }
+
+    /// Runs the passes that are due.
+    pub fn compact(&self, retention: Retention) {
+        for pass in self.store.plan_compaction(StoreTime::default(), |_| Some(retention)) {
+            let mut pass = pass.unwrap();
+            while pass.step(Timestamp(1)).unwrap().is_some() {}
+        }
+    }
+
+    fn logged(&self) -> Option<LoggedSizes> {
+        self.store.with_objects(STREAM, FIRST, |list| list.sizes().cloned())
+    }
+
+    fn hear(&self, logged: LoggedSizes) {
+        self.store.update_tier(FIRST, &TierUpdate::Measured(STREAM, logged.into()));
+    }
+
+    /// One pass of retention, as the leader.
+    fn lead(&self, limits: impl Into<StreamLimits>) {
+        let limits = limits.into();
+        let plan = self.store.plan_retention(StoreTime::default(), |_| Some(limits), |_, _| true);
+        let mut plan = plan.unwrap();
+        for (_, command) in plan.take_reports().into_iter().chain(plan.confirmed(|_| true)) {
+            match command.change {
+                TierChange::Expire(offset) => self.store.delete_before(STREAM, FIRST, offset),
+                TierChange::Measure(from, new) => {
+                    let old = self.logged().unwrap_or_default();
+                    self.hear(LoggedSizes {
+                        sizes: old.sizes.split(from).0.followed_by(&new),
+                        ..old
+                    });
+                }
+                other => panic!("it has no tier, but proposed {other:?}"),
+            }
+        }
+        self.store.maintain().unwrap();
+    }
+
+    /// A new replica, which does not compress what it copies.
+    fn copy(&self) -> Self {
+        let copy = Self::new(false);
+        self.logged().into_iter().for_each(|it| copy.hear(it));
+        copy.store.extend_to(STREAM, FIRST, self.offsets().end);
+        while let Some(mut hole) = copy.store.holes().pop() {
+            let read = self.store.read(STREAM, FIRST, hole.offsets.start, usize::MAX);
+            copy.store
+                .fill(&mut hole, read.unwrap().unwrap().record_batches.concat().into())
+                .unwrap();
+        }
+        copy.store.sync(STREAM, FIRST).unwrap();
+        assert!(copy.store.stream_sizes()[&STREAM] > 2 * LIMIT);
+        copy
+    }
+
+    fn restart(&self, logged: Option<LoggedSizes>) -> Self {
+        let restarted = Self::on(self.disk.copy(), false);
+        logged.into_iter().for_each(|it| restarted.hear(it));
+        restarted
+    }
+
+    fn is_full(&self) -> bool {
+        self.store.quota_sizes(|_| Some(LIMIT))[&STREAM] >= LIMIT
+    }
+
+    fn kept(&self) -> u64 {
+        self.offsets().end.0 - self.offsets().start.0
+    }
+}
+
+pub fn compacted(bytes: Option<u64>) -> Retention {
+    Retention { bytes, compaction: Some(Compaction::default()), ..Retention::FOR_EVER }
+}
+
+/// A backfilled copy and a restored one, each of events that were and were not measured first.
+fn copies(limits: StreamLimits) -> Vec<Replica> {
+    let of = |is_measured| {
+        let original = Replica::new(true);
+        original.write(0..200, true);
+        if is_measured {
+            original.lead(limits);
+        }
+        let (copy, logged) = (original.copy(), original.logged().unwrap_or_default());
+        [copy.restart(Some(LoggedSizes { restored_to: Offset(200), ..logged })), copy]
+    };
+    [true, false].into_iter().flat_map(of).collect()
+}
+
+#[test]
+fn a_copy_that_takes_more_than_the_limit_deletes_nothing_until_new_events_push_it_out() {
+    for copy in copies(LIMITED.into()) {
+        (0..3).for_each(|_| copy.lead(LIMITED));
+        assert_eq!(copy.kept(), 200);
+        copy.write(0..100, true);
+        copy.lead(LIMITED);
+        assert!((43..50).contains(&copy.kept()), "{} are left", copy.kept());
+    }
+}
+
+#[test]
+fn a_copy_that_takes_more_than_the_quota_is_not_full_until_new_events_fill_it() {
+    for copy in copies(QUOTA) {
+        copy.lead(QUOTA);
+        assert!(!copy.is_full());
+        copy.write(0..1, true);
+        assert!(!copy.is_full());
+        copy.write(0..43, true);
+        assert!(copy.is_full());
+        copy.lead(QUOTA);
+        assert!(copy.is_full());
+    }
+}
+
+#[test]
+fn events_that_an_earlier_release_kept_stay_until_their_limit_is_lowered() {
+    let old = Replica::new(false);
+    old.write(0..200, true);
+    let upgraded = old.restart(None);
+    (0..3).for_each(|_| upgraded.lead(LIMITED));
+    assert_eq!(upgraded.kept(), 200);
+    upgraded.lead(Retention { bytes: Some(LIMIT / 10), ..LIMITED });
+    assert!((20..30).contains(&upgraded.kept()), "{} are left", upgraded.kept());
+}
+
+#[test]
+fn events_that_are_measured_a_few_at_a_time_count_exactly_what_they_take() {
+    let replica = Replica::new(false);
+    for offset in 0..100 {
+        let event = Event::new("key", vec![0; offset * offset % 700]);
+        replica.store.append(STREAM, FIRST, Offset(offset as u64), Timestamp(0), &[event]).unwrap();
+        replica.store.write_stream(STREAM).unwrap();
+        replica.lead(QUOTA);
+        assert_eq!(replica.logged().unwrap().sizes.bytes(), replica.store.stream_sizes()[&STREAM]);
+    }
+}
+
+#[test]
+fn a_replica_that_does_not_lead_deletes_nothing_by_itself() {
+    let replica = Replica::new(false);
+    for _ in 0..10 {
+        replica.write(0..50, true);
+        replica.store.follow_retention(|_| Some(LIMITED)).unwrap();
+    }
+    assert_eq!(replica.kept(), 500);
+}
+
+#[test]
+fn live_keys_that_fit_their_limit_stay_however_late_compaction_runs() {
+    let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
+    replica.write(0..30, true);
+    for _ in 0..50 {
+        replica.write(20..30, true);
+        replica.lead(retention);
+    }
+    assert_eq!(replica.offsets().start, Offset(0));
+    replica.compact(retention);
+    replica.lead(retention);
+    assert_eq!(replica.offsets().start, Offset(0));
+    assert!(replica.logged().unwrap().sizes.bytes() < 2 * LIMIT);
+}
+
+#[test]
+fn deleted_keys_and_their_tombstones_push_out_no_live_key_when_a_limit_is_set() {
+    let replica = Replica::new(false);
+    replica.write(0..1000, true);
+    replica.store.compact_soon(STREAM);
+    replica.compact(compacted(None));
+    replica.lead(compacted(None));
+    replica.write(30..1000, false);
+    for _ in 0..3 {
+        replica.lead(compacted(Some(LIMIT)));
+        replica.compact(compacted(Some(LIMIT)));
+    }
+    assert!(replica.store.stream_sizes()[&STREAM] > 2 * LIMIT, "the tombstones are still there");
+    assert_eq!(replica.offsets().start, Offset(0));
+}
+
+#[test]
+fn live_keys_that_exceed_their_limit_are_deleted_from_the_oldest() {
+    let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
+    for round in 0..3 {
+        replica.write(round * 200..(round + 1) * 200, true);
+        replica.lead(retention);
+        replica.compact(retention);
+        replica.lead(retention);
+        assert!((40..50).contains(&replica.kept()), "{} are left", replica.kept());
+    }
+}
