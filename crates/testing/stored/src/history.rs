@@ -51,6 +51,9 @@ pub struct Recipe {
     /// Have so many partitions share the three Raft groups. This needs cluster version 6
     #[arg(long, value_name = "PARTITIONS")]
     shared: Option<u32>,
+    /// Write only streams that are just under their limits, on one node with a tier
+    #[arg(long)]
+    near_limits: bool,
     /// Secure the cluster
     #[arg(long, requires = "brief")]
     secure: bool,
@@ -71,6 +74,11 @@ struct History {
 
 impl Recipe {
     pub fn write(&self) -> Result<()> {
+        if self.near_limits {
+            let mut options = Options { env: vec![], fsync_delay: None, ..self.options()? };
+            options.hosts.truncate(1);
+            return crate::NearLimits::write(options, &self.archive);
+        }
         if let Some(nodes) = self.brief {
             let mut options = Options { secure: self.secure, env: vec![], ..self.options()? };
             options.hosts.truncate(nodes);

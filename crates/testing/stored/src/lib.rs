@@ -10,6 +10,7 @@ mod brief;
 mod contents;
 mod history;
 mod kafka;
+mod near_limits;
 mod report;
 mod shell;
 mod transfers;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use self::brief::Brief;
 pub use self::contents::Contents;
 pub use self::history::Recipe;
+pub use self::near_limits::NearLimits;
 pub use self::shell::Shell;
 
 pub const NODES: usize = 3;
@@ -33,6 +35,8 @@ pub const PARTITIONS: u32 = 3;
 pub const ONCE_COMPACTED: &str = "once-compacted";
 /// The backups' location, within a cluster's directory.
 pub const BACKUPS: &str = "backups";
+/// The same for the tier's store.
+pub const TIER: &str = "tier";
 const INDEX: &str = "fixture.json";
 
 /// What an archive holds.
@@ -65,8 +69,8 @@ fn pack(index: &impl Serialize, nodes: &Cluster, archive: &Path) -> Result<()> {
     tar.sparse(false);
     fs::write(nodes.dir().join(INDEX), serde_json::to_vec_pretty(index)?)?;
     tar.append_path_with_name(nodes.dir().join(INDEX), INDEX)?;
-    if nodes.dir().join(BACKUPS).exists() {
-        tar.append_dir_all(BACKUPS, nodes.dir().join(BACKUPS))?;
+    for store in [BACKUPS, TIER].into_iter().filter(|it| nodes.dir().join(it).exists()) {
+        tar.append_dir_all(store, nodes.dir().join(store))?;
     }
     for node in 0..nodes.nodes() {
         tar.append_dir_all(directory_name(node), nodes.data_dir(node))?;

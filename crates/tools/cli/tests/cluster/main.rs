@@ -44,6 +44,7 @@ mod http;
 mod identity;
 mod joining;
 mod kafka;
+mod kept_events;
 mod limits;
 mod membership;
 mod memory;

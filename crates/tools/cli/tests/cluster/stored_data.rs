@@ -85,6 +85,26 @@ async fn a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore()
     assert_eq!(fetch("payments").unwrap().len(), 16, "each era has eight");
 }
 
+#[tokio::test]
+async fn streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore() {
+    let _room = Kore::room().await;
+    for is_restored in [false, true] {
+        let options = Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
+        let (mut nodes, stored): (_, kore_stored::NearLimits) =
+            unpack_for(&archive("near-limits/5e9d2a8b"), options);
+        if is_restored {
+            fs::remove_dir_all(nodes.data_dir(0)).unwrap();
+            let backups = nodes.dir().join(BACKUPS).display().to_string();
+            finish(&mut command(&backup::restore(&backups, &stored.backup_name, &nodes))).text();
+        } else {
+            let tier = format!("--tier={}", nodes.dir().join(kore_stored::TIER).display());
+            nodes.options_mut().flags.push(tier);
+        }
+        backup::start(&mut nodes);
+        stored.check(&Shell::of(&mut nodes)).unwrap();
+    }
+}
+
 fn archive(name: &str) -> PathBuf {
     format!("{}/../../testing/stored/{name}.tar.zst", env!("CARGO_MANIFEST_DIR")).into()
 }
