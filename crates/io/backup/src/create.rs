@@ -139,6 +139,7 @@ impl<S: Source> Copier<'_, S> {
             self.session.groups().zip(base.map(|it| it.file.clone())).collect();
         for _ in 0..CUTS_MAX {
             let (cut, states) = (self.session.take_cut().await?, RefCell::default());
+            self.session.tell_holders(HoldEvents::Renew(cut.id)).await;
             self.state_bytes.set(0);
             let progress = || {
                 let (done, of) = (self.state_bytes.get(), cut.state_bytes);

@@ -46,10 +46,11 @@ pub async fn run(node: Arc<Node>) {
         // the repair that a silent node needs must not wait.
         let awaits_backup =
             node.events.is_backup_running(node.view.time().0) && reports.len() == map.ring.len();
-        for change in tokio::task::block_in_place(plan) {
-            if awaits_backup && matches!(change, MetadataChange::FinishMoves(_)) {
-                continue;
-            }
+        let mut changes = tokio::task::block_in_place(plan);
+        if awaits_backup {
+            changes.retain_mut(may_run_during_backup);
+        }
+        for change in changes {
             log(&change, &map);
             let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
             match node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {
@@ -57,6 +58,22 @@ pub async fn run(node: Arc<Node>) {
                 response => debug!(?response, "a change to the map failed"),
             }
         }
+    }
+}
+
+/// Leaves out what must wait for a backup, and returns whether anything is left. The control group stays
+/// where it is, because a node that has just joined may not have heard of the backup.
+fn may_run_during_backup(change: &mut MetadataChange) -> bool {
+    match change {
+        MetadataChange::FinishMoves(moves) => {
+            moves.retain(|(group, _)| *group == GroupId::Control);
+            !moves.is_empty()
+        }
+        MetadataChange::StartMoves(moves) => {
+            moves.retain(|it| it.group != GroupId::Control);
+            !moves.is_empty()
+        }
+        _ => true,
     }
 }
 
