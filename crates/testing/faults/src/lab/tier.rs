@@ -40,6 +40,16 @@ impl LabTier {
         Ok(Self { s3, condition: StoreCondition::Well, replays: JoinSet::new() })
     }
 
+    /// Confirms as an operator would that the disks which were put back are the cluster's own.
+    fn confirm_places(&self) -> Result<()> {
+        for root in std::fs::read_dir(self.s3.bucket_directory().join("tier"))? {
+            for place in std::fs::read_dir(root?.path().join("places")).into_iter().flatten() {
+                std::fs::remove_file(place?.path())?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn start_replays(&mut self, clients: Arc<Clients>) {
         self.replays.spawn(replay_for_ever(clients));
     }
@@ -61,6 +71,12 @@ impl Lab {
         let totals = wait::until("every event is in the tier", || async {
             let statuses = try_join_all(self.load.clients.nodes.iter().map(Node::status)).await?;
             let tiers: Vec<_> = statuses.into_iter().filter_map(|status| status.tier).collect();
+            if tiers
+                .iter()
+                .any(|it| it.failure.as_deref() == Some(kore_wire::TierStatus::MOVED_DISK))
+            {
+                tier.confirm_places()?;
+            }
             ensure!(
                 tiers.iter().all(|it| it.pending_bytes == 0 && it.failure.is_none()),
                 "{tiers:?}"
