@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Catalog, Name, PartitionId, Row, SnapshotId, limits, unqualify};
+use crate::{Catalog, Invalid, Name, PartitionId, Row, SnapshotId, limits, unqualify};
 
 /// Asks for a table's rows, in order of key and then of routing key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +89,8 @@ pub struct ScanPage {
     pub stored_bytes: u64,
     /// Where the next page begins. It is valid at any leader.
     pub cursor: Bytes,
+    /// The [`Scan::digest`] of the scan that the cursor continues.
+    pub scan_digest: u32,
     /// Whether the partition has no more rows that match.
     pub is_done: bool,
     /// Whether it is of [`ScanSpan::Table`]. Its cursor and its end are then those of the whole scan,
@@ -168,6 +171,30 @@ impl Scan {
     /// See [`Self::lease`].
     pub fn with_lease(self, lease: Duration) -> Self {
         Self { lease, ..self }
+    }
+
+    /// Stands for the keys that it selects, and their order. A cursor continues only a scan with the same digest.
+    pub fn digest(&self) -> u32 {
+        let Self { table, partition, prefix, from, to, is_reversed, span, routing_key, .. } = self;
+        let seed = u64::from(partition.0) << 8 | (*span as u64) << 1 | u64::from(*is_reversed);
+        let fields = [
+            Some(table.as_bytes()),
+            Some(prefix),
+            Some(from),
+            to.as_deref(),
+            routing_key.as_deref(),
+        ];
+        let add = |seed: u64, field: Option<&[u8]>| {
+            xxh3_64_with_seed(field.unwrap_or_default(), seed.wrapping_add(field.is_some().into()))
+        };
+        fields.into_iter().fold(seed, add) as u32
+    }
+
+    /// Fails unless a cursor with this digest continues this scan.
+    pub fn check_digest(&self, digest: u32) -> Result<(), Invalid> {
+        let why = "that cursor is of another scan, so send it with its first page's table, prefix, \
+                   bounds, direction and routing key";
+        if digest == self.digest() { Ok(()) } else { Err(Invalid::Malformed(why.into())) }
     }
 
     /// Whether it asks for a new snapshot of all partitions.

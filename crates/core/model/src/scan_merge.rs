@@ -34,11 +34,12 @@ impl PageMerge {
     /// The scan must be live, or name its snapshot.
     pub fn new(scan: Scan, layout: Layout) -> Self {
         let limit = 2 * scan.rows_max() as u32 / layout.group_count() + 4;
+        let scan_digest = scan.digest();
         let scan = Scan { span: ScanSpan::RaftGroup, ..scan };
         let first = |partition| Scan { partition, limit, detail: ScanDetail::Keys, ..scan.clone() };
         let partitions = layout.groups().map(|group| group.first_partition());
         let unfinished = partitions.map(|it| (it, first(it))).collect();
-        let page = ScanPage { is_done: true, is_merged: true, ..ScanPage::default() };
+        let page = ScanPage { is_done: true, is_merged: true, scan_digest, ..ScanPage::default() };
         Self { scan, unfinished, rows: Vec::new(), is_full: false, page, ends: None }
     }
 

@@ -30,6 +30,8 @@ pub struct ScanCursor {
     after: Bytes,
     /// It is `None` at the start, and throughout a live scan.
     snapshot: Option<SnapshotId>,
+    /// The [`Scan::digest`] of the scan that it continues, as of partition 0.
+    scan_digest: u32,
 }
 
 /// Some rows of a table.
@@ -75,6 +77,7 @@ impl Client {
             true => cursor.start_of(partitions.start),
             false => cursor,
         };
+        at.scan_digest = whole(scan).digest();
         let first = at.clone();
         let (mut rows, mut bytes, mut width) = (Vec::new(), 0, 1);
         let mut are_expiries_in_doubt = false;
@@ -165,6 +168,11 @@ impl Client {
     }
 }
 
+/// The scan without its own partition, which a walk ignores.
+fn whole(scan: &Scan) -> Scan {
+    Scan { partition: PartitionId(0), ..scan.clone() }
+}
+
 impl TableSize {
     fn plus(self, other: Self) -> Self {
         Self { rows: self.rows + other.rows, stored_bytes: self.stored_bytes + other.stored_bytes }
@@ -173,7 +181,7 @@ impl TableSize {
 
 impl ScanCursor {
     fn start_of(&self, partition: u32) -> Self {
-        Self { partition: PartitionId(partition), after: Bytes::new(), snapshot: self.snapshot }
+        Self { partition: PartitionId(partition), after: Bytes::new(), ..*self }
     }
 
     /// A scan cannot become a snapshot halfway, and must not stop being one unnoticed.
@@ -184,10 +192,14 @@ impl ScanCursor {
                 "only `scan_partition` reads one partition alone"
             }
             (ScanView::Live, Some(_)) => "that is the cursor of a snapshot, and this scan is live",
-            (ScanView::NewSnapshot, None) if *self != Self::default() => {
+            _ if *self == Self::default() => return Ok(()),
+            (ScanView::NewSnapshot | ScanView::Snapshot(_), None) => {
                 "that is the cursor of a live scan, so ask for a live scan to go on from it"
             }
-            _ => return Ok(()),
+            (ScanView::Snapshot(ours), Some(its)) if ours != its => {
+                "that is the cursor of another snapshot"
+            }
+            _ => return Ok(whole(scan).check_digest(self.scan_digest)?),
         };
         Err(NotAttempted::from(Invalid::Malformed(why.into())).into())
     }
@@ -198,7 +210,7 @@ impl ScanCursor {
         Scan { partition, cursor, limit: limit as u32, view, ..scan.clone() }
     }
 
-    /// Moves as many of the page's rows to `rows` as the scan's limit allows, and moves past them.
+    /// Moves as many of the page's rows to `rows` as a page's limits allow, and moves past them.
     /// Returns whether that finished the partition.
     fn advance(
         &mut self,
@@ -207,12 +219,16 @@ impl ScanCursor {
         rows: &mut Vec<ScannedRow>,
         bytes: &mut usize,
     ) -> bool {
-        let room = scan.rows_max() - rows.len();
+        let fits = |it: &&ScannedRow| {
+            let has_room = *bytes < limits::SCAN_BYTES;
+            *bytes += it.key.len() + it.row.value.len();
+            has_room
+        };
+        let room = page.rows.iter().take(scan.rows_max() - rows.len()).take_while(fits).count();
         if page.rows.len() > room {
             page.rows.truncate(room);
             (page.cursor, page.is_done) = (page.rows[room - 1].cursor(), false);
         }
-        *bytes += page.rows.iter().map(|it| it.key.len() + it.row.value.len()).sum::<usize>();
         rows.append(&mut page.rows);
         self.pass(&page)
     }
@@ -231,12 +247,11 @@ impl ScanCursor {
 
 impl fmt::Display for ScanCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.", self.partition)?;
-        self.after.iter().try_for_each(|byte| write!(f, "{byte:02x}"))?;
-        let Some(SnapshotId(id)) = self.snapshot else { return Ok(()) };
+        let Self { partition, after, snapshot, scan_digest } = self;
+        let snapshot = snapshot.map(|SnapshotId(id)| format!("{id:x}")).unwrap_or_default();
+        let fields = format!("{partition}.{after:x}.{snapshot}.{scan_digest:x}");
         // Without a checksum, a garbled position would skip rows unnoticed.
-        let fields = [&id.to_be_bytes()[..], &self.partition.0.to_be_bytes(), &self.after].concat();
-        write!(f, ".{id:016x}{:08x}", murmur2::murmur2(&fields, 0))
+        write!(f, "{fields}.{:08x}", murmur2::murmur2(fields.as_bytes(), 0))
     }
 }
 
@@ -245,17 +260,17 @@ impl FromStr for ScanCursor {
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
         let parse = || {
-            let (partition, hex) = text.split_once('.')?;
-            let (hex, snapshot) = match hex.split_once('.') {
-                Some((hex, id)) => {
-                    (hex, Some(SnapshotId(u64::from_str_radix(id.get(..16)?, 16).ok()?)))
-                }
-                None => (hex, None),
+            let [partition, hex, snapshot, digest, _] = *Vec::from_iter(text.split('.')) else {
+                return None;
             };
             let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
-            let after = (0..hex.len()).step_by(2).map(byte).collect::<Option<_>>()?;
-            let cursor = Self { partition: PartitionId(partition.parse().ok()?), after, snapshot };
-            (snapshot.is_none() || cursor.to_string() == text).then_some(cursor)
+            let cursor = Self {
+                partition: PartitionId(partition.parse().ok()?),
+                after: (0..hex.len()).step_by(2).map(byte).collect::<Option<_>>()?,
+                snapshot: u64::from_str_radix(snapshot, 16).ok().map(SnapshotId),
+                scan_digest: u32::from_str_radix(digest, 16).ok()?,
+            };
+            (cursor.to_string() == text).then_some(cursor)
         };
         parse().ok_or_else(|| Invalid::Malformed("that is not a scan's cursor".into()))
     }

@@ -42,6 +42,9 @@ impl From<Scan> for pb::Scan {
             ScanSpan::RaftGroup => Span::RaftGroup,
             ScanSpan::Table => Span::Table,
         };
+        let is_first = scan.cursor.is_empty();
+        let cursor =
+            if is_first { Bytes::new() } else { encode_cursor(&scan.cursor, scan.digest()) };
         Self {
             table: scan.table.into(),
             partition: scan.partition.0,
@@ -51,7 +54,7 @@ impl From<Scan> for pb::Scan {
             reverse: scan.is_reversed,
             span: span.into(),
             routing_key: scan.routing_key,
-            cursor: scan.cursor,
+            cursor,
             continuation: String::new(),
             limit: scan.limit,
             detail: detail.into(),
@@ -67,8 +70,8 @@ impl TryFrom<pb::Scan> for Scan {
     fn try_from(mut scan: pb::Scan) -> Result<Self, Invalid> {
         if !scan.continuation.is_empty() {
             let snapshot;
-            (scan.cursor, snapshot) = parse_continuation(&scan.continuation)
-                .ok_or_else(|| Invalid::Malformed("that is not a scan's cursor".into()))?;
+            (scan.cursor, snapshot) =
+                parse_continuation(&scan.continuation).ok_or_else(not_a_cursor)?;
             if snapshot.is_some() != scan.view.is_some() {
                 let why = "a scan must be live if and only if the one that gave its cursor was";
                 return Err(Invalid::Malformed(why.into()));
@@ -92,7 +95,9 @@ impl TryFrom<pb::Scan> for Scan {
             Span::RaftGroup => ScanSpan::RaftGroup,
             Span::Table => ScanSpan::Table,
         };
-        Ok(Self {
+        let cursor = (!scan.cursor.is_empty()).then(|| decode_cursor(&scan.cursor));
+        let (cursor, digest) = cursor.transpose()?.unzip();
+        let scan = Self {
             table: scan.table.into(),
             partition: PartitionId(scan.partition),
             prefix: scan.prefix,
@@ -101,16 +106,37 @@ impl TryFrom<pb::Scan> for Scan {
             is_reversed: scan.reverse,
             span,
             routing_key: scan.routing_key,
-            cursor: scan.cursor,
+            cursor: cursor.unwrap_or_default(),
             limit: scan.limit,
             detail,
             view,
             lease: Duration::from_millis(scan.lease_ms.into()),
-        })
+        };
+        digest.map_or(Ok(()), |digest| scan.check_digest(digest))?;
+        Ok(scan)
     }
 }
 
-/// Without its checksum, a garbled position would skip rows unnoticed.
+/// A cursor on the wire is a position, its scan's digest, and a checksum of both.
+fn encode_cursor(position: &[u8], digest: u32) -> Bytes {
+    let checksum = murmur2::murmur2(position, digest);
+    [position, &digest.to_be_bytes(), &checksum.to_be_bytes()].concat().into()
+}
+
+fn decode_cursor(cursor: &Bytes) -> Result<(Bytes, u32), Invalid> {
+    let decode = || {
+        let (position, &digest) = cursor.split_last_chunk::<4>()?.0.split_last_chunk()?;
+        let digest = u32::from_be_bytes(digest);
+        (encode_cursor(position, digest) == cursor).then(|| (cursor.slice_ref(position), digest))
+    };
+    decode().ok_or_else(not_a_cursor)
+}
+
+fn not_a_cursor() -> Invalid {
+    Invalid::Malformed("that is not a scan's cursor".into())
+}
+
+/// Without its checksum, a garbled snapshot would pass for one that has expired.
 fn continuation(cursor: &Bytes, snapshot: Option<SnapshotId>) -> String {
     let fields = encode_step(&(cursor, snapshot));
     BASE64_URL_SAFE_NO_PAD
@@ -124,14 +150,15 @@ fn parse_continuation(text: &str) -> Option<(Bytes, Option<SnapshotId>)> {
 
 impl From<ScanPage> for pb::ScanPage {
     fn from(page: ScanPage) -> Self {
-        let next = (!page.is_done).then(|| continuation(&page.cursor, page.snapshot));
+        let cursor = encode_cursor(&page.cursor, page.scan_digest);
+        let next = (!page.is_done).then(|| continuation(&cursor, page.snapshot));
         Self {
             continuation: next.unwrap_or_default(),
             merged: page.is_merged,
             rows: each(page.rows),
             count: page.count,
             stored_bytes: page.stored_bytes,
-            cursor: page.cursor,
+            cursor,
             done: page.is_done,
             expiries_in_doubt: page.are_expiries_in_doubt,
             snapshot: page.snapshot.map(|id| id.0),
@@ -153,11 +180,13 @@ impl TryFrom<pb::ScanPage> for ScanPage {
             snapshot,
             ..
         } = page;
+        let (cursor, scan_digest) = decode_cursor(&cursor)?;
         Ok(Self {
             rows: try_each(rows)?,
             count,
             stored_bytes,
             cursor,
+            scan_digest,
             is_done: done,
             is_merged: page.merged,
             are_expiries_in_doubt: expiries_in_doubt,

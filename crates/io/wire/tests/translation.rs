@@ -164,6 +164,7 @@ fn responses() -> Vec<CallResponse> {
         count: 1,
         stored_bytes: 9,
         cursor: "k".into(),
+        scan_digest: 7,
         is_done: true,
         is_merged: true,
         are_expiries_in_doubt: true,

@@ -205,6 +205,7 @@ impl Scanner {
                 self.leases.begin(key, scan.snapshot_lease(), true, now);
             }
         }
+        page.scan_digest = scan.digest();
         page.are_expiries_in_doubt =
             is_time_in_doubt(partition, cx) && page.rows.iter().any(|it| it.row.expires.is_some());
         Response::Scanned(page.into())

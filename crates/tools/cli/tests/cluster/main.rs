@@ -21,6 +21,7 @@ mod clocks;
 mod commands;
 mod consumers;
 mod crashes;
+mod cursors;
 mod cut_off;
 mod dead_letters;
 mod deploy;

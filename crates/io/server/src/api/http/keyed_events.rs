@@ -29,17 +29,27 @@ pub struct SearchParameters {
     limit: Option<usize>,
     #[serde(default)]
     all_partitions: bool,
-    /// `3` to begin partition 3, or `3:120` to resume it.
+    /// `3` to begin partition 3, or `3:120` to resume it, and then a checksum. `0` alone is the start.
     cursor: Option<String>,
 }
 
 impl SearchParameters {
     pub fn cursor(&self) -> Result<(u32, Option<Offset>), HttpError> {
-        let cursor = self.cursor.as_deref().unwrap_or("0");
+        let text = self.cursor.as_deref().unwrap_or("0");
+        let cursor = text.split('.').next().unwrap_or_default();
+        if text != "0" && text != self.sealed(cursor) {
+            return Err(malformed("`cursor` is from no page of this search"));
+        }
         let (partition, offset) =
             cursor.split_once(':').map_or((cursor, None), |(left, right)| (left, Some(right)));
         let offset = offset.map(|it| it.parse().map(Offset)).transpose();
         partition.parse().ok().zip(offset.ok()).ok_or_else(|| malformed("`cursor` is from no page"))
+    }
+
+    /// Adds the checksum, without which a garbled cursor, or another search's, would skip events.
+    fn sealed(&self, position: &str) -> String {
+        let fields = format!("{position} {} {}", self.all_partitions, self.key);
+        format!("{position}.{:08x}", xxhash_rust::xxh3::xxh3_64(fields.as_bytes()) as u32)
     }
 }
 
@@ -84,8 +94,8 @@ pub async fn search(
         };
     }
     let cursor = at.map(|(partition, offset)| match offset {
-        Some(Offset(offset)) => format!("{partition}:{offset}"),
-        None => partition.to_string(),
+        Some(Offset(offset)) => parameters.sealed(&format!("{partition}:{offset}")),
+        None => parameters.sealed(&partition.to_string()),
     });
     Ok(json_response(&json!({ "events": events, "cursor": cursor, "all_partitions": is_whole })))
 }

@@ -1,0 +1,83 @@
+//! A cursor continues the scan that made it, or is refused.
+
+use kore_client::ScanCursor;
+use kore_model::{Batch, Scan, limits};
+use kore_wire::pb;
+use kore_wire::pb::call_response::Response;
+
+use crate::support::{Kore, STREAM, TABLE, key};
+
+async fn with_two_merchants(nodes: usize) -> Kore {
+    let kore = Kore::start_with_http(nodes).await;
+    let keys = ["ann", "bob"].into_iter().flat_map(|it| (0..20).map(move |n| format!("{it}/{n}")));
+    kore.client.commit(keys.fold(Batch::new(), |all, it| all.put(key(it), "paid"))).await.unwrap();
+    kore
+}
+
+#[tokio::test]
+async fn http_refuses_a_cursor_that_is_cut_short_or_comes_with_another_scan() {
+    let kore = with_two_merchants(1).await;
+    kore.run("table create other").text();
+    let http = kore.http(0);
+    for live in [false, true] {
+        let page = async |scan: &str, cursor: &str| {
+            http.get(&format!("/v1/tables/{scan}&live={live}&limit=5{cursor}")).await
+        };
+        let scan = "orders/rows?prefix=ann/";
+        let first = page(scan, "").await.json(200);
+        let cursor = format!("&cursor={}", first["cursor"].as_str().unwrap());
+        page(&format!("{scan}&keys_only=true"), &cursor).await.json(200);
+        let narrowed = ["from=ann/1", "to=ann/9", "reverse=true"].map(|it| format!("{scan}&{it}"));
+        let others = ["orders/rows?prefix=", "other/rows?prefix=ann/"].map(String::from);
+        for other in others.into_iter().chain(narrowed) {
+            assert_eq!(page(&other, &cursor).await.status, 400, "{other}");
+        }
+        for length in "&cursor=".len()..cursor.len() {
+            assert_eq!(page(scan, &cursor[..length]).await.status, 400, "{length} of {cursor}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn grpc_refuses_either_form_of_cursor_with_another_prefix() {
+    let kore = with_two_merchants(1).await;
+    let page = async |scan: pb::Scan| {
+        let request = pb::ScanRequest { scan: Some(scan), options: None };
+        match kore.plain(0).await.scan(request).await.ok()?.into_inner().response? {
+            Response::Scan(page) => Some(*page),
+            _ => None,
+        }
+    };
+    let scan = pb::Scan::from(Scan::new(TABLE).with_prefix("bob/").reversed().with_limit(5).live());
+    let pb::ScanPage { cursor, continuation, .. } = page(scan.clone()).await.unwrap();
+    for next in [pb::Scan { cursor, ..scan.clone() }, pb::Scan { continuation, ..scan }] {
+        assert!(page(next.clone()).await.is_some());
+        assert_eq!(page(pb::Scan { prefix: "".into(), ..next }).await, None);
+    }
+}
+
+#[tokio::test]
+async fn a_search_for_events_refuses_the_cursor_of_another_key() {
+    let kore = Kore::start_with_http(1).await;
+    kore.run(&format!("batch --append {STREAM} ann 1 --append {STREAM} ann 2")).text();
+    let (http, search) = (kore.http(0), format!("/v1/streams/{STREAM}/events?limit=1"));
+    let first = http.get(&format!("{search}&key=ann")).await.json(200);
+    let next = format!("{search}&cursor={}", first["cursor"].as_str().unwrap());
+    assert_eq!(http.get(&format!("{next}&key=ann")).await.json(200)["events"][0]["value"], "2");
+    assert_eq!(http.get(&format!("{next}&key=bob")).await.status, 400);
+}
+
+#[tokio::test]
+async fn a_page_across_partitions_ends_with_the_row_that_fills_it() {
+    let (kore, value) = (Kore::start(1).await, vec![0; limits::SCAN_BYTES / 4]);
+    for (partition, name) in (0..2).flat_map(|it| ["a", "b", "c"].map(|name| (it, name))) {
+        kore.client.put(kore.key_on(partition, name), value.clone()).await.unwrap();
+    }
+    let (mut cursor, mut sizes) = (Some(ScanCursor::default()), Vec::new());
+    while let Some(from) = cursor {
+        let page = kore.client.scan_page(&Scan::new(TABLE), from).await.unwrap();
+        sizes.push(page.rows.len());
+        cursor = page.next;
+    }
+    assert!(sizes.iter().sum::<usize>() == 6 && sizes.iter().all(|&it| it <= 4), "{sizes:?}");
+}
