@@ -212,6 +212,11 @@ impl Partition {
         snapshot.zip(old).is_some_and(|(snapshot, old)| old.has_mark(snapshot.mark))
     }
 
+    /// Whether the replica can read the snapshot's pages now.
+    pub fn can_read_snapshot(&self, key: SnapshotKey) -> bool {
+        self.has_snapshot(key) && self.ready_snapshot(key).is_some()
+    }
+
     pub(crate) fn ready_snapshot(&self, key: SnapshotKey) -> Option<&Snapshot> {
         self.snapshots.ready.get(&key)
     }

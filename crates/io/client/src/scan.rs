@@ -7,14 +7,16 @@
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kore_model::{
-    Invalid, NotAttempted, PartitionId, Request, Response, Scan, ScanDetail, ScanPage, ScanSpan,
-    ScanView, ScannedRow, SnapshotId, limits,
+    Invalid, NodeId, NotAttempted, PartitionId, Request, Response, Scan, ScanDetail, ScanPage,
+    ScanSpan, ScanView, ScannedRow, SnapshotId, limits,
 };
+use kore_wire::CallOptions;
 use tokio::time::Instant;
 
 use crate::{Client, Error};
@@ -146,6 +148,13 @@ impl Client {
             scan.view = ScanView::NewPartitionSnapshot;
         }
         self.read_page(Scan { span: ScanSpan::Partition, ..scan }).await
+    }
+
+    /// Asks one node's own replica for a page, with no retry. Returns `None` if it gives no answer in time.
+    pub async fn scan_at(&self, node: NodeId, scan: Scan, timeout: Duration) -> Option<Response> {
+        let options = CallOptions { direct: true, ..CallOptions::new(timeout) };
+        let page = async { self.driver.grpc(node).await?.scan(scan, options).await.ok() };
+        tokio::time::timeout(timeout, page).await.ok()?
     }
 
     async fn read_page(&self, scan: Scan) -> Result<ScanPage, Error> {

@@ -50,6 +50,10 @@ impl PartitionReplica {
             self.leadership.requests += 1;
             let commit = self.raft.commit_index();
             leader_state.submit(caller, body, deadline, commit, &self.applier.partition, cx);
+        } else if self.holds_snapshot_for(&body)
+            && let JobBody::Read(query) = body
+        {
+            self.admit_follower_page(caller, query, deadline, cx);
         } else if self.raft.is_leader() || self.raft.is_candidate() {
             self.hold(LeaderInput::Job { caller, body, deadline }, cx);
         } else {

@@ -24,6 +24,7 @@ mod checkpoints;
 mod cut;
 mod drop_check;
 pub(crate) mod entry;
+mod follower_pages;
 mod hot_partition;
 mod in_flight;
 mod leader_state;

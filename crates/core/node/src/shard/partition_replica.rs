@@ -12,7 +12,7 @@ use super::leader_state::BUSY;
 use super::leadership::Leadership;
 use super::rebuild::RebuildRecord;
 use super::routes::LeaderRoutes;
-use super::scans::Scanner;
+use super::scans::{PendingScan, Scanner};
 use super::snapshot_steps::SnapshotSteps;
 use super::snapshot_transfer::SnapshotTransfer;
 use super::tears::{TearReports, is_torn};
@@ -44,6 +44,7 @@ pub(super) struct PartitionReplica {
     pub is_writing_empty_checkpoint: bool,
     pub leadership: Leadership,
     pub scanner: Box<Scanner>,
+    pub follower_pages: Vec<PendingScan>,
     pub snapshot_steps: Box<SnapshotSteps>,
     pub cut_pause: super::cut::CutPause,
     /// The bytes applied recently. The count is halved at each Raft tick.
@@ -83,6 +84,7 @@ impl PartitionReplica {
             is_writing_empty_checkpoint: false,
             leadership: Leadership::default(),
             scanner: Box::default(),
+            follower_pages: Vec::new(),
             snapshot_steps: Box::default(),
             cut_pause: Default::default(),
             load: 0,
@@ -143,6 +145,7 @@ impl PartitionReplica {
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         self.raft.retry_read_index(cx);
         let raft_has_work = self.raft.tick_fast_election(cx) | self.advance_snapshot_steps(cx);
+        self.serve_follower_pages(cx);
         self.scanner.tick(&mut self.applier.partition, cx);
         self.tear_reports.tick(&self.applier.partition, cx);
         raft_has_work | self.tick_leadership(cx)
@@ -253,6 +256,7 @@ impl PartitionReplica {
     /// Answers everyone who still waits, and drops the replica.
     pub fn close(mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
         self.snapshot_steps.refuse(Instant(u64::MAX), &BUSY, cx);
+        self.refuse_follower_pages(Instant(u64::MAX), cx);
         self.end_leadership(routes, cx);
     }
 

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use kore_control::User;
 use kore_model::group::GroupResult;
-use kore_model::{Invalid, Name, NotAttempted, Response};
+use kore_model::{Invalid, Name, NotAttempted, Response, Scan};
 use kore_tls::MaybeTlsStream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
@@ -95,6 +95,12 @@ impl GrpcClient {
             Err(Error::NotAttempted(reason)) => Ok(Err(reason)),
             page => self.translate(Ok(page?)),
         }
+    }
+
+    pub async fn scan(mut self, scan: Scan, options: CallOptions) -> Result<Response, Error> {
+        let request = pb::ScanRequest { scan: Some(scan.into()), options: Some(options.into()) };
+        let response = self.grpc.scan(request).await;
+        self.translate(status::from_result(response)).map(|it: CallResponse| it.response)
     }
 
     pub async fn alter_cluster(mut self, request: AlterCluster) -> Result<Response, Error> {

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use kore_client::Client;
 use kore_model::{
     Invalid, Name, NotAttempted, PartitionId, Request, Response, Scan, ScanView, SnapshotAnswer,
@@ -31,6 +33,8 @@ use crate::shared::inbox::{BUSY, RequestCost};
 const READERS_MAX: usize = 32;
 /// The least time between two cuts, each of which adds an entry to every log.
 const CUT_GAP_MIN: Duration = Duration::from_millis(10);
+/// How long a follower may take over a page before the next is asked too.
+const FOLLOWER_PATIENCE: Duration = Duration::from_millis(100);
 
 /// This node's cuts and renewals.
 pub(super) struct SnapshotService {
@@ -98,12 +102,45 @@ impl Api {
         }
         let mut request = Request::Scan(scan.into());
         let response = self.respond(principal, &mut request, options, &mut None, cost).await?;
+        if response == Response::NotAttempted(Invalid::SnapshotExpired.into())
+            && let Request::Scan(scan) = &request
+            && self.node.term_led(scan.partition).is_ok()
+        {
+            return Ok(self.page_from_follower(scan, deadline).await.unwrap_or(response));
+        }
         if let Response::Scanned(page) = &response
             && let Some(id) = page.snapshot.filter(|_| page.is_renewal_due)
         {
             self.snapshots.renew(id, table);
         }
         Ok(response)
+    }
+
+    /// Asks our followers for a page of a snapshot that we lack. One that lacks it too says that it
+    /// does not lead. They are asked in turn, so that usually only one builds an index.
+    async fn page_from_follower(&self, scan: &Scan, deadline: Instant) -> Option<Response> {
+        let (map, client) = (self.node.view.map(), &self.forwarder.client());
+        let holders = map.placement_of(scan.partition).holders();
+        let mut followers = Vec::from_iter(holders.filter(|&it| it != self.node.id)).into_iter();
+        // The caller must hear that the snapshot is gone before its own deadline.
+        let timeout = (deadline - Instant::now()) / 2;
+        let (mut asked, mut refusal) = (FuturesUnordered::new(), None);
+        loop {
+            asked.extend(followers.next().map(|it| client.scan_at(it, scan.clone(), timeout)));
+            let Ok(answer) = tokio::time::timeout(FOLLOWER_PATIENCE, asked.next()).await else {
+                continue;
+            };
+            match answer {
+                None => return refusal,
+                Some(page @ Some(Response::Scanned(_))) => return page,
+                Some(
+                    busy @ Some(Response::NotAttempted(
+                        NotAttempted::Busy { .. } | NotAttempted::NearLimit { .. },
+                    )),
+                ) => refusal = busy,
+                Some(_) => {}
+            }
+        }
     }
 }
 

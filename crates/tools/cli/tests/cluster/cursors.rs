@@ -1,7 +1,8 @@
 //! A cursor continues the scan that made it, or is refused.
 
+use futures::TryStreamExt;
 use kore_client::ScanCursor;
-use kore_model::{Batch, Scan, limits};
+use kore_model::{Batch, Scan, ScannedRow, limits};
 use kore_wire::pb;
 use kore_wire::pb::call_response::Response;
 
@@ -80,4 +81,25 @@ async fn a_page_across_partitions_ends_with_the_row_that_fills_it() {
         cursor = page.next;
     }
     assert!(sizes.iter().sum::<usize>() == 6 && sizes.iter().all(|&it| it <= 4), "{sizes:?}");
+}
+
+#[tokio::test]
+async fn a_snapshot_is_read_from_a_follower_once_its_leaders_have_restarted() {
+    let mut kore = with_two_merchants(3).await;
+    kore.settle().await;
+    let scan = Scan::new(TABLE).with_lease(limits::SNAPSHOT_LEASE_MAX).with_limit(7);
+    let scan = kore.client.snapshot(scan).await.unwrap();
+    kore.client
+        .commit(Batch::new().put(key("ann/0"), "refunded").delete(key("bob/0")))
+        .await
+        .unwrap();
+    for node in 0..2 {
+        kore.nodes.stop(node);
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    for scan in [scan.clone(), scan.reversed()] {
+        let rows: Vec<ScannedRow> = kore.client.scan(scan).try_collect().await.unwrap();
+        assert!(rows.len() == 40 && rows.iter().all(|it| it.row.value == "paid"), "{rows:?}");
+    }
 }
