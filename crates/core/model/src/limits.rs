@@ -52,8 +52,10 @@ pub const SNAPSHOT_AGE_MAX: Duration = Duration::from_secs(4 * 3600);
 pub const SNAPSHOT_TABLES: usize = 64;
 /// The largest chosen request ID, including its routing key.
 pub const CHOSEN_ID_BYTES: usize = 256;
-/// The longest TTL, and the longest time to keep a chosen ID.
+/// The longest retention, which stands for "for ever".
 pub const LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+/// The longest TTL, and time to keep an ID: 100 years with their leap days, which is what `100y` means.
+pub const TTL: Duration = Duration::from_secs(36_525 * 24 * 3600);
 /// The most partitions in a cluster. A generated ID has 16 bits for its partition.
 pub const PARTITIONS: u32 = 1 << 16;
 /// The longest timeout. Longer ones are reduced to this, so that no request is held for ever.
@@ -233,7 +235,7 @@ fn check_offset_commit(
 }
 
 pub fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
-    if lifetime < Duration::from_millis(1) || lifetime > LIFETIME {
+    if lifetime < Duration::from_millis(1) || lifetime > TTL {
         return malformed("a TTL or a time to keep an ID is between 1 ms and 100 years");
     }
     Ok(())

@@ -105,6 +105,13 @@ impl Failure {
         Self { follows_result: true, ..self }
     }
 
+    /// For an export that has stopped. It fails even if its reader closed the pipe, and prints nothing on
+    /// stdout, where an import would meet that as a row.
+    pub fn of_export(self) -> Self {
+        let outcome = if self.outcome == Kind::StdoutClosed { Kind::Failed } else { self.outcome };
+        Self { outcome, ..self }.advise("The export is incomplete.").after_result()
+    }
+
     /// Prints the failure on stderr and, with `--json`, on stdout as well.
     pub fn report(self, output: Output) -> ExitCode {
         if self.outcome != Kind::StdoutClosed {

@@ -1,11 +1,10 @@
 //! Which fields of a record make a row.
 
-use std::time::SystemTime;
-
 use bytes::Bytes;
+use jiff::tz::TimeZone;
 use kore_model::{Key, Name, limits};
 
-use crate::{Cause, Row};
+use crate::{Cause, Row, expiry};
 
 /// The fields of an export. The last two are ignored.
 const EXPORTED: [&str; 6] = ["key", "routing_key", "value", "expires", "value_bytes", "version"];
@@ -22,9 +21,12 @@ pub struct Columns {
     /// The column that has the routing key, where it is not empty
     #[arg(long, value_name = "COLUMN", requires = "key")]
     pub routing_key: Option<String>,
-    /// The column that has the time of expiry, with its zone, where it is not empty
+    /// The column that has the time of expiry, where it is not empty
     #[arg(long, value_name = "COLUMN", requires = "key")]
     pub expires: Option<String>,
+    /// The zone of the expiry times that name none, such as UTC, +02:00 or Europe/Paris
+    #[arg(long, value_name = "ZONE", value_parser = expiry::parse_zone, allow_hyphen_values = true)]
+    pub time_zone: Option<TimeZone>,
     /// Put this before each key
     #[arg(long, value_name = "TEXT")]
     pub key_prefix: Option<String>,
@@ -72,8 +74,8 @@ impl Columns {
         let value = value.map_or_else(|| record.to_json().map(Bytes::from), require)?;
         limits::check_key(&key)?;
         limits::at_most("a value's size in bytes", value.len(), limits::VALUE_BYTES)?;
-        let expires = expires.map_or(Ok(None), find)?.filter(|it| !it.is_empty());
-        Ok(Row { key, value, expires: expires.as_deref().map(parse_time).transpose()? })
+        let expires = expires.map_or(Ok(None), find)?.unwrap_or_default();
+        Ok(Row { key, value, expires: expiry::parse(&expires, self.time_zone.as_ref())? })
     }
 }
 
@@ -100,16 +102,6 @@ pub(crate) fn position(names: &[&str], name: &str) -> Result<usize, Cause> {
             Err(format!("it has no column `{name}`, but only `{:.200}`", names.join("`, `")).into())
         }
     }
-}
-
-fn parse_time(field: &[u8]) -> Result<SystemTime, Cause> {
-    let text = String::from_utf8_lossy(field.trim_ascii());
-    let time: jiff::Timestamp = text.parse().map_err(|_| {
-        format!(
-            "its expiry `{text:.60}` is not a time with a zone, such as `2030-01-31 10:00:00+00`"
-        )
-    })?;
-    Ok(time.try_into()?)
 }
 
 fn one_byte(text: &str) -> Result<u8, &'static str> {

@@ -43,11 +43,14 @@ pub(crate) fn read_array(text: &mut Text, sink: Sink) -> Result<(), BadLine> {
         outcome.is_ok()
     }));
     outcome?;
-    parsed.and_then(|()| parser.end()).map_err(|why| place.bad(cause(&why)))
+    parsed
+        .map(|()| place.end_record())
+        .and_then(|_| parser.end())
+        .map_err(|why| place.bad(cause(&why)))
 }
 
 fn pass_on(object: &RawValue, place: &Place, sink: Sink) -> Result<(), BadLine> {
-    let (text, line) = (object.get(), place.end_record(object.get().as_bytes()));
+    let (text, line) = (object.get(), place.end_record());
     let fields = serde_json::from_str(text).map_err(|why| cause(&why));
     fields
         .and_then(|fields| sink(&Object { text, fields }))
@@ -57,7 +60,8 @@ fn pass_on(object: &RawValue, place: &Place, sink: Sink) -> Result<(), BadLine> 
 /// The parser's words, without its own count of lines.
 fn cause(error: &serde_json::Error) -> Cause {
     let place = format!(" at line {} column {}", error.line(), error.column());
-    format!("{:.200}", error.to_string().trim_end_matches(&place)).into()
+    let kind = if error.is_syntax() { "it is not valid JSON: " } else { "" };
+    format!("{kind}{:.200}", error.to_string().trim_end_matches(&place)).into()
 }
 
 impl Record for Object<'_> {

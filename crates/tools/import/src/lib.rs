@@ -1,10 +1,11 @@
 //! Reads a table's rows from JSON lines, a JSON array or CSV, plain or gzipped, in bounded memory.
 //!
 //! The contents show the format, so a pipe works as a file does. Nothing else is guessed: a field of a
-//! CSV is always text, a number keeps its digits, and a time needs its zone.
+//! CSV is always text, a number keeps its digits, and a time needs a zone.
 
 mod columns;
 mod delimited;
+mod expiry;
 mod json;
 mod text;
 

@@ -24,6 +24,8 @@ pub(crate) struct Text<'a> {
 pub(crate) struct Place {
     /// The line of the last byte, and that byte.
     last: Cell<(u64, Option<u8>)>,
+    /// The line on which the present record began, once it has more than separators.
+    first: Cell<Option<u64>>,
     record: RefCell<Vec<u8>>,
 }
 
@@ -34,21 +36,32 @@ impl Place {
     }
 
     /// Notes that the last byte has ended a record, and returns the line on which it began.
-    pub fn end_record(&self, record: &[u8]) -> u64 {
+    pub fn end_record(&self) -> u64 {
         self.record.borrow_mut().clear();
-        let breaks = record.iter().filter(|&&it| it == b'\n').count();
-        self.last.get().0.saturating_sub(breaks as u64)
+        self.first.take().unwrap_or(self.last.get().0)
     }
 
+    /// Blames the line on which the present record began, or would have. The parser may have read on.
     pub fn bad(&self, cause: impl Into<Cause>) -> BadLine {
-        BadLine { line: self.last.get().0.max(1), cause: cause.into() }
+        let (reached, last) = self.last.get();
+        let next = reached + u64::from(last.is_none_or(|it| b"\r\n".contains(&it)));
+        let (line, cause) = (self.first.get().unwrap_or(next), cause.into());
+        match line < reached {
+            true => BadLine { line, cause: format!("{cause} (seen at line {reached})").into() },
+            false => BadLine { line, cause },
+        }
     }
 
     /// Passes some bytes of one line.
     fn pass(&self, bytes: &[u8]) {
         let (line, last) = self.last.get();
         let is_new = last.is_none_or(|it| it == b'\n' || it == b'\r' && bytes[0] != b'\n');
-        self.last.set((line + u64::from(is_new), bytes.last().copied()));
+        let line = line + u64::from(is_new);
+        self.last.set((line, bytes.last().copied()));
+        let is_separator = |it: &u8| it.is_ascii_whitespace() || b"[,".contains(it);
+        if self.first.get().is_none() && !bytes.iter().all(is_separator) {
+            self.first.set(Some(line));
+        }
         self.record.borrow_mut().extend_from_slice(bytes);
     }
 }
@@ -67,7 +80,7 @@ impl<'a> Text<'a> {
                 return Ok(Some(first));
             }
             self.place.pass(line);
-            self.place.end_record(line);
+            self.place.end_record();
             line.clear();
         }
         Ok(None)
@@ -83,7 +96,7 @@ impl Read for Text<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.place.record().len() > RECORD_BYTES_MAX {
             return Err(io::Error::other(
-                "it is far larger than a row may be, or an earlier quote is not closed",
+                "it is far larger than a row may be, or has a quote that is not closed",
             ));
         }
         let mut source = (&mut self.ahead).chain(&mut self.source);

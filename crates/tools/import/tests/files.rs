@@ -44,6 +44,7 @@ fn every_form_of_a_file_gives_the_same_rows() {
     for text in [
         CSV.into(),
         CSV.trim_end().into(),
+        format!("sep=,\n{CSV}"),
         format!("\n  \n{}", CSV.replace('\n', "\n\n,\n")),
         CSV.replace('\n', ",,\n"),
         "id; note\n007;\"Café, \"\"paid\"\"\"\n8;\n".into(),
@@ -102,7 +103,19 @@ fn named_columns_give_the_value_routing_key_and_expiry() {
 
 #[test]
 fn a_bad_line_is_named_with_its_cause_after_the_rows_before_it() {
-    let cases: [(&[u8], usize, u64, &str); 16] = [
+    let cases: [(&[u8], usize, u64, &str); 23] = [
+        (
+            b"{\"key\":1,\"value\":2}\n{\"key\":2,\"value\":\n{\"key\":3}\n{}\n",
+            1,
+            2,
+            "seen at line 4",
+        ),
+        (b"{\"key\":1,\"value\":2}\n\n{\"key\":2,\"value\":2\n{}\n", 1, 3, "not valid JSON"),
+        (b"[\n{\"key\":1,\"value\":2},\n{\"key\":2,\"value\":\n{},\n{}]", 1, 3, "not valid JSON"),
+        (b"key,value\ra,1\rb,\"2\r3\",4\r", 1, 3, "it has 3"),
+        (b"key,value\na,1\ntotal,2\nGrand Total,\n", 2, 4, "a line of sums"),
+        (b"sep=;\nkey;value\na;1\nb\n", 1, 4, "the header has 2 fields"),
+        (b"{\"key\":1,\"value\":NaN}", 0, 1, "not valid JSON"),
         (b"key,value\na,\"1\n2\"\n\nb,12,50\n", 1, 5, "the header has 2 fields, and it has 3"),
         (b"key,value\na,1\nb,\"2\nc,3\n", 1, 3, "never closed"),
         (b"key,value\na,1\nb,\"2\nc,3", 1, 3, "never closed"),
@@ -166,4 +179,6 @@ fn an_endless_record_is_refused() {
         let (_, end) = read(start.as_bytes().chain(io::repeat(b'x')), &by_id());
         assert!(end.unwrap_err().contains("far larger"));
     }
+    let (_, end) = read(b"id,note\n1,\"".chain(io::repeat(b'\n')), &by_id());
+    assert!(end.unwrap_err().starts_with("line 2 "));
 }

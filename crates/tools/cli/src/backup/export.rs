@@ -27,8 +27,7 @@ pub struct Export {
 
 impl Export {
     pub fn run(self, runtime: &Runtime) -> Result<(), Failure> {
-        // A failure is not printed on stdout, where an import would meet it as a row.
-        self.print(runtime).map_err(|it| it.advise("The export is incomplete.").after_result())
+        self.print(runtime).map_err(Failure::of_export)
     }
 
     fn print(self, runtime: &Runtime) -> Result<(), Failure> {

@@ -133,10 +133,9 @@ impl Verb {
                 let TableSize { rows, stored_bytes } = client.count(&rows.into_scan()).await?;
                 Ok(output.print(&Size { rows, stored_bytes })?)
             }
-            // A failure is not printed on stdout, where an import would meet it as a row.
-            Self::Export(rows) => export(&client, &rows.into_scan())
-                .await
-                .map_err(|failure| failure.advise("The export is incomplete.").after_result()),
+            Self::Export(rows) => {
+                export(&client, &rows.into_scan()).await.map_err(Failure::of_export)
+            }
             Self::Import(import) => import.run(&client, output).await,
         }
     }

@@ -29,6 +29,7 @@ mod dev;
 mod disks;
 mod docs;
 mod edge;
+mod exports;
 mod fast_gets;
 mod follower_reads;
 mod founding;

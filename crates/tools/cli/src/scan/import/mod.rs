@@ -11,6 +11,7 @@ use std::io::{self, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use std::{fmt, thread};
 
 use kore_client::Client;
@@ -110,7 +111,10 @@ impl Import {
         let send = |chunk: &mut Chunk| {
             to.blocking_send(chunk.take(self.if_absent)).map_err(|_| "the import has stopped")
         };
+        let mut permanent = 0;
         let end = kore_import::read(file, &self.table, &self.columns, |row| {
+            let is_far = row.expires.is_some() && commit::ttl(&row, SystemTime::now()).is_none();
+            permanent += usize::from(is_far);
             chunk.push(map.catalog.partition_of_row(&row.key), row);
             if chunk.is_full() {
                 send(&mut chunk)?;
@@ -118,6 +122,12 @@ impl Import {
             Ok(())
         });
         _ = send(&mut chunk);
+        if permanent > 0 {
+            let rows = count(permanent, "row");
+            note(format!(
+                "An expiry that is over 100 years away counts as none, as for {rows} here."
+            ));
+        }
         end
     }
 }
