@@ -10,8 +10,8 @@ const QUERIES: &[&str] = &[
     "timeout=5s&routing_key=merchant%2F1",
     "prefix=order&limit=10&keys_only=true&timeout=1.5m",
     "prefix_base64=AAE%3D",
-    "cursor=3.612f35&live=true",
-    "cursor=3.612f35.b45a7dc4b1ce28bf6833c6d8&lease=2m",
+    "cursor=3.612f35..7.ff3b8251&live=true",
+    "cursor=3.612f35.b45a7dc4b1ce28bf.7.4b5a3d8d&lease=2m",
     "from=2027-01-01T15:31:47.754Z&limit=5&wait=2s",
     "from=oldest&partitions=3:120,4:end,5",
 ];
