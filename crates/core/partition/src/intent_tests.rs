@@ -1,4 +1,4 @@
-//! What a participant makes of the intents that are undecided at a snapshot or at a checkpoint.
+//! What a participant makes of the intents that are undecided at a scan or at a checkpoint.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,6 +54,25 @@ fn a_version_names_one_sum_in_the_table_and_in_every_snapshot() {
             assert_eq!(*first, row.value, "at version {}, in the order {order:?}", row.version);
         }
     }
+}
+
+#[test]
+fn a_live_page_shows_no_sum_that_lacks_an_earlier_add() {
+    let (mut partition, began) = (empty(AWAY), ApplyPosition(0));
+    let scan = Scan { span: ScanSpan::RaftGroup, ..Scan::default().live() };
+    let positions = [(0, 100), (1, -100)].map(|(sequence, delta)| {
+        prepare(&mut partition, sequence, ChangeRef::Add(Add::unbounded(delta)))
+    });
+    let pages = [1, 0].map(|sequence| {
+        let (position, decision) = (Some(positions[sequence]), Decision::Commit(None));
+        let resolve = PartitionCommand::Resolve { attempt: attempt(sequence), position, decision };
+        apply(&mut partition, 0, &resolve);
+        match partition.scan(TABLE, &scan, began, ReadTime::default()) {
+            PageRead::Found(page, _) => Some(page.rows[0].row.value.clone()),
+            _ => None,
+        }
+    });
+    assert_eq!(pages, [None, Some("0".into())]);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! - A cursor is the last key that a page examined, so it is valid at any replica and at any time.
 //!   A key that exists for a whole scan is therefore returned exactly once.
 //! - A live page waits for the earlier intents that write a key that it may return, as a get does.
-//!   It also waits until the rows that it would show and that have expired are deleted.
+//!   It also waits until the rows that it would show and that have expired are deleted, and until no
+//!   counter that it would show has an add that has overtaken another.
 //! - A page of a [snapshot](crate::snapshots) waits only until the snapshot is complete. The scan
 //!   waited for expired rows before the snapshot was taken.
 //! - No call does more than [`Partition::SCAN_STEPS_MAX`] steps. While the table's ordered index is
@@ -11,14 +12,17 @@
 //!
 //! The index is no part of the replicated state. See `journal/scans.md`.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use kore_model::{Layout, Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId};
 use kore_model::{PartitionId, ScanSpan, limits, unqualify};
 
-use crate::snapshots::{Snapshot, writes_to};
+use crate::intent::IntentState;
+use crate::snapshots::{Snapshot, delta_of, writes_to};
 use crate::table::{KeyRange, OrderedKey, RowRef, Sorting, Table};
-use crate::{ApplyPosition, Collection, Partition, ReadTime, SubBatch};
+use crate::{ApplyPosition, BatchPart, Collection, Partition, ReadTime, SubBatch};
 
 /// The result of trying to read a page from the applied state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,8 +34,9 @@ pub enum PageRead {
     /// An intent from before the scan began is unresolved.
     Wait,
     /// Only later intents are unresolved. A new snapshot of one partition needs a moment with none,
-    /// because another partition may order a batch before one that voted here earlier.
-    Unquiet,
+    /// because another partition may order a batch before one that voted here earlier. So does a live
+    /// page that has met an overtaken add after these steps.
+    Unquiet(usize),
     /// The replica does not hold the snapshot.
     Expired,
     /// The table has been dropped.
@@ -54,7 +59,6 @@ impl Partition {
         if self.has_dropped(Collection::Table(id)) {
             return PageRead::Dropped;
         }
-        let is_overdue = |row: RowRef| time.is_overdue(row);
         if let Some(obstacle) = self.obstacle(id, scan, began, time) {
             return obstacle;
         }
@@ -68,10 +72,34 @@ impl Partition {
         let table = &self.tables[&id];
         match scan.view {
             ScanView::Snapshot(snapshot) => {
-                read_page(table, self.ready_snapshot((snapshot, id)), scan, steps, |_| false)
+                read_page(table, self.ready_snapshot((snapshot, id)), scan, steps, |_, _| None)
             }
-            _ => read_page(table, None, scan, steps, is_overdue),
+            _ => {
+                let overtaken = self.overtaken_counters(id);
+                read_page(table, None, scan, steps, |row, steps| match time.is_overdue(row) {
+                    true => Some(PageRead::Overdue(steps)),
+                    false => overtaken.contains(row.key).then_some(PageRead::Unquiet(steps)),
+                })
+            }
         }
+    }
+
+    /// The keys that have been written since an unresolved add to them voted. Adds that share a lock are applied in any
+    /// order, so the sum may then have a later add and lack one that was acknowledged before it.
+    fn overtaken_counters(&self, table: TableId) -> BTreeSet<&[u8]> {
+        let voted =
+            self.intents.all.values().filter(|it| matches!(it.state, IntentState::Voted(_)));
+        let keys = voted.flat_map(|intent| {
+            intent.sub_batch.open().parts().filter_map(move |(_, part)| match part {
+                BatchPart::Write(key, change)
+                    if key.table == table && delta_of(change).is_some() =>
+                {
+                    (self.row(key)?.version.0 > intent.position.0).then_some(key.bytes)
+                }
+                _ => None,
+            })
+        });
+        keys.collect()
     }
 
     /// Builds part of the indexes that an ordered table keeps, and returns the steps that it took.
@@ -111,7 +139,7 @@ impl Partition {
         let is_live = scan.view == ScanView::Live;
         match self.writers_of(id, |key| is_wanted(scan, key, self.layout)).min() {
             Some(oldest) if oldest <= began => return Some(PageRead::Wait),
-            Some(_) if !is_live => return Some(PageRead::Unquiet),
+            Some(_) if !is_live => return Some(PageRead::Unquiet(0)),
             _ => {}
         }
         // A live page looks at its own rows as it reads them. A count waits for those of the whole group,
@@ -174,12 +202,13 @@ fn candidates<'a>(
 }
 
 /// Reads the snapshot's rows, or else the table's present ones. `steps` have been taken already.
+/// `obstacle` says why a row that is met after so many steps cannot be shown, if it cannot.
 fn read_page(
     table: &Table,
     snapshot: Option<&Snapshot>,
     scan: &Scan,
     mut steps: usize,
-    is_overdue: impl Fn(RowRef) -> bool,
+    obstacle: impl Fn(RowRef, usize) -> Option<PageRead>,
 ) -> PageRead {
     let mut page = ScanPage { cursor: scan.cursor.clone(), ..ScanPage::default() };
     if scan.counts_whole_table() {
@@ -208,11 +237,11 @@ fn read_page(
             Some((snapshot, key)) => snapshot.row(key, table),
             None => Some(table.get_with_size(key.stored()).expect("an indexed key has a row")),
         };
-        match found {
-            Some((row, _)) if is_overdue(row) => return PageRead::Overdue(steps),
-            Some((row, size)) => page_bytes += add_row(row, size, scan, &mut page),
-            None => {}
+        let Some((row, size)) = found else { continue };
+        if let Some(obstacle) = obstacle(row, steps) {
+            return obstacle;
         }
+        page_bytes += add_row(row, size, scan, &mut page);
     }
     if let Some(last) = last {
         page.cursor = Bytes::copy_from_slice(last.stored());

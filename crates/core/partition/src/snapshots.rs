@@ -317,7 +317,7 @@ pub(crate) fn writes_to(
     })
 }
 
-fn delta_of(change: ChangeRef) -> Option<i64> {
+pub(crate) fn delta_of(change: ChangeRef) -> Option<i64> {
     match change {
         ChangeRef::Add(add) | ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => {
             Some(add.delta)

@@ -127,7 +127,10 @@ impl Scanner {
                 return false;
             }
             let read = partition.scan(*table, scan, pending.began, pending.time);
-            if let PageRead::Found(_, steps) | PageRead::Overdue(steps) = read {
+            if let PageRead::Found(_, steps)
+            | PageRead::Overdue(steps)
+            | PageRead::Unquiet(steps @ 1..) = read
+            {
                 cx.state.scan_budget.spend(PAGE_STEPS + steps);
                 self.last_scans.insert(*table, now);
             }
@@ -148,9 +151,9 @@ impl Scanner {
                     pending.retry_at = now + RETRY_DELAY_MAX.min(waited / 4);
                     return true;
                 }
-                PageRead::Wait | PageRead::Unquiet => {
+                PageRead::Wait | PageRead::Unquiet(_) => {
                     let waited = now - *pending.waits_since.get_or_insert(now);
-                    if read == PageRead::Unquiet && may_drain {
+                    if read != PageRead::Wait && may_drain {
                         let until = now + PAUSE_MAX.min(DRAIN_MIN + 2 * waited);
                         let new = Drain { scans: Vec::new(), began: now, until };
                         self.drain.get_or_insert(new).scans.push((*table, (**scan).clone()));
