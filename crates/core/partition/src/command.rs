@@ -171,7 +171,7 @@ pub enum Decision {
     /// The attempt is aborted: drop the intent, and leave no trace. The batch may be tried again.
     Abort,
     /// The batch has committed: apply the sub-batch, and report its events' offsets. Keep the locks
-    /// on the request ID and on the keys that it wrote, because its events on other
+    /// on the request ID and on its keys, because its events on other
     /// partitions may have no offsets yet.
     AssignOffsets,
     /// The batch has committed: apply the sub-batch and release its locks. The partition of the

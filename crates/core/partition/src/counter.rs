@@ -115,7 +115,7 @@ impl Partition {
                 }
                 LockMode::Floor(floor) => pending.floor = pending.floor.max(floor),
                 LockMode::Ceiling(ceiling) => pending.ceiling = pending.ceiling.min(ceiling),
-                LockMode::Read | LockMode::Update | LockMode::Replace => {}
+                LockMode::Read | LockMode::HeldRead | LockMode::Update | LockMode::Replace => {}
             }
         }
         pending

@@ -61,7 +61,7 @@ pub(crate) enum IntentState {
     /// It has cast this vote, and holds the locks that the vote needs.
     Voted(Vote),
     /// It has been applied, and its events have these offsets. It keeps only the locks of
-    /// its writes and its request ID.
+    /// its keys, its conditions and its request ID.
     Applied(PartResults),
 }
 
@@ -214,7 +214,7 @@ impl Partition {
     }
 
     /// Rule 6: after the sub-batch is applied, releases all its locks but those on the request ID
-    /// and on the keys that it wrote.
+    /// and on what it wrote, read or checked.
     pub(crate) fn hold_write_locks(
         &mut self,
         attempt: Attempt,

@@ -163,9 +163,7 @@ impl Partition {
     ) -> impl Iterator<Item = (ApplyPosition, LockMode)> {
         let queue = self.locks.queue(target).iter();
         queue
-            .filter(|(attempt, mode)| {
-                *mode != LockMode::Read && self.pending_vote(*attempt).is_some()
-            })
+            .filter(|(attempt, mode)| !mode.is_read() && self.pending_vote(*attempt).is_some())
             .map(|(attempt, mode)| (self.intents.all[attempt].position, *mode))
     }
 }

@@ -40,9 +40,11 @@ pub(crate) enum LockMode {
     /// For an unbounded add of a batch with events away from home. It is like [`Self::Add`], but is
     /// held until those have offsets, and keeps out escrow adds, which could depend on it.
     HeldAdd(i64),
+    /// For such a batch's conditions and reads. It is like [`Self::Read`], but is held as long.
+    HeldRead,
 }
 
-/// How a sub-batch's adds lock their counters.
+/// How a sub-batch's adds lock their counters. Unless they are shared, its reads' locks are held too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AddLocking {
     /// Unbounded and escrow adds share their locks, unless their table has a change stream.
@@ -132,6 +134,10 @@ impl Lock {
             }
             it == kept || *kept == Self { mode: LockMode::Replace, ..*it }
         });
+        if adds != AddLocking::Shared {
+            let reads = locks.iter_mut().filter(|lock| lock.mode == LockMode::Read);
+            reads.for_each(|lock| lock.mode = LockMode::HeldRead);
+        }
         locks
     }
 
@@ -191,6 +197,7 @@ impl Lock {
             LockMode::Floor(floor) => (4, floor),
             LockMode::Ceiling(ceiling) => (5, ceiling),
             LockMode::HeldAdd(delta) => (6, delta),
+            LockMode::HeldRead => (7, 0),
         };
         out.extend_from_slice(&self.target.0.to_le_bytes());
         if number == 0 {
@@ -218,6 +225,7 @@ impl Lock {
             4 => LockMode::Floor(number),
             5 => LockMode::Ceiling(number),
             6 => LockMode::HeldAdd(number),
+            7 => LockMode::HeldRead,
             _ => LockMode::Replace,
         };
         Some(Self { target: LockTarget(u64::from_le_bytes(target)), mode })
@@ -234,13 +242,17 @@ impl LockMode {
         }
     }
 
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::HeldRead)
+    }
+
     pub fn is_shared_add(self) -> bool {
         matches!(self, Self::Add(_) | Self::Floor(_) | Self::Ceiling(_) | Self::HeldAdd(_))
     }
 
     /// Whether it is held until all the batch's events have offsets.
     pub fn is_held(self) -> bool {
-        matches!(self, Self::Replace | Self::HeldAdd(_))
+        matches!(self, Self::Replace | Self::HeldAdd(_) | Self::HeldRead)
     }
 
     fn conflicts_with(self, other: Self) -> bool {
@@ -249,7 +261,7 @@ impl LockMode {
         {
             return true;
         }
-        let are_reads = (self, other) == (Self::Read, Self::Read);
+        let are_reads = self.is_read() && other.is_read();
         !(are_reads || (self.is_shared_add() && other.is_shared_add()))
     }
 }
