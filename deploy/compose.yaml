@@ -1,6 +1,5 @@
 # Three nodes for development, with no security. See docs/containers.md.
-# `init` founds a cluster whenever all three volumes are empty. For data that matters, remove it
-# after the first start.
+# Run `init` once. It has a profile so that no later start founds a second cluster on empty volumes.
 # Untested under Compose: a test runs each node's command as a plain process.
 name: kore
 
@@ -57,6 +56,7 @@ services:
     ports: ["127.0.0.1:7482:7480"]
 
   init:
+    profiles: [init]
     build: { context: .., dockerfile: Containerfile }
     depends_on: [kore-1, kore-2, kore-3]
     command: [cluster, init, "--servers=kore-1:7420", --timeout=60s]

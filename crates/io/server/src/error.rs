@@ -40,6 +40,12 @@ pub enum Error {
          give --{flag} {actual}, or leave it out"
     )]
     FixedSetting { flag: &'static str, given: String, actual: String },
+    #[error(
+        "--cluster-id is {given}, but this directory or its seeds belong to cluster {actual}; check the volume and --seeds"
+    )]
+    OtherClusterId { given: kore_control::ClusterId, actual: kore_control::ClusterId },
+    #[error("--cluster-id must be the hexadecimal digits that `kore cluster init` printed")]
+    MalformedClusterId,
     #[error("--certs turns security on and --insecure does without; give only one")]
     SecuredAndInsecure,
     #[error(transparent)]

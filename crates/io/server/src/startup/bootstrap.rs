@@ -52,6 +52,11 @@ pub enum WaitReason {
     )]
     NoOrderToFound,
     #[error(
+        "this directory is empty, and no seed has a cluster. The node has a --cluster-id, so it founds \
+         none. Mount the seeds' volumes, or restore a backup"
+    )]
+    HasClusterId,
+    #[error(
         "this directory is empty, and node {0} has its address. If that node's volume is only late, \
          mount it. If its disk is gone, run `kore cluster replace {0}`"
     )]

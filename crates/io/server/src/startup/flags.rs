@@ -85,6 +85,10 @@ pub struct ServeArgs {
     /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
+    /// The ID that `kore cluster init` printed. The node then founds no cluster and joins no other,
+    /// even if its volume is missing
+    #[arg(long, value_name = "ID")]
+    pub cluster_id: Option<String>,
     /// Has no effect: a node founds a cluster only on `kore cluster init`
     #[arg(long, hide = true)]
     pub join_only: bool,
@@ -282,7 +286,12 @@ impl ServeArgs {
             return Err(Error::SecuredAndInsecure);
         }
         let defaults = ClusterSettings::default();
+        let cluster = self.cluster_id.or(file.cluster_id).map(|it| u64::from_str_radix(&it, 16));
         let given = GivenSettings {
+            cluster: cluster
+                .transpose()
+                .map_err(|_| Error::MalformedClusterId)?
+                .map(kore_control::ClusterId),
             partitions: self.partitions.or(file.partitions),
             raft_groups: self.raft_groups.or(file.raft_groups),
             replicas: self.replicas.or(file.replicas),

@@ -13,7 +13,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::bootstrap::{self, BootstrapStep};
+use super::bootstrap::{self, BootstrapStep, WaitReason};
 use super::planner;
 use super::settings::GivenSettings;
 use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
@@ -75,13 +75,18 @@ pub async fn find_cluster(
         check()?;
         let order = listener.callers.order();
         let (why, found) = match bootstrap::decide(me, &responses, &callers, order.as_ref()) {
+            BootstrapStep::Found(_) | BootstrapStep::Wait(WaitReason::NoOrderToFound, _)
+                if given.cluster.is_some() =>
+            {
+                (WaitReason::HasClusterId.to_string(), None)
+            }
             BootstrapStep::Found(founders) => {
                 return Ok(ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders));
             }
             BootstrapStep::NewDiskId => return Err(Error::CopiedWhileEmpty),
-            BootstrapStep::Adopt(map) => return Ok(map.clone()),
+            BootstrapStep::Adopt(map) => return given.check_cluster(map).map(|()| map.clone()),
             BootstrapStep::Join(map) => {
-                given.check(map.settings)?;
+                given.check(map)?;
                 match request_admission(me, map, security).await {
                     Ok(map) => return Ok(map),
                     Err(why) => (why, Some(map)),

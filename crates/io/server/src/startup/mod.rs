@@ -165,7 +165,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let (membership, wal) = match identity.membership {
         Some(mut membership) => {
             version::check(membership.min_version)?;
-            options.given_settings.check(membership.map.settings)?;
+            options.given_settings.check(&membership.map)?;
             if membership.is_single_node && options.single_node == Some(false) {
                 return Err(Error::SingleNodeForGood);
             }
@@ -191,7 +191,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             // A lone founder has just drawn the cluster's ID, so no process has been there before it.
             is_new |= membership.map.members.len() == 1;
             Wal::claim(&*disk, membership.map.cluster.0)?;
-            options.given_settings.check(membership.map.settings)?;
+            options.given_settings.check(&membership.map)?;
             check_tier(membership.map.tier.is_some())?;
             (membership, wal)
         }

@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use humantime::format_duration;
-use kore_control::ClusterSettings;
+use kore_control::{ClusterId, ClusterMap};
 
 use crate::Error;
 
 /// The founding settings that the operator gave, by a flag or in the file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct GivenSettings {
+    pub cluster: Option<ClusterId>,
     pub partitions: Option<u32>,
     pub raft_groups: Option<u32>,
     pub replicas: Option<u32>,
@@ -20,13 +21,20 @@ pub struct GivenSettings {
 
 impl GivenSettings {
     /// Fails if any differs from the cluster's.
-    pub fn check(self, cluster: ClusterSettings) -> Result<(), Error> {
+    pub fn check(self, map: &ClusterMap) -> Result<(), Error> {
+        self.check_cluster(map)?;
+        let cluster = map.settings;
         same("partitions", self.partitions, cluster.partitions, |it| it.to_string())?;
         same("raft-groups", self.raft_groups, cluster.layout().group_count(), |it| it.to_string())?;
         same("replicas", self.replicas, cluster.replicas, |it| it.to_string())?;
         let time = |it| format_duration(it).to_string();
         same("id-window", self.id_window, cluster.id_window, time)?;
         same("replace-after", self.replace_after, cluster.replace_after, time)
+    }
+
+    pub fn check_cluster(self, map: &ClusterMap) -> Result<(), Error> {
+        let other = self.cluster.filter(|&it| it != map.cluster);
+        other.map_or(Ok(()), |given| Err(Error::OtherClusterId { given, actual: map.cluster }))
     }
 }
 

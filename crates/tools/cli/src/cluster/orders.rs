@@ -14,7 +14,7 @@ use crate::output::Output;
 
 pub const INIT_WARNING: &str = "\
 Run it once, by hand, for a new cluster. In a script that runs at every start, it would found a \
-second cluster if all the seeds had lost their disks.";
+second cluster if all the seeds had lost their disks, unless they have a --cluster-id.";
 
 #[derive(clap::Args)]
 pub struct Credentials {

@@ -89,6 +89,7 @@ async fn the_compose_files_nodes_form_a_cluster() {
     for name in &names {
         deployment.start(strings(&compose["services"][name.as_str()]["command"]), &names);
     }
+    assert!(!compose["services"]["init"]["profiles"].is_badvalue(), "every start would run `init`");
     let init = strings(&compose["services"]["init"]["command"]);
     let init = init.map(|it| it.replace(&names[0], &deployment.hosts[0]));
     finish(Command::new(BINARY).args(init)).text();

@@ -177,3 +177,22 @@ async fn a_new_cluster_at_the_address_of_a_lost_seed_is_left_alone() {
     let stranger = Client::builder().timeout(TEST_TIMEOUT).connect([kore.nodes.address(0)]).await;
     assert_ne!(stranger.unwrap().map().cluster, kore.client.map().cluster);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seeds_that_know_their_clusters_id_found_no_other_while_their_volumes_are_late() {
+    let mut kore = Kore::start(3).await;
+    let (id, nodes) = (kore.client.map().cluster, &mut kore.nodes);
+    nodes.kill_all();
+    nodes.options_mut().flags.push(format!("--cluster-id={:x}", !id.0));
+    nodes.restart(0).unwrap();
+    until("the node refuses its disk", async || {
+        log(nodes, 0).contains(&format!("belong to cluster {id}"))
+    })
+    .await;
+
+    *nodes.options_mut().flags.last_mut().unwrap() = format!("--cluster-id={id}");
+    restart_empty(nodes, 0..3);
+    assert!(!goes_on(nodes, "so it founds none").await);
+    assert_ne!(run(nodes, "cluster init --timeout 3s").code, 0);
+    assert!(!log(nodes, 0).contains("replayed the log"));
+}
