@@ -80,6 +80,11 @@ impl EventAges {
         merged
     }
 
+    /// Every event that has been noted has an earlier date than this.
+    pub fn end(&self) -> Timestamp {
+        self.0.last().map(|run| run.before).unwrap_or_default()
+    }
+
     /// Every event with an earlier date than the result was committed before `age`.
     pub fn date_at(&self, age: Timestamp) -> Timestamp {
         let (over, rest) = self.0.split_at(self.0.partition_point(|run| run.by < age));

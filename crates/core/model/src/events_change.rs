@@ -25,8 +25,9 @@ pub enum EventsChange {
     Epoch { partition: PartitionId, epoch: u64 },
     /// The logged sizes, and what is in the tier. [`Self::DeleteBefore`] unlists objects.
     Tier { partition: PartitionId, update: crate::TierUpdate },
-    /// Retention is to age the partition's events by these, in place of any earlier ones.
-    Ages { partition: PartitionId, ages: EventAges },
+    /// Retention is to age the partition's events by these, in place of any earlier ones, and searches
+    /// by time are to allow for `early`.
+    Ages { partition: PartitionId, ages: EventAges, early: crate::EarlyDates },
     /// Committed events, for consumers. Their offsets follow those last published, or the last
     /// [`Self::Resume`], or else start at 0. A restart may therefore publish events again, but
     /// always the same events in the same grouping.

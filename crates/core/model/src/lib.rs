@@ -9,6 +9,7 @@ mod catalog;
 pub mod changes;
 mod compaction;
 mod cut;
+mod early_dates;
 mod event_ages;
 mod event_sizes;
 mod events_change;
@@ -50,6 +51,7 @@ pub use cut::{
     CutId, CutRequest, CutResponse, CutState, FenceChange, LogEnd, PromotionId, RestorePoint,
     SeriesId,
 };
+pub use early_dates::EarlyDates;
 pub use event_ages::EventAges;
 pub use event_sizes::{EventSizes, LoggedSizes, SizedRange};
 pub use events_change::EventsChange;

@@ -74,6 +74,8 @@ pub(crate) enum Item<'a> {
     TtlStart(Attempt, Timestamp),
     /// It follows the attempt's record.
     CommitTime(Attempt, CommitTime),
+    /// It follows [`Self::EventAging`].
+    EarlyDates(kore_model::EarlyDates),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -257,6 +259,9 @@ impl Partition {
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
         }
+        if !self.early_dates().is_empty() {
+            slice.push(&Item::EarlyDates(self.early_dates().clone()));
+        }
         if self.fence_passes_reads {
             slice.push(&Item::FencePassesReads);
         }
@@ -334,6 +339,7 @@ impl CheckpointLoader {
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
                 Item::IdsGivenUp(over) => self.partition.request_ids.given_up_over = Some(over),
                 Item::EventAging(aging) => self.partition.event_aging = aging,
+                Item::EarlyDates(dates) => self.partition.event_aging.early = dates,
                 Item::Starts(starts) => self.partition.starts = Some(starts),
                 Item::Delays(delays) => self.delays = delays,
                 Item::FencePassesReads => self.fence_passes_reads = true,

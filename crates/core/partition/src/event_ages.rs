@@ -3,7 +3,9 @@
 //! They are part of the replicated state. So a replica that restarts, installs a snapshot or is restored
 //! from a backup ages the events as one that ran all along does.
 
-use kore_model::{EventAges, Timestamp};
+use std::time::Duration;
+
+use kore_model::{EarlyDates, EventAges, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Outputs;
@@ -18,6 +20,9 @@ pub(crate) struct EventAging {
     noted: EventAges,
     /// The dates of the first and the last event that have yet to be noted.
     unnoted: Option<(Timestamp, Timestamp)>,
+    /// It is an item of its own in a checkpoint.
+    #[serde(skip)]
+    pub early: EarlyDates,
 }
 
 impl EventAging {
@@ -26,7 +31,11 @@ impl EventAging {
         let both = self.unnoted.into_iter().chain(other.unnoted);
         let unnoted = both.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         let before = unnoted.map_or(Timestamp(u64::MAX), |(first, _)| first);
-        Self { noted: self.noted.merge(&other.noted, before), unnoted }
+        Self {
+            noted: self.noted.merge(&other.noted, before),
+            unnoted,
+            early: self.early.merge(&other.early),
+        }
     }
 
     pub fn on_event(&mut self, date: Timestamp) {
@@ -37,6 +46,23 @@ impl EventAging {
 impl Partition {
     pub fn event_ages(&self) -> &EventAges {
         &self.event_aging.noted
+    }
+
+    pub fn early_dates(&self) -> &EarlyDates {
+        &self.event_aging.early
+    }
+
+    /// Follows a leap, by which the log's time has gained so much. It may have begun, changed or ended a doubt.
+    pub(crate) fn note_early_dates(&mut self, gained_ms: i64, out: &mut Outputs) {
+        let stop = self.time_basis().and_then(|basis| basis.doubt).map(|doubt| doubt.stop.max);
+        let (from, now) = (self.highest_time(), self.time_bounds.latest + stop.unwrap_or_default());
+        let EventAging { noted, unnoted, early } = &mut self.event_aging;
+        if stop.is_some() || !early.is_empty() {
+            let last = unnoted.map_or(noted.end(), |(_, last)| last);
+            early.end(last, Duration::from_millis(gained_ms.try_into().unwrap_or(0)), now);
+            stop.into_iter().for_each(|by| early.begin(from, by));
+            out.push(ApplyOutput::EventsAged(noted.clone()));
+        }
     }
 
     /// The date from which on no event has begun to age, if the log has such an event.
@@ -80,7 +106,7 @@ impl Partition {
     }
 
     fn end_notes(&mut self, before: Timestamp, out: &mut Outputs) {
-        let EventAging { noted, unnoted } = &mut self.event_aging;
+        let EventAging { noted, unnoted, .. } = &mut self.event_aging;
         let rest = unnoted.filter(|&(_, last)| before <= last);
         *unnoted = rest.map(|(first, last)| (first.max(before), last));
         out.push(ApplyOutput::EventsAged(noted.clone()));

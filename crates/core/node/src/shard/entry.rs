@@ -179,7 +179,11 @@ fn is_for_other_partition(effect: &Effect, ours: PartitionId) -> bool {
 
 /// Gives these ages to each of the group's partitions, whose events all have their dates from one log.
 pub(super) fn event_ages(state: &Partition, ages: &EventAges) -> impl Iterator<Item = Effect> {
-    state
-        .partitions()
-        .map(|partition| Effect::Events(EventsChange::Ages { partition, ages: ages.clone() }))
+    state.partitions().map(|partition| {
+        Effect::Events(EventsChange::Ages {
+            partition,
+            ages: ages.clone(),
+            early: state.early_dates().clone(),
+        })
+    })
 }

@@ -86,7 +86,8 @@ impl ReadCursor {
                 Start::Offset(offset) => offset,
                 Start::End => node.events.end(stream, raft_partition),
                 Start::Time(time) => {
-                    let shared = node.clone();
+                    let (shared, time) =
+                        (node.clone(), node.events.earliest_date(raft_partition, time));
                     let find =
                         move || or_missing(shared.events.offset_at(stream, raft_partition, time));
                     let Ok(offset) = fanout.cold_reader.search(find).await else { return Ok(None) };

@@ -24,9 +24,12 @@ impl Fanout {
         let retained = || events.retained_offsets(stream, partition);
         let first = match cursor.at {
             Start::Offset(offset) => offset,
-            Start::Time(time) => in_time(tier, tier.reader.offset_at(events, &log, time))
-                .await??
-                .max(retained().start),
+            Start::Time(time) => in_time(
+                tier,
+                tier.reader.offset_at(events, &log, events.earliest_date(partition, time)),
+            )
+            .await??
+            .max(retained().start),
             Start::End => return None,
         };
         // An object may begin before the log start offset.
@@ -78,7 +81,9 @@ impl Fanout {
             Start::Offset(offset) => events.with_objects(stream, partition, |it| {
                 it.readable_from(offset).next().is_some() && !it.is_damaged(offset)
             }),
-            Start::Time(time) => events.object_at(stream, partition, time).is_some(),
+            Start::Time(time) => {
+                events.object_at(stream, partition, events.earliest_date(partition, time)).is_some()
+            }
             Start::End => false,
         };
         match is_in_tier {

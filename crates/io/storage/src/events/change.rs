@@ -29,7 +29,10 @@ impl EventStore {
             }
             EventsChange::Epoch { partition, epoch } => self.set_epoch(partition, epoch),
             EventsChange::Tier { partition, ref update } => self.update_tier(partition, update),
-            EventsChange::Ages { partition, ref ages } => self.set_ages(partition, ages.clone()),
+            EventsChange::Ages { partition, ref ages, ref early } => {
+                self.early_dates.lock().insert(partition, early.clone());
+                self.set_ages(partition, ages.clone())
+            }
             EventsChange::Unpublish { stream, partition } => self.remove(stream, partition),
             EventsChange::DeleteBefore { stream, partition, offset } => {
                 self.delete_before(stream, partition, offset)

@@ -153,6 +153,7 @@ pub struct EventStore {
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     ages: Mutex<BTreeMap<PartitionId, EventAges>>,
     holds: HoldLeases,
+    early_dates: Mutex<BTreeMap<PartitionId, kore_model::EarlyDates>>,
     usage: Arc<TailMemory>,
 }
 
@@ -176,6 +177,7 @@ impl EventStore {
             removed: Mutex::default(),
             flush_lock: Mutex::default(),
             epochs: Mutex::default(),
+            early_dates: Mutex::default(),
             ages: Mutex::default(),
             holds: HoldLeases::default(),
             usage,
@@ -337,7 +339,12 @@ impl EventStore {
         }
     }
 
-    /// The offset of the first retained event that was committed at or after `time`, or else the
+    /// The earliest date that one of the partition's events can have if it was committed at or after `time`.
+    pub fn earliest_date(&self, partition: PartitionId, time: Timestamp) -> Timestamp {
+        self.early_dates.lock().get(&partition).map_or(time, |it| it.earliest_date(time))
+    }
+
+    /// The offset of the first retained event that is dated at or after `time`, or else the
     /// log end offset. It may read the disk.
     pub fn offset_at(
         &self,

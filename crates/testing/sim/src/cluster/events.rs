@@ -61,7 +61,7 @@ impl Cluster {
             EventsChange::Discard { partition } => {
                 Observation::Resumed { host, partition, next_offsets: BTreeMap::new() }
             }
-            EventsChange::Ages { partition, ages } => {
+            EventsChange::Ages { partition, ages, .. } => {
                 process.event_ages.insert(partition, ages);
                 return;
             }

@@ -265,3 +265,28 @@ async fn kore_dev_counts_a_stop_of_its_machine_by_itself() {
     let dates = event_dates(&Client::connect(addresses).await.unwrap()).await;
     assert!((before.moved(-2000)..true_time().moved(2000)).contains(&dates[0]), "{dates:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_from_a_time_finds_the_events_that_were_dated_in_a_doubt() {
+    let Some(machines) = Machines::new(false) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    machines.reboot(&mut kore);
+    let (since, event) = (true_time().moved(-2000), kore.event_on(0, "later"));
+    committed(kore.stranger().await.commit_outcome(Batch::new().append(STREAM, event)).await);
+    let start = async |kore: &Kore, time| {
+        let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Time(time));
+        let page = async || kore.client.fetch(fetch.clone()).await.unwrap();
+        until("the event is there", async || page().await.end == Offset(2)).await;
+        page().await.first
+    };
+    assert_eq!(start(&kore, since).await, Offset(1));
+
+    kore.run("cluster accept-clocks --yes").text();
+    until_all_are(&kore, ClockState::Following).await;
+    (0..3).for_each(|node| _ = kore.nodes.stop(node));
+    machines.reboot(&mut kore);
+    assert_eq!(start(&kore, since).await, Offset(1));
+    let later = true_time().moved(2000);
+    until("a later read skips the event", async || start(&kore, later).await == Offset(2)).await;
+}
