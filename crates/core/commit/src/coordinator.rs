@@ -529,7 +529,7 @@ impl<C> Coordinator<C> {
                 let plan = &self.batches[&sequence].plan;
                 let why = match plan.id {
                     Some(_) => NotAttempted::not_leader(plan.home(), None),
-                    None => kore_partition::Partition::refusal_of_fenced(),
+                    None => kore_model::FenceChange::refusal(),
                 };
                 self.take_step(sequence, NextStep::Answer(Response::NotAttempted(why)), cx);
             }

@@ -19,6 +19,7 @@ mod quota_shares;
 mod recovery;
 mod rights;
 mod ring;
+mod standby;
 mod stream_change;
 mod tears;
 mod users;
@@ -37,6 +38,7 @@ pub use recovery::{
     SurvivorReports,
 };
 pub use rights::{Grant, Permission, Right, Scope};
+pub use standby::{StandbyChange, StandbyState};
 pub use stream_change::StreamChange;
 pub use tears::Tears;
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

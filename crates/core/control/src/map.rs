@@ -125,6 +125,9 @@ pub struct ClusterMap {
     /// Set if old events may be in an object store. It then never changes.
     #[serde(default)]
     pub tier: Option<TierId>,
+    /// Only nodes and backups have this.
+    #[serde(default)]
+    pub standby: crate::StandbyState,
 }
 
 impl GroupId {
@@ -208,6 +211,7 @@ impl ClusterMap {
             recent_tokens: VecDeque::new(),
             users: Users::default(),
             trusts_disks: false,
+            standby: Default::default(),
             first_addresses: BTreeMap::new(),
             lost: BTreeSet::new(),
             node_keys: NodeKeys::default(),

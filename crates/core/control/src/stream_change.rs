@@ -73,7 +73,10 @@ impl ClusterMap {
             let configs = self.catalog.topic_configs.entry(stream.id).or_default();
             KeyPlacement::store_former_count(least, configs);
         }
-        stream.revision = self.version + 1;
+        stream.revision = match self.cluster_version >= ClusterVersion::RISING_REVISIONS {
+            true => self.version.max(stream.revision) + 1,
+            false => self.version + 1,
+        };
         self.catalog.streams.insert(name.clone(), stream);
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{EndOffsets, LogIndex, Term};
+use crate::{EndOffsets, Invalid, LogIndex, NotAttempted, Term};
 
 /// Identifies one try at taking a cut. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +53,12 @@ pub enum FenceChange {
 }
 
 impl FenceChange {
+    /// What a change that meets a fence is told.
+    pub fn refusal() -> NotAttempted {
+        let why = "this cluster commits nothing more, because its standby is taking over: use that";
+        Invalid::Malformed(why.into()).into()
+    }
+
     /// `fenced_for` has the promotions whose fences are up.
     pub fn apply_to(self, fenced_for: &mut Vec<PromotionId>) {
         let (Self::Raise(id) | Self::Lift(id)) = self;

@@ -48,6 +48,9 @@ pub(crate) struct WorkerState {
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
+    pub site_lease_ends: Instant,
+    /// What all the node's replicas lately kept for continuous backups.
+    pub backup_log_bytes: usize,
     /// Whether this iteration ends in [`crate::Worker::relay`].
     pub is_mid_round: bool,
     pub health: PeerHealth,
@@ -91,6 +94,8 @@ impl WorkerState {
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
+            site_lease_ends: Instant::default(),
+            backup_log_bytes: 0,
             is_mid_round: false,
             health: PeerHealth::default(),
             inputs: 0,
@@ -119,6 +124,8 @@ impl WorkerState {
                 self.map = Arc::clone(map)
             }
             LocalMessage::Clock(clock) => self.clock = Some(**clock),
+            LocalMessage::BackupLogBytes(bytes) => self.backup_log_bytes = *bytes,
+            LocalMessage::SiteLease(ends) => self.site_lease_ends = *ends,
             LocalMessage::CatchingUp(until) => {
                 self.catching_up_until = self.catching_up_until.max(*until)
             }
@@ -133,6 +140,16 @@ impl Context<'_> {
     /// This node's ID.
     pub fn id(&self) -> NodeId {
         self.state.config.id
+    }
+
+    pub fn has_site_lease(&self) -> bool {
+        self.now.instant < self.state.site_lease_ends
+    }
+
+    /// Whether we must change no data, because the standby is taking over or may have.
+    pub fn defers_to_standby(&self) -> bool {
+        let standby = &self.state.map.standby;
+        standby.is_fenced() || standby.exists && !self.has_site_lease()
     }
 
     pub fn status(&self, replicas: Vec<LocalReplicaStatus>) -> WorkerStatus {

@@ -143,6 +143,8 @@ pub enum Input {
     /// Tells the system worker the fraction of recent packets that were lost, whenever that
     /// changes.
     PacketLoss { ppm: u32 },
+    /// Tells the system worker that nobody had asked for the standby's promotion by this instant.
+    GrantSiteLease { as_of: Instant },
     /// Tells every worker that the process will soon end. Its groups transfer their leadership
     /// where they can, and do not take it back.
     Stopping,

@@ -22,6 +22,7 @@ impl LocalEnvelope {
             self.0,
             LocalMessage::Clock(_)
                 | LocalMessage::RoundTrip(_)
+                | LocalMessage::BackupLogBytes(_)
                 | LocalMessage::LoadProbe { is_timed: false, .. }
         )
     }
@@ -61,6 +62,10 @@ pub(crate) enum LocalMessage {
     RoundTrip(Duration),
     /// No neighbour's heartbeats reach this node, or some do again.
     Unreachable(bool),
+    /// The node's site lease now ends at this instant.
+    SiteLease(Instant),
+    /// The sum of what the shards keep for continuous backups.
+    BackupLogBytes(usize),
     /// Asks a shard for a `LoadReport`. Only a timed probe wakes the shard.
     LoadProbe {
         sent: Instant,
@@ -72,6 +77,7 @@ pub(crate) enum LocalMessage {
         sent: Instant,
         work: u64,
         logged_bytes: u64,
+        backup_log_bytes: usize,
     },
     /// Tells all shards that the node counts as catching up until this instant.
     CatchingUp(Instant),

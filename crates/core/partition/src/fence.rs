@@ -4,7 +4,7 @@
 //! group's log, so one that raises the fence has every batch that the cluster will ever acknowledge,
 //! whichever nodes lead or restart. Each standby has a fence of its own, which no other can lift.
 
-use kore_model::{FenceChange, Invalid, NotAttempted, RestorePoint};
+use kore_model::{FenceChange, RestorePoint};
 
 use crate::sub_batch::SubBatchRef;
 use crate::{BatchPart, Participants, Partition, SubBatch};
@@ -12,11 +12,6 @@ use crate::{BatchPart, Participants, Partition, SubBatch};
 impl Partition {
     pub fn is_fenced(&self) -> bool {
         !self.fenced_for.is_empty()
-    }
-
-    pub fn refusal_of_fenced() -> NotAttempted {
-        let why = "this cluster commits nothing more, because its standby is taking over: use that";
-        Invalid::Malformed(why.into()).into()
     }
 
     /// Whether [`crate::PartitionCommand::Fence`] would change nothing.
@@ -79,7 +74,7 @@ impl SubBatchRef<'_> {
 mod tests {
     use std::time::Duration;
 
-    use kore_model::{Layout, PromotionId, RaftGroupId, TableId, Term, Timestamp};
+    use kore_model::{CutId, Layout, PromotionId, RaftGroupId, SeriesId, TableId, Term, Timestamp};
 
     use super::*;
     use crate::{
@@ -121,6 +116,26 @@ mod tests {
         assert!(commits_after_a_restart(&state.clone().into_restored()));
         state.change_fence(Some(FenceChange::Lift(ours)));
         assert!(commits_after_a_restart(&state));
+    }
+
+    #[test]
+    fn the_final_point_waits_for_a_put_that_has_voted_since_its_change_has_no_offset_yet() {
+        let (mut state, id) = (Partition::new(GROUP, LAYOUT, Duration::ZERO), CutId(1));
+        let fence = Some(FenceChange::Raise(PromotionId(1)));
+        let point = RestorePoint { series: SeriesId(1), id, stored: id, fence };
+        state.change_fence(fence);
+        let key = |bytes| KeyRef { table: TableId(1), bytes };
+        let put = BatchPart::Write(key(b"b"), ChangeRef::Put { value: b"", ttl: None });
+        for (sequence, part) in [(1, BatchPart::Read(key(b"a"))), (2, put)] {
+            let attempt =
+                Attempt { home: RaftGroupId(1), term: Term(1), session: SessionId::HOME, sequence };
+            let priority = Priority { arrived: Timestamp(0), first: attempt };
+            let sub_batch = SubBatch::new(SubBatchHeader::default(), &[(0, part)]);
+            let prepare = PartitionCommand::Prepare { attempt, priority, sub_batch };
+            let entry = EntryBuilder::new(&prepare).finish(Default::default());
+            state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
+            assert_eq!(state.delays_point(point), sequence == 2);
+        }
     }
 
     #[test]

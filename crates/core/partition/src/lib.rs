@@ -60,7 +60,7 @@ pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId,
 };
-pub use entry::{ApplyRole, EntryBuilder};
+pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};

@@ -115,7 +115,7 @@ impl<S: Source> Session<'_, S> {
             }
             let done = done.len() as u64;
             self.source.report(Progress::Checkpointing { done, of: done + pending });
-            let is_late = self.source.now() - began > CHECKPOINTS_TIMEOUT;
+            let is_late = self.source.now() >= deadline.min(began + CHECKPOINTS_TIMEOUT);
             if unwritten.is_empty() && (pending == 0 || is_late) {
                 return Ok(());
             }

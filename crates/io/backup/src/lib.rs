@@ -32,7 +32,7 @@ pub use error::Error;
 pub use load::{Verified, verify};
 pub use log::{
     ChosenCut, LogStart, OnDamage, Promoter, Promotion, Schedule, StandbyCursor, StandbyStep,
-    Window, follow,
+    Window, follow, forget_standby,
 };
 pub use manifest::{Manifest, Object};
 pub use regroup::Regrouping;

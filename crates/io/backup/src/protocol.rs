@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
@@ -28,6 +28,11 @@ pub enum NodeRequest {
     HoldEvents(HoldEvents),
     /// Asks which offsets of each stream the node can read on this partition. `kore stream gaps` uses it.
     Stored(PartitionId),
+    /// Has the control group's leader change the map. Any node is done once its map has that.
+    Standby(StandbyChange),
+    Ticket,
+    /// Says that there is a standby, and that the store had no promotion after this ticket was issued.
+    NotPromoted(LeaseTicket),
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -57,6 +62,15 @@ pub enum NodeResponse {
     /// The stream partitions that the node holds for the cut, and its time.
     Held(HeldEvents),
     Stored(Vec<StoredOffsets>),
+    Done,
+    Ticket(LeaseTicket),
+}
+
+/// An instant in one node's process. It keeps a late request from granting a site lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaseTicket {
+    pub issuer: u64,
+    pub issued: kore_model::Instant,
 }
 
 /// What a node has of one stream partition. Each pair is a first offset and the one after the last.
@@ -87,6 +101,7 @@ impl NodeRequest {
     pub fn needs_right_to_fence(&self) -> bool {
         match self {
             Self::Steps(steps) => steps.iter().any(|(_, step)| step.changes_fence()),
+            Self::Standby(_) | Self::Ticket | Self::NotPromoted(_) => true,
             Self::Map
             | Self::ReadFile(_)
             | Self::ReadEvents(_)

@@ -71,6 +71,8 @@ pub enum Progress<'a> {
     BaseStored { name: &'a str, bytes: u64 },
     /// The cut of this date, which began so long ago, can be restored.
     Restorable { taken: Timestamp, age: Duration },
+    /// The base of those cuts has turned out to be damaged.
+    Unrestorable,
     /// A cut has got a date that is far from this machine's clock.
     ClockDisagrees { date: Timestamp },
     /// It has missed entries, so no later point can be restored until it has a new base.
@@ -260,7 +262,7 @@ impl<'a, S: Source> Session<'a, S> {
         self.avoided_until.borrow_mut().clear();
     }
 
-    fn avoids(&self, node: NodeId) -> bool {
+    pub fn avoids(&self, node: NodeId) -> bool {
         self.avoided_until.borrow().get(&node).is_some_and(|&until| self.source.now() < until)
     }
 }

@@ -366,7 +366,9 @@ impl Display for Problem {
                 )?;
                 write!(
                     f,
-                    "Move the clients to it. If it has not been promoted, `kore standby cancel` lifts the fence."
+                    "Move the clients to it. If it has not been promoted, `kore standby cancel` lifts the fence.\n  \
+                     After a stop of most nodes a promotion is assumed, until `kore backup follow` has read the store \
+                     or you run `kore standby forget`."
                 )
             }
             ProblemCause::TornBatches => {

@@ -276,6 +276,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::FreeName { .. }
             | MetadataChange::ReportKey { .. }
             | MetadataChange::EnableTier(_)
+            | MetadataChange::Standby(_)
             | MetadataChange::RecordTear { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)

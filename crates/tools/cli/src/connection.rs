@@ -11,6 +11,7 @@ use kore_tls::Connector;
 
 use crate::discovery;
 use crate::failure::{Failure, Kind};
+use crate::output::note;
 
 /// Where `kore serve` listens when told nothing.
 const LONE_NODE: &str = "127.0.0.1:7420";
@@ -62,10 +63,32 @@ impl Connection {
         join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    pub async fn open_at(&self, servers: Vec<String>) -> Result<Client, Failure> {
+    /// Like [`Self::open`], but it waits for a cluster that cannot be reached.
+    pub async fn open_once_up(&self) -> Result<Client, Failure> {
+        let mut last_warning = String::new();
+        loop {
+            match self.builder()?.connect(self.servers()).await {
+                Ok(client) => return Ok(client),
+                Err(Error::NotAttempted(refusal)) if !refusal.is_retryable() => {
+                    return Err(Failure::not_attempted(&refusal, "Nothing was sent."));
+                }
+                Err(error) if error.to_string() == last_warning => {}
+                Err(error) => {
+                    note(format!("warning: waiting for the cluster: {error}"));
+                    last_warning = error.to_string();
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    fn builder(&self) -> Result<kore_client::ClientBuilder, Failure> {
         let builder = Client::builder().timeout(self.timeout).with_env()?;
-        let builder = builder.with_files(self.ca.clone(), self.token_file.clone())?;
-        let error = match builder.connect(servers.clone()).await {
+        Ok(builder.with_files(self.ca.clone(), self.token_file.clone())?)
+    }
+
+    pub async fn open_at(&self, servers: Vec<String>) -> Result<Client, Failure> {
+        let error = match self.builder()?.connect(servers.clone()).await {
             Ok(client) => return Ok(client),
             Err(error) => error,
         };

@@ -162,7 +162,9 @@ impl PartitionReplica {
         let groups = self.applier.partition.layout().group_count() as usize;
         let is_short = cx.is_short_of(cx.id(), kore_model::Resource::Memory);
         let free = if is_short { 0 } else { cx.state.limits.memory.room(0) };
-        self.backup_log.trim(free / (3 * groups), cx.now.instant);
+        // A busy group may use what the others leave.
+        let shares = if cx.state.backup_log_bytes > free / 3 { groups } else { 1 };
+        self.backup_log.trim(free / (3 * shares), cx.now.instant);
     }
 
     fn append_cut(

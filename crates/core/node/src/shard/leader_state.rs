@@ -10,7 +10,8 @@ use std::time::Duration;
 use kore_commit::{BatchPlan, HeldReads, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
 use kore_control::GroupId;
 use kore_model::{
-    Instant, Invalid, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
+    FenceChange, Instant, Invalid, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId,
+    Response, Term,
 };
 use kore_partition::{
     ApplyOutput, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
@@ -117,8 +118,7 @@ impl LeaderState {
                 }
             }
             JobBody::Batch(plan) => {
-                let is_stopped = partition.is_fenced() && !plan.only_reads();
-                match (is_stopped.then(Partition::refusal_of_fenced))
+                match refusal_for_standby(&plan, partition, cx)
                     .or_else(|| cx.refusal_for_limits(&plan))
                     // The plan's map is from before the drop, and the name may have been made again since.
                     .or_else(|| plan.uses_dropped(partition).then_some(BUSY))
@@ -288,7 +288,7 @@ impl LeaderState {
         cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
             let is_due = self.time.now(cx).is_some_and(|now| partition.has_expired(now.earliest));
-            let expire = is_due.then_some(PartitionCommand::Sweep);
+            let expire = (is_due && !cx.defers_to_standby()).then_some(PartitionCommand::Sweep);
             let commands = expire.into_iter().chain(self.numbering.reconcile(partition, cx));
             self.actions.extend(commands.map(TxnAction::Propose));
             if !self.numbering.conflicts(partition, &cx.state.map) {
@@ -485,6 +485,19 @@ fn run_action(
             cx.reply(caller, response);
         }
     }
+}
+
+/// A group's own fence stops every expiry. Until it has one, even a read could fire a timer.
+fn refusal_for_standby(
+    plan: &BatchPlan,
+    partition: &Partition,
+    cx: &Context,
+) -> Option<NotAttempted> {
+    if (partition.is_fenced() || cx.state.map.standby.is_fenced()) && !plan.only_reads() {
+        return Some(FenceChange::refusal());
+    }
+    let must_wait = cx.defers_to_standby() && !partition.is_fenced();
+    must_wait.then(|| NotAttempted::not_leader(partition.id(), None))
 }
 
 /// Whether the batch's generated ID claims a time that is more than an ID window ahead.

@@ -124,6 +124,7 @@ struct RecoveredPartition {
     /// The checkpoint's log index, and the size of its blocks.
     checkpoint: Option<(LogIndex, usize)>,
     salvage: Salvage,
+    backup_log: backup_log::BackupLog,
     /// The entries since a discard, for as long as the state from a checkpoint has taken none.
     skipped: Option<Vec<LogEntry>>,
 }
@@ -137,6 +138,7 @@ impl RecoveredPartition {
             log: LogStorage::default(),
             checkpoint: None,
             salvage: Salvage::default(),
+            backup_log: Default::default(),
             skipped: None,
         }
     }
@@ -347,6 +349,7 @@ impl Shard {
             | Input::NearLimit(_)
             | Input::FullStreams(_)
             | Input::PacketLoss { .. }
+            | Input::GrantSiteLease { .. }
             | Input::Stopping
             | Input::Stop
             | Input::AcceptClocks { .. }
@@ -506,7 +509,13 @@ impl Shard {
             LocalMessage::LoadProbe { sent, .. } => {
                 let logged_bytes = cx.state.wal.written();
                 let (shard, work) = (cx.state.worker, cx.state.work());
-                let report = LocalMessage::LoadReport { shard, sent, work, logged_bytes };
+                let report = LocalMessage::LoadReport {
+                    shard,
+                    sent,
+                    work,
+                    logged_bytes,
+                    backup_log_bytes: self.replicas.iter().map(|it| it.backup_log.bytes()).sum(),
+                };
                 cx.send_local(WorkerId::SYSTEM, report);
             }
             // Every replica is marked as ready at its next Raft tick, and acts on these then.
@@ -518,6 +527,8 @@ impl Shard {
             | LocalMessage::SlowNodes(_)
             | LocalMessage::RoundTrip(_)
             | LocalMessage::Unreachable(_)
+            | LocalMessage::SiteLease(_)
+            | LocalMessage::BackupLogBytes(_)
             | LocalMessage::CatchingUp(_)
             | LocalMessage::Fetching(..)
             | LocalMessage::NearLimit(..) => {}

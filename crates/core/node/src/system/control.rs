@@ -164,6 +164,13 @@ impl ControlReplica {
         cx: &mut Context,
     ) {
         self.propose_first_changes(cx);
+        // A fenced map refuses the change itself, unless it is the retry of one that it has.
+        if proposal.change.reaches_standby()
+            && cx.defers_to_standby()
+            && !self.map.standby.is_fenced()
+        {
+            return cx.refuse(caller, NotAttempted::NotLeader { partition: None, leader: None });
+        }
         let is_busy = self.waiting.len() >= WAITING_MAX;
         match &mut self.replica {
             Some(replica) if replica.can_propose() && !is_busy => {

@@ -17,6 +17,7 @@ mod map_log;
 mod neighbours;
 mod pressure;
 mod previous_incarnation;
+mod site_lease;
 mod slow_node;
 mod speed;
 mod trust;
@@ -37,6 +38,7 @@ use self::map_log::MapLog;
 use self::neighbours::Neighbours;
 use self::pressure::PressureReports;
 use self::previous_incarnation::PreviousIncarnation;
+use self::site_lease::SiteLease;
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
 use self::trust::TrustCommand;
@@ -62,6 +64,9 @@ pub(crate) struct SystemWorker {
     node: NodeId,
     control: ControlReplica,
     map_check: MapCheck,
+    site_lease: SiteLease,
+    /// For each shard.
+    backup_log_bytes: Vec<usize>,
     map_log: MapLog,
     neighbours: Neighbours,
     clock: NodeClock,
@@ -107,6 +112,8 @@ impl SystemWorker {
             node: config.id,
             control: ControlReplica::new(map.first()),
             map_check: MapCheck::default(),
+            site_lease: SiteLease::default(),
+            backup_log_bytes: vec![0; config.shards],
             map_log: MapLog::default(),
             neighbours: Neighbours::default(),
             clock: NodeClock::default(),
@@ -282,6 +289,7 @@ impl SystemWorker {
                 };
                 cx.effects.push(Effect::Status { caller, status });
             }
+            Input::GrantSiteLease { as_of } => self.site_lease.grant(as_of, cx),
             Input::CheckMap { asked } => self.map_check.ask(asked, cx),
             Input::Compaction { to, progress } => {
                 cx.send(to, GroupId::Control, PeerMessage::Compaction(progress))
@@ -312,7 +320,8 @@ impl SystemWorker {
                 LocalMessage::NoRoomFor(partition, until) => {
                     self.pressure.note_full_partition(partition, until)
                 }
-                LocalMessage::LoadReport { shard, sent, work, logged_bytes } => {
+                LocalMessage::LoadReport { shard, sent, work, logged_bytes, backup_log_bytes } => {
+                    self.backup_log_bytes[shard.0 - 1] = backup_log_bytes;
                     self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }
                 _ => unreachable!("all other local messages come from the system worker"),
@@ -441,6 +450,14 @@ impl SystemWorker {
             PeerMessage::MapAnswer { question, version } => {
                 self.map_check.hear_answer(question, version, cx)
             }
+            PeerMessage::SiteLeaseQuestion(question) => cx.send(
+                from,
+                GroupId::Control,
+                PeerMessage::SiteLeaseAnswer(question, cx.has_site_lease()),
+            ),
+            PeerMessage::SiteLeaseAnswer(question, is_held) => {
+                self.site_lease.hear_answer(from, question, is_held, cx)
+            }
             PeerMessage::Compaction(progress) => {
                 cx.effects.push(Effect::Compaction { from, progress })
             }
@@ -499,6 +516,7 @@ impl SystemWorker {
             }
             self.release_log(cx);
             self.pressure.tick(cx);
+            self.site_lease.tick(cx);
             self.neighbours.ping_if_unanswered(cx);
             let is_unreachable = self.neighbours.is_unreachable(cx.now.instant);
             if is_unreachable != cx.state.health.is_unreachable {
@@ -507,6 +525,10 @@ impl SystemWorker {
         }
         if self.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             self.sample_speed(cx);
+            let kept = self.backup_log_bytes.iter().sum();
+            if kept != cx.state.backup_log_bytes {
+                announce(LocalMessage::BackupLogBytes(kept), cx);
+            }
         }
     }
 

@@ -1,27 +1,62 @@
 //! Tells the cluster what the store says of a promotion.
 //!
 //! A restore point needs every Raft group, and a site is often given up because it has lost one. So the
-//! fence also goes to each group by itself, by the last map that we had.
+//! fence also goes to each group by itself, by the last map that we had, and into the map, which reaches
+//! the leaders that we do not. While there is no promotion, each node is granted its site lease.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{CutRequest, CutResponse, FenceChange};
 
+use crate::protocol::{NodeRequest, NodeResponse};
 use crate::session::{STEP_TIMEOUT, Session};
-use crate::{Error, Progress, Promotion, Repository, Source};
+use crate::{Error, Options, Progress, Promotion, Repository, Source};
 
 /// The store is read at least this often, however rare the points are.
 const PERIOD_MAX: Duration = Duration::from_secs(2);
+/// A silent node must not use up the others' leases.
+const LEASE_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// Tells a cluster that it has no standby, so that it needs no site lease.
+pub async fn forget_standby(
+    source: &impl Source,
+    map: Arc<ClusterMap>,
+    stall_timeout: Duration,
+) -> Result<(), Error> {
+    let options = Options { stall_timeout, ..Options::new("") };
+    let session = Session::new(source, map, &options);
+    let deadline = session.deadline();
+    loop {
+        session.change_standby(StandbyChange::Exists(false)).await?;
+        if !session.latest_map().await?.standby.exists {
+            return Ok(());
+        }
+        session.pause(deadline, "the control group has no leader").await?;
+    }
+}
 
 impl<S: Source> Session<'_, S> {
+    /// It reports no failure of the store, because the task that stores points does.
     pub(super) async fn keep_fence(&self, repository: &Repository, period: Duration) -> Infallible {
         let mut reported = None;
         loop {
-            // The task that stores points meets the same failures, and reports them.
-            if let Ok(Some(change)) =
-                repository.promotion().await.map(|it| it.map(Promotion::fence))
-            {
+            let (map, has_standby) = (self.map(), repository.has_standby().await.unwrap_or(false));
+            let ask =
+                async |(node, _)| (node, self.ask(node, NodeRequest::Ticket, LEASE_TIMEOUT).await);
+            let tickets = join_all(map.nodes().filter(|_| has_standby).map(ask)).await;
+            let change = repository.promotion().await.map(|it| it.map(Promotion::fence));
+            if let Ok(None | Some(FenceChange::Lift(_))) = change {
+                let grants = tickets.into_iter().filter_map(|(node, answer)| {
+                    let Ok(NodeResponse::Ticket(ticket)) = answer else { return None };
+                    Some(self.ask(node, NodeRequest::NotPromoted(ticket), LEASE_TIMEOUT))
+                });
+                join_all(grants).await;
+            }
+            if let Ok(Some(change)) = change {
                 let is_done = self.send_fence(change).await;
                 if is_done != Some(false)
                     && reported.replace((change, is_done)) != reported
@@ -32,6 +67,14 @@ impl<S: Source> Session<'_, S> {
             }
             self.source.sleep(period.min(PERIOD_MAX)).await;
         }
+    }
+
+    /// It fails only if we lack the right. The map shows whether it had any effect.
+    async fn change_standby(&self, change: StandbyChange) -> Result<(), Error> {
+        let ask = |node| self.ask(node, NodeRequest::Standby(change), STEP_TIMEOUT);
+        let answers =
+            join_all(self.map().control.holders().filter(|&it| !self.avoids(it)).map(ask));
+        answers.await.into_iter().try_for_each(|it| it.map(drop))
     }
 
     /// What the next point does to the fence. Without the right to change that, the backup still goes on.
@@ -48,7 +91,8 @@ impl<S: Source> Session<'_, S> {
     /// Returns whether some group has the change, or `None` if we lack the right.
     async fn send_fence(&self, change: FenceChange) -> Option<bool> {
         let steps = self.at_every_replica(self.groups(), |_| CutRequest::Fence(change));
-        let answers = self.run_steps(steps, STEP_TIMEOUT).await.ok()?;
+        let in_map = self.change_standby(StandbyChange::Fence(change));
+        let answers = join(self.run_steps(steps, STEP_TIMEOUT), in_map).await.0.ok()?;
         Some(answers.iter().any(|(.., answer)| *answer == CutResponse::Done))
     }
 }

@@ -42,6 +42,7 @@ pub struct Schedule {
 }
 
 /// What [`Claim::path`] holds until another follower starts.
+#[cfg_attr(test, derive(Default))]
 pub(super) struct Claim(Bytes);
 
 struct Follower<'a, S> {
@@ -169,8 +170,12 @@ impl<S: Source> Follower<'_, S> {
             match self.take_base(base.clone(), start).await {
                 Ok(new) => (base, retry_after) = (Some(new), point_every),
                 Err(error) => {
-                    // The last base lacks objects, so the next must be a full one.
-                    base = base.filter(|_| !matches!(error, Error::Damaged { .. }));
+                    // The last base is damaged, so the next must be a full one.
+                    if let Error::Damaged { .. } = error {
+                        base = None;
+                        self.based.set(None);
+                        source.report(Progress::Unrestorable);
+                    }
                     self.tolerate(error)?;
                     source.sleep(retry_after).await;
                     retry_after = (2 * retry_after).min(self.session.options.stall_timeout);
@@ -188,7 +193,8 @@ impl<S: Source> Follower<'_, S> {
         let Session { source, options, .. } = self.session;
         if let Some(base) = &base {
             let turn = (base.taken - Timestamp(0)).div_duration_f64(self.schedule.base_every);
-            self.repository.check_share(base, turn as u64).await?;
+            let kept = self.schedule.keep.div_duration_f64(self.schedule.base_every);
+            self.repository.check_share(base, turn as u64, kept as u64).await?;
         }
         let time = UNIX_EPOCH + (self.newest.get().0 - Timestamp(0));
         let time = humantime::format_rfc3339_millis(time).to_string().replace(['-', ':'], "");

@@ -10,8 +10,9 @@ use crate::{Error, Manifest, Object, Repository};
 
 /// How many objects are read at once.
 const READS_MAX: usize = 16;
-/// A continuous backup reads each object that its bases share once in so many bases.
-const SHARES: u64 = 24;
+/// A continuous backup reads each object that its bases share once in so many bases, or in
+/// as many as it keeps.
+const SHARES_MAX: u64 = 24;
 
 /// The objects that have been found sound.
 #[derive(Debug, Default)]
@@ -67,9 +68,15 @@ impl CheckedObjects {
 impl Repository {
     /// Checks the share of a base's objects whose turn it is. Each base reuses the last one's, so one
     /// flipped bit would otherwise spoil all that follow.
-    pub(super) async fn check_share(&self, base: &Manifest, turn: u64) -> Result<(), Error> {
-        let share = |it: &Object| it.blake3.bytes().map(u64::from).sum::<u64>() % SHARES;
-        let due = base.objects().filter(|it| share(it) == turn % SHARES);
+    pub(super) async fn check_share(
+        &self,
+        base: &Manifest,
+        turn: u64,
+        bases_kept: u64,
+    ) -> Result<(), Error> {
+        let shares = bases_kept.clamp(1, SHARES_MAX);
+        let share = |it: &Object| it.blake3.bytes().map(u64::from).sum::<u64>() % shares;
+        let due = base.objects().filter(|it| share(it) == turn % shares);
         let check = async |it: &Object| self.get(base, it).await.map(|_| it.path());
         CheckedObjects::default().add(due.map(check)).await
     }

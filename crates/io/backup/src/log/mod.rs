@@ -26,6 +26,7 @@ mod ship;
 mod windows;
 
 pub use cursor::{StandbyCursor, StandbyStep};
+pub use fence::forget_standby;
 pub use follow::{Schedule, follow};
 pub(crate) use point::LogSinceBase;
 pub use point::LogStart;

@@ -34,7 +34,7 @@ pub(super) struct Point {
     pub previous: Option<Timestamp>,
     pub time: TimeOrigin,
     pub fence: Option<FenceChange>,
-    /// Whether the previous point had the same `fence`. The batches that were in flight then have had time to end.
+    /// Whether the previous point and the map had the same `fence`. The batches that were in flight then have had time to end.
     pub is_final: bool,
     /// Its [`Metadata`], which an earlier point may have stored.
     pub metadata: Slice,

@@ -7,6 +7,7 @@
 //! ```text
 //! log/promotion-N              step N, from 1 on
 //! log/promotion                a copy of the last step, which counts only while there is no step 1
+//! log/standby/follows          says that there is a standby
 //! log/standby/CLUSTER-NODE     names the one directory in which that node was promoted
 //! ```
 //!
@@ -66,6 +67,18 @@ impl Repository {
         Ok(self.last_step().await?.1)
     }
 
+    /// Records whether a standby follows this location. The continuous backup tells the cluster of one.
+    pub async fn set_has_standby(&self, has_standby: bool) -> Result<(), Error> {
+        match has_standby {
+            true => self.write_once(&standby_path(), "follows".into()).await.map(drop),
+            false => self.delete_all([standby_path()]).await,
+        }
+    }
+
+    pub(super) async fn has_standby(&self) -> Result<bool, Error> {
+        self.exists(&standby_path()).await
+    }
+
     /// Gives up a promotion that has no cut yet. Once this has succeeded, no earlier `promote` has any effect.
     /// `unused` must be drawn at random.
     pub async fn cancel_promotion(&self, unused: PromotionId) -> Result<(), Error> {
@@ -89,11 +102,18 @@ impl Repository {
 
     /// The last step, with its number.
     pub(super) async fn last_step(&self) -> Result<(u32, Option<Promotion>), Error> {
-        let (mut number, mut last) = (0, self.read(&step_path(0)).await?);
-        while let Some(next) = self.read(&step_path(number + 1)).await? {
-            (number, last) = (number + 1, Some(next));
+        let (mut number, mut last, mut is_confirmed) = (0, None, false);
+        loop {
+            match self.read(&step_path(number + 1)).await? {
+                Some(next) => (number, last, is_confirmed) = (number + 1, Some(next), false),
+                None if is_confirmed => break,
+                // A volume that was unmounted for that one request must not hide a step.
+                None => is_confirmed = self.confirm(&Claim::path()).await.map(|()| true)?,
+            }
         }
-        self.confirm(&Claim::path()).await?;
+        if last.is_none() {
+            last = self.read(&step_path(0)).await?;
+        }
         Ok((number, last.map(|it| unseal(step_path(number).as_ref(), &it)).transpose()?))
     }
 
@@ -201,6 +221,10 @@ fn step_path(number: u32) -> Path {
         0 => Path::from_iter([ROOT, "promotion"]),
         _ => Path::from_iter([ROOT, &format!("promotion-{number}")]),
     }
+}
+
+fn standby_path() -> Path {
+    Path::from_iter([ROOT, "standby", "follows"])
 }
 
 fn node_path(cluster: ClusterId, node: NodeId) -> Path {

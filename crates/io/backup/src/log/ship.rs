@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{
     CutId, CutRequest, CutResponse, LogEnd, NodeId, RaftGroupId, RestorePoint, SeriesId,
     TimeOrigin, Timestamp,
@@ -128,7 +128,8 @@ impl<'a, S: Source> Shipper<'a, S> {
             previous: self.last.as_ref().map(|it| it.taken),
             time,
             fence,
-            is_final: self.last.as_ref().is_some_and(|it| fence.is_some() && it.fence == fence),
+            is_final: self.last.as_ref().is_some_and(|it| it.fence == fence)
+                && fence.is_some_and(|it| before.standby.has(StandbyChange::Fence(it))),
             metadata,
             groups: groups.into_values().collect(),
         };
@@ -182,10 +183,14 @@ impl<'a, S: Source> Shipper<'a, S> {
     async fn await_commit(&mut self, point: RestorePoint) -> Result<Holders, Error> {
         let (session, mut holders) = (self.session, Holders::new());
         let (began, probe) = (session.source.now(), |_| read(point, u32::MAX));
-        let mut awaited = BTreeSet::from_iter(session.groups());
+        let (mut awaited, mut doubted) = (BTreeSet::from_iter(session.groups()), BTreeSet::new());
         while let Some(&first) = awaited.first() {
             let waited = session.source.now() - began;
             if waited > COMMIT_TIMEOUT {
+                // The replica that is behind may be cut off from its peers for good.
+                if let Some(&group) = doubted.intersection(&awaited).next() {
+                    return Err(self.lacks_entries(group, 0));
+                }
                 return Err(failed(format!("Raft group {first} has not committed the cut")));
             }
             session.source.sleep(COMMIT_POLL + waited / 4).await;
@@ -202,6 +207,7 @@ impl<'a, S: Source> Shipper<'a, S> {
                     _ => {}
                 }
             }
+            doubted.extend(refusals.keys());
             refusals.retain(|group, _| awaited.contains(group) && !behind.contains(group));
             if let Some((group, refusals)) = refusals.pop_first() {
                 return Err(self.lacks_entries(group, refusals));
@@ -305,4 +311,76 @@ fn read(point: RestorePoint, first: u32) -> CutRequest {
 
 fn failed(why: impl ToString) -> Error {
     Error::NoPoint(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use kore_control::{ClusterId, ClusterMember, ClusterSettings, DiskId};
+    use kore_model::Instant;
+
+    use super::*;
+    use crate::protocol::{NodeRequest, NodeResponse};
+    use crate::{Options, SourceError};
+
+    /// Node 1 is cut off from its peers, and they have dropped their entries.
+    #[derive(Default)]
+    struct OneCutOff {
+        now: Cell<Instant>,
+        has_series_ended: Cell<bool>,
+    }
+
+    impl Source for OneCutOff {
+        async fn ask(
+            &self,
+            _: &ClusterMap,
+            node: NodeId,
+            _: NodeRequest,
+            _: Duration,
+        ) -> Result<NodeResponse, SourceError> {
+            let answer = if node == NodeId(1) { CutResponse::Behind } else { CutResponse::Gone };
+            Ok(NodeResponse::Steps(vec![answer]))
+        }
+
+        async fn sleep(&self, span: Duration) {
+            self.now.set(self.now() + span);
+        }
+
+        fn now(&self) -> Instant {
+            self.now.get()
+        }
+
+        fn wall_clock(&self) -> Timestamp {
+            Timestamp(0)
+        }
+
+        fn random(&self) -> u64 {
+            0
+        }
+
+        fn report(&self, progress: Progress<'_>) {
+            self.has_series_ended.update(|it| it || matches!(progress, Progress::SeriesEnded));
+        }
+    }
+
+    #[test]
+    fn a_series_ends_though_a_replica_that_stays_behind_may_have_its_entries() {
+        let settings =
+            ClusterSettings { partitions: 1, nodes: 3, raft_groups: None, ..Default::default() };
+        let members = (1..=3).map(|it| ClusterMember::new(DiskId(it), format!("a:{it}"), ""));
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, members.collect());
+        let source = OneCutOff { now: Cell::default(), has_series_ended: Cell::default() };
+        let (options, claim) = (Options::new(""), Claim::default());
+        let session = Session::new(&source, map.into(), &options);
+        let repository = Repository::new(Arc::new(object_store::memory::InMemory::new()));
+        let mut shipper = Shipper::new(&session, &repository, &claim, None);
+        let point =
+            RestorePoint { series: SeriesId(1), id: CutId(2), stored: CutId(1), fence: None };
+        while !source.has_series_ended.get() {
+            assert!(source.now() - Instant::default() < 3 * LOST_TIMEOUT, "it still waits");
+            futures::executor::block_on(shipper.await_commit(point)).unwrap_err();
+        }
+    }
 }

@@ -2,13 +2,15 @@
 //! runtime's blocking threads. See [`kore_backup::protocol`].
 
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_backup::protocol::{NodeRequest, NodeResponse, stored};
-use kore_control::{ClusterMap, MetadataChange, MetadataProposal};
+use kore_backup::protocol::{LeaseTicket, NodeRequest, NodeResponse, stored};
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal, StandbyChange};
 use kore_model::{CutRequest, CutResponse, RaftGroupId, Response};
-use kore_node::Job;
+use kore_node::{Input, Job, WorkerId};
 use kore_wire::{AlterCluster, CallOptions};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -31,6 +33,8 @@ pub struct BackupService {
     pub last_reader: LastCaller,
     /// The same, of the requests that need the right to fence.
     pub last_fencer: LastCaller,
+    /// A random number, which the tickets that still count have.
+    issuer: AtomicU64,
 }
 
 #[derive(Default)]
@@ -39,7 +43,12 @@ pub struct LastCaller(Mutex<Option<SocketAddr>>);
 impl Default for BackupService {
     fn default() -> Self {
         let (last_reader, last_fencer) = Default::default();
-        Self { reads: Semaphore::new(READS_MAX), last_reader, last_fencer }
+        Self {
+            reads: Semaphore::new(READS_MAX),
+            last_reader,
+            last_fencer,
+            issuer: AtomicU64::new(rand::random()),
+        }
     }
 }
 
@@ -65,6 +74,21 @@ impl Api {
             NodeRequest::Steps(steps) => {
                 let run = |(partition, step)| self.run_step(partition, step);
                 NodeResponse::Steps(join_all(steps.into_iter().map(run)).await)
+            }
+            NodeRequest::Standby(change) => self.change_standby(change).await,
+            NodeRequest::Ticket => {
+                let issuer = self.backups.issuer.load(Relaxed);
+                NodeResponse::Ticket(LeaseTicket { issuer, issued: clock::instant() })
+            }
+            NodeRequest::NotPromoted(ticket)
+                if ticket.issuer != self.backups.issuer.load(Relaxed) =>
+            {
+                NodeResponse::Unavailable
+            }
+            NodeRequest::NotPromoted(LeaseTicket { issued, .. }) => {
+                self.node.inboxes[WorkerId::SYSTEM.0]
+                    .post([Input::GrantSiteLease { as_of: issued }]);
+                self.change_standby(StandbyChange::Exists(true)).await
             }
             NodeRequest::ReadFile(read) => {
                 let one_block =
@@ -99,6 +123,22 @@ impl Api {
             return None;
         };
         (map.version >= map_version).then(|| ClusterMap::clone(&map))
+    }
+
+    async fn change_standby(&self, change: StandbyChange) -> NodeResponse {
+        if change == StandbyChange::Exists(false) {
+            // A backup that read the store before this must not bring the standby back.
+            self.backups.issuer.store(rand::random(), Relaxed);
+        }
+        if self.node.view.map().standby.has(change) {
+            return NodeResponse::Done;
+        }
+        let proposal = MetadataProposal { token: 0, change: MetadataChange::Standby(change) };
+        let options = CallOptions { timeout: TIMEOUT, direct: true, ..None.into() };
+        match self.propose(AlterCluster { proposal, options }, RequestCost::of(0)).await {
+            Response::Changed { .. } => NodeResponse::Done,
+            _ => NodeResponse::Unavailable,
+        }
     }
 
     async fn run_step(&self, partition: RaftGroupId, step: CutRequest) -> CutResponse {

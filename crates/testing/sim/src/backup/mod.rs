@@ -28,7 +28,7 @@ use crate::{
 };
 
 const FAULT_PHASE: Duration = Duration::from_secs(15);
-const STALL_TIMEOUT_UNDER_LOAD: Duration = Duration::from_secs(15);
+const STALL_TIMEOUT_UNDER_LOAD: Duration = Duration::from_secs(4);
 /// A backup may be limited to 5 kB a second, and lose many of its reads.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 /// How many of a run's backups are restored, besides the one that is taken after the faults.

@@ -81,6 +81,8 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         site.run_round()?;
     }
     site.mount.set_faults(follower_faults(rng));
+    // Without site leases, only the fence stops the first site.
+    block_on(site.truth.set_has_standby(rng.percent(30))).expect("it is in memory");
     let mounts = [(); 3].map(|()| Mount::new(volume, rng.fork()));
     let [ours, first, second] = mounts.each_ref().map(|mount| {
         mount.set_faults(StoreFaults { late_puts: 300, short_listings: 200, unmounts: 20 });

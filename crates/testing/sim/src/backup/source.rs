@@ -169,6 +169,13 @@ impl BackupRun {
                 Some(NodeResponse::Map(ClusterMap::clone(world.cluster.map()).into()))
             }
             (_, NodeRequest::HoldEvents(hold)) => Some(world.cluster.hold_events(host, hold)),
+            (_, NodeRequest::Standby(change)) => {
+                Some(world.cluster.change_standby(host, self.source.random(), change))
+            }
+            (_, NodeRequest::Ticket) => Some(NodeResponse::Ticket(world.cluster.ticket(host))),
+            (_, NodeRequest::NotPromoted(ticket)) => {
+                Some(world.cluster.grant_site_lease(host, self.source.random(), ticket))
+            }
             (_, NodeRequest::Stored(_)) => unreachable!("no backup asks that"),
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),
             (_, NodeRequest::ReadEvents(read)) => Some(world.cluster.read_events(host, read)),

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use kore_backup::NodeDisks;
-use kore_backup::protocol::{HoldEvents, NodeResponse, ReadEvents, ReadFile};
-use kore_control::ClusterMap;
-use kore_node::{CheckpointCursor, Input, SnapshotChunk};
+use kore_backup::protocol::{HoldEvents, LeaseTicket, NodeResponse, ReadEvents, ReadFile};
+use kore_control::{ClusterMap, MetadataChange, StandbyChange};
+use kore_node::{CheckpointCursor, Input, SnapshotChunk, WorkerId};
 use kore_storage::{CheckpointPosition, WalConfig};
 
 use super::host::HostState;
@@ -42,6 +42,36 @@ impl Cluster {
         let mut cluster = Self::of_hosts(shape, rng, hosts, map.clone());
         cluster.schedule.skip_to(now);
         (cluster, disks)
+    }
+
+    pub(crate) fn change_standby(
+        &mut self,
+        host: HostId,
+        token: u64,
+        change: StandbyChange,
+    ) -> NodeResponse {
+        if self.running(host).map.standby.has(change) {
+            return NodeResponse::Done;
+        }
+        self.alter_cluster(host, token, MetadataChange::Standby(change));
+        NodeResponse::Unavailable
+    }
+
+    pub(crate) fn ticket(&mut self, host: HostId) -> LeaseTicket {
+        LeaseTicket { issuer: self.running(host).incarnation.0, issued: self.clocks(host).instant }
+    }
+
+    pub(crate) fn grant_site_lease(
+        &mut self,
+        host: HostId,
+        token: u64,
+        ticket: LeaseTicket,
+    ) -> NodeResponse {
+        if ticket.issuer != self.ticket(host).issuer {
+            return NodeResponse::Unavailable;
+        }
+        self.post(host, WorkerId::SYSTEM, Input::GrantSiteLease { as_of: ticket.issued });
+        self.change_standby(host, token, StandbyChange::Exists(true))
     }
 
     pub(crate) fn read_file(&mut self, host: HostId, read: ReadFile) -> NodeResponse {

@@ -41,7 +41,8 @@ impl Follow {
                 "--every must be from 100ms to 1m, and at most --base-every",
             ));
         }
-        let (client, repository, options) = self.copying.open(connection).await?;
+        let client = connection.open_once_up().await?;
+        let (repository, options) = self.copying.open(connection)?;
         let (map, source) = (client.map(), ClientSource::new(client));
         if let Some(address) = self.metrics {
             source.metrics.clone().serve(address).await?;

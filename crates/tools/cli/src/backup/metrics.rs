@@ -40,6 +40,7 @@ impl Metrics {
                 let mut newest = self.restorable.lock().expect("none panics");
                 *newest = newest.filter(|it| taken <= it.0).or(Some((taken, age, Instant::now())));
             }
+            Progress::Unrestorable => *self.restorable.lock().expect("none panics") = None,
             Progress::PointStored { bytes } => {
                 self.points.fetch_add(1, Relaxed);
                 self.bytes.fetch_add(bytes, Relaxed);

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytesize::ByteSize;
 use kore_backup::{Error, Manifest, Options, Repository, Verified};
-use kore_client::Client;
 use kore_control::ClusterId;
 use kore_model::{Name, RaftGroupId};
 use kore_objects::IfMissing;
@@ -24,7 +23,7 @@ use tokio::runtime::Runtime;
 
 pub use self::choice::Choice;
 pub use self::metrics::Metrics;
-use self::source::ClientSource;
+pub use self::source::ClientSource;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::kernel;
@@ -76,7 +75,7 @@ Examples:
 #[derive(clap::Args)]
 pub struct Location {
     /// A directory, or s3://BUCKET/PREFIX with credentials in AWS_* variables
-    location: String,
+    pub location: String,
 }
 
 #[derive(clap::Args)]
@@ -198,24 +197,26 @@ impl Location {
 }
 
 impl Copying {
-    async fn open(
-        &self,
-        connection: &Connection,
-    ) -> Result<(Client, Repository, Options), Failure> {
-        let (client, stall_timeout) = (connection.open().await?, self.outages.stall_timeout);
+    fn open(&self, connection: &Connection) -> Result<(Repository, Options), Failure> {
+        let stall_timeout = self.outages.stall_timeout;
         // The store's library offers no way to choose the modes of its files.
         kernel::create_only_private_files();
         let repository = self.location.open(IfMissing::Create, stall_timeout)?;
         let (bytes_per_second, is_secured) = (NonZero::new(self.rate.0), connection.uses_tls());
-        let options =
-            Options { is_secured, bytes_per_second, stall_timeout, ..Options::new(new_name()) };
-        Ok((client, repository, options))
+        let options = Options {
+            is_secured,
+            bytes_per_second,
+            stall_timeout,
+            ..Options::new(new_name(SystemTime::now()))
+        };
+        Ok((repository, options))
     }
 }
 
 impl Create {
     async fn run(self, connection: &Connection) -> Result<Created, Failure> {
-        let (client, repository, options) = self.copying.open(connection).await?;
+        let client = connection.open().await?;
+        let (repository, options) = self.copying.open(connection)?;
         let (map, began) = (client.map(), Instant::now());
         let base = if self.incremental { newest_of(map.cluster, &repository).await? } else { None };
         if self.incremental && base.is_none() {
@@ -242,10 +243,11 @@ impl Create {
     }
 }
 
-/// Names sort by time. The random end keeps two backups of one second apart.
-fn new_name() -> String {
-    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-    format!("{}-{:04x}", time.replace(['-', ':'], ""), rand::random::<u16>())
+/// Names sort by time. The end is the fraction of the second, but for three random bits.
+fn new_name(now: SystemTime) -> String {
+    let time = humantime::format_rfc3339_seconds(now).to_string();
+    let micros = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().subsec_micros();
+    format!("{}-{:04x}", time.replace(['-', ':'], ""), micros / 125 * 8 + rand::random_range(0..8))
 }
 
 /// It passes over the bases of a continuous backup, which will be pruned.
@@ -466,5 +468,16 @@ impl From<Error> for Failure {
             _ => return Self::new(Kind::Failed, error),
         };
         Self::new(kind, error).advise(advice)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_names_of_backups_of_one_second_sort_by_time() {
+        let name = |millis| new_name(SystemTime::UNIX_EPOCH + Duration::from_millis(millis));
+        assert!((0..2000).map(name).is_sorted());
     }
 }

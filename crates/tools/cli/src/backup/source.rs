@@ -105,7 +105,7 @@ impl Source for ClientSource {
         let size = |bytes| ByteSize(bytes).display().si();
         self.metrics.note(progress);
         match progress {
-            Progress::PointStored { .. } | Progress::Restorable { .. } => {}
+            Progress::PointStored { .. } | Progress::Restorable { .. } | Progress::Unrestorable => {}
             Progress::BaseStored { name, bytes } => {
                 self.line.say(format!("stored {name}, of which {} is new", size(bytes)));
             }

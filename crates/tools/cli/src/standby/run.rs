@@ -90,6 +90,7 @@ impl Run {
             runtime.block_on(metrics.clone().serve(address))?;
         }
         runtime.block_on(repository.check_conditional_writes())?;
+        runtime.block_on(repository.set_has_standby(true))?;
         loop {
             let (first, map) = (cursor.at().clone(), self.map(cursor)?);
             let (nodes, mut tokens) = (self.cluster.nodes_of(&map, disks)?, Vec::new());

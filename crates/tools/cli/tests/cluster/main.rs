@@ -48,6 +48,7 @@ mod joining;
 mod kafka;
 mod kept_events;
 mod limits;
+mod lost_site;
 mod membership;
 mod memory;
 mod outages;

@@ -13,7 +13,7 @@ use kore_model::{
 use tempfile::NamedTempFile;
 
 use crate::backup::{self, pay, payment};
-use crate::backup_follow::{Running, Store, events};
+use crate::backup_follow::{Running, Store, cause_gap, events};
 use crate::support::command::{Finished, command, finish};
 use crate::support::{Kore, committed, key, until};
 
@@ -100,18 +100,17 @@ async fn a_planned_switch_to_the_standby_and_back_loses_nothing() {
 
 #[tokio::test]
 async fn a_standby_outlasts_a_gap_and_a_lost_site_which_is_fenced_when_it_returns() {
-    let (mut kore, store) = (Kore::start(1).await, Store::new());
+    let (kore, store) = (Kore::start(1).await, Store::new());
     let follower = store.follow(&kore, "");
     store.next_point().await;
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     let machine = stand_by(&store, &second, 0).await;
     drop(follower);
     pay(&kore, 0..10).await;
-    kore.nodes.kill(0);
-    kore.nodes.restart(0).unwrap();
-    kore.settle().await;
+    cause_gap(&kore).await;
     let follower = store.follow(&kore, "");
     catch_up(&machine).await;
+    assert!(machine.log().contains("have a gap"));
     drop(follower);
     pay(&kore, 10..15).await;
 
