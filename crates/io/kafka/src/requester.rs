@@ -15,7 +15,7 @@ use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend};
 
 /// For how long a request waits for the latest map. It is enough for an election.
-const PATIENCE: Duration = Duration::from_secs(2);
+const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The map by which a request is decided, or the error for each of its parts.
@@ -42,7 +42,7 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn map_for(&self, requester: &Requester<'_>) -> ConfirmedMap {
         loop {
             let latest = self.backend.latest_map().await;
-            if requester.since.elapsed() > PATIENCE || requester.has_hung_up() {
+            if requester.since.elapsed() > MAP_TIMEOUT || requester.has_hung_up() {
                 let why = "this node could not learn the topic's latest state in time, and changed nothing";
                 return Err(KafkaError::new(Code::RequestTimedOut, why));
             } else if let Some(latest) = latest {
