@@ -324,6 +324,7 @@ fn a_leader_that_never_applied_a_cut_deletes_no_object_while_that_backup_runs() 
     replica.work(LATER);
     replica.expire(for_seconds(975), true).into_iter().for_each(|it| replica.apply(it));
     assert_eq!(replica.events.renew_holds(CutId(1), LATER), []);
+    replica.now = replica.now + SETTINGS.inventory_period;
     replica.work(LATER);
     assert_eq!(replica.store.len(), 3);
     replica.events.release_holds(CutId(1));

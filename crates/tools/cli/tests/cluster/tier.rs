@@ -442,7 +442,13 @@ async fn no_segment_gives_way_to_objects_in_a_store_that_has_just_lost_its_marke
     let mut kore =
         Kore::start_with(Options { nodes: 1, ..options(dir.path().to_str().unwrap(), None) }).await;
     let is_usable = async || total(&kore, |it| it.is_usable.into()).await == 1;
-    until("it has a tier", async || is_usable().await).await;
+    write(&kore, STREAM, 0..50).await;
+    until("they are in the tier alone", async || {
+        total(&kore, |it| it.stored_bytes).await > 50 * EVENT_BYTES as u64
+            && !has_segments(&kore.nodes, 0)
+    })
+    .await;
+    let stored = objects(dir.path());
     let marker = files(dir.path()).into_iter().find(|it| it.ends_with("marker")).unwrap();
     fs::remove_file(&marker).unwrap();
     until("it has noticed", async || !is_usable().await).await;
@@ -450,14 +456,15 @@ async fn no_segment_gives_way_to_objects_in_a_store_that_has_just_lost_its_marke
     // The next regular probe is then as far away as it can be.
     until("it has the store again", async || is_usable().await).await;
     fs::remove_file(&marker).unwrap();
-    write(&kore, STREAM, 0..50).await;
+    write(&kore, STREAM, 50..100).await;
     until("it has noticed again", async || !is_usable().await).await;
 
     kore.nodes.kill_all();
-    objects(dir.path()).iter().for_each(|path| fs::remove_file(path).unwrap());
+    let hidden = objects(dir.path()).into_iter().filter(|it| !stored.contains(it));
+    hidden.for_each(|path| fs::remove_file(path).unwrap());
     fs::write(&marker, "").unwrap();
     backup::start(&mut kore.nodes);
-    assert_eq!(kore.replay(0).await.len(), 50);
+    assert_eq!(kore.replay(0).await.len(), 100);
 }
 
 #[tokio::test]

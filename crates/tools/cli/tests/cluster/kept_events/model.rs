@@ -82,7 +82,9 @@ impl Stream {
     /// Commits one batch, with a value of 8 KB for each key.
     pub async fn write(&mut self, kore: &Kore, keys: std::ops::Range<u32>, rng: &mut ChaCha8Rng) {
         let symbols = match self.values {
-            Values::Repetitive if self.events.is_empty() => u8::MAX,
+            Values::Repetitive if self.events.is_empty() || self.kind == Kind::OverItsLimit => {
+                u8::MAX
+            }
             Values::Repetitive => 0,
             Values::Dense => 63,
         };
