@@ -25,6 +25,10 @@ paths:
           in: header
           description: The batch is applied at most once under this key, and a retry gets the first final outcome.
           schema: { type: string, minLength: 1, maxLength: 256 }
+        - name: Idempotency-First-Sent
+          in: header
+          description: When the batch was first sent. Near the end of Idempotency-Keep or past it, the batch is not run, and the response is that of a cancellation.
+          schema: { type: string, format: date-time }
         - name: Idempotency-Keep
           in: header
           description: How long the key is remembered. After that it is new again.

@@ -121,6 +121,7 @@ impl<'a> Permission<'a> {
             events,
             offset_commits: progress,
             traceparent: _,
+            first_sent: _,
             bundle,
         } = batch;
         // A chosen ID stores the batch's reads for as long as the caller likes, so it needs the

@@ -29,6 +29,11 @@ pub struct Batch {
     pub offset_commits: Vec<OffsetCommit>,
     /// See [`Self::with_traceparent`].
     pub traceparent: Option<Box<str>>,
+    /// When a batch with a chosen ID was first sent, by this machine's clock. The Rust client's `commit` sets
+    /// it in the batch of an unknown outcome. Once the ID may be forgotten, it cancels the ID and does not
+    /// send the batch. It has no form on the wire.
+    #[serde(skip)]
+    pub first_sent: Option<crate::Timestamp>,
     /// Takes the place of `events`, in a batch that a node runs for a Kafka producer. It has no form on
     /// the wire.
     #[doc(hidden)]

@@ -75,6 +75,14 @@ impl RequestId {
         age.map_or(*abort == AbortReason::Cancelled, |age| age >= keep)
     }
 
+    /// Whether a call with this timeout could run a batch that was first sent `age` ago after its ID has
+    /// been forgotten. The caller must then cancel the ID in place of sending the batch. The first half of
+    /// a short time to keep still counts as safe, or no such batch could be sent at all.
+    pub fn is_too_old_to_send(&self, age: Duration, timeout: Duration) -> bool {
+        let Self::Chosen { keep, .. } = *self else { return false };
+        age >= keep - timeout.saturating_add(crate::limits::COPY_DELAY).min(keep / 2)
+    }
+
     /// Returns a fixed-size digest of the ID. It is unique in practice, even against a caller who
     /// looks for a collision.
     pub fn digest(&self) -> u128 {

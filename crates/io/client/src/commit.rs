@@ -3,13 +3,15 @@
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use futures::FutureExt;
 use kore_model::{
     AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, Outcome, Receipt, Request,
-    RequestId, UnknownOutcome,
+    RequestId, Response, Timestamp, UnknownOutcome,
 };
 
+use crate::driver::wall_time;
 use crate::outcomes::outcome;
 use crate::policy::ClientTask;
 use crate::{Client, Error};
@@ -65,8 +67,15 @@ impl Client {
     }
 
     async fn commit_as_is(&self, batch: Batch) -> Result<Committed, CommitError> {
-        let (id, request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
-        let response = self.driver.run(ClientTask::Request(request.clone()), self.timeout).await;
+        let is_chosen = matches!(batch.id, Some(RequestId::Chosen { .. }));
+        let (earlier, now) = (batch.first_sent, is_chosen.then(wall_time));
+        let (id, mut request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
+        let response = match (&id, earlier.zip(now)) {
+            (Some(id), Some((sent, now))) if id.is_too_old_to_send(now - sent, self.timeout) => {
+                Box::pin(self.cancel_old(id.clone(), sent)).await
+            }
+            _ => self.driver.run(ClientTask::Request(request.clone()), self.timeout).await,
+        };
         let is_replay = response.is_replayed();
         let failure = match outcome(response) {
             Outcome::Committed(receipt) => return Ok(Committed { id, receipt, is_replay }),
@@ -74,7 +83,22 @@ impl Client {
             Outcome::NotAttempted(reason) => CommitFailure::NotAttempted(reason),
             Outcome::Unknown(reason) => CommitFailure::Unknown(reason),
         };
+        if let CommitFailure::Unknown(_) = failure
+            && is_chosen
+            && let Request::Batch(batch) = Arc::make_mut(&mut request)
+        {
+            batch.first_sent = earlier.or(now);
+        }
         Err(CommitError { failure, request })
+    }
+
+    /// Stands in for a retry that could run a second time. It gives the first outcome if that is still known.
+    async fn cancel_old(&self, id: RequestId, first_sent: Timestamp) -> Response {
+        match self.cancel_since(id, UNIX_EPOCH + (first_sent - Timestamp(0))).await {
+            Ok(outcome) => Response::Replayed(outcome),
+            Err(Error::Unknown(why)) => Response::Unknown(why),
+            Err(_) => Response::Unknown(UnknownOutcome::Interrupted),
+        }
     }
 
     /// Like [`Self::commit`], for a caller that records or counts all four outcomes alike.

@@ -39,6 +39,7 @@ impl TryFrom<pb::Batch> for Batch {
             events: try_each(batch.events)?,
             offset_commits: each(batch.offset_commits),
             traceparent: None,
+            first_sent: None,
             bundle: None,
         }
         .with_traceparent(&batch.traceparent))

@@ -112,6 +112,7 @@ impl FieldWriter<'_> {
             events,
             offset_commits,
             traceparent,
+            first_sent: _,
             bundle: _,
         }: &Batch,
     ) -> &mut Self {

@@ -57,6 +57,7 @@ impl FieldReader<'_> {
             events: self.list(6, Self::append),
             offset_commits: Vec::new(),
             traceparent: None,
+            first_sent: None,
             bundle: None,
         };
         Some(match self.delimited(8, |text| str::from_utf8(text).ok()) {

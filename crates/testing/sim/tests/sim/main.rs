@@ -20,6 +20,7 @@ mod cloned_disk;
 mod contention;
 mod damaged_log;
 mod dormant_groups;
+mod early_expiries;
 mod ended_forwards;
 mod expiry;
 mod fast_gets;

@@ -1,8 +1,8 @@
 //! A cursor continues the scan that made it, or is refused.
 
 use futures::TryStreamExt;
-use kore_client::ScanCursor;
-use kore_model::{Batch, Scan, ScannedRow, limits};
+use kore_client::{Error, ScanCursor};
+use kore_model::{Batch, Invalid, Scan, ScannedRow, limits};
 use kore_wire::pb;
 use kore_wire::pb::call_response::Response;
 
@@ -85,6 +85,17 @@ async fn a_page_across_partitions_ends_with_the_row_that_fills_it() {
 
 #[tokio::test]
 async fn a_snapshot_is_read_from_a_follower_once_its_leaders_have_restarted() {
+    scan_after_restarts(2).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 1113")]
+async fn a_snapshot_outlives_a_rolling_restart() {
+    let Err(why) = scan_after_restarts(3).await else { return };
+    assert_ne!(why, Invalid::SnapshotExpired.into(), "known issue 1113");
+}
+
+async fn scan_after_restarts(nodes: usize) -> Result<(), Error> {
     let mut kore = with_two_merchants(3).await;
     kore.settle().await;
     let scan = Scan::new(TABLE).with_lease(limits::SNAPSHOT_LEASE_MAX).with_limit(7);
@@ -93,13 +104,14 @@ async fn a_snapshot_is_read_from_a_follower_once_its_leaders_have_restarted() {
         .commit(Batch::new().put(key("ann/0"), "refunded").delete(key("bob/0")))
         .await
         .unwrap();
-    for node in 0..2 {
+    for node in 0..nodes {
         kore.nodes.stop(node);
         kore.nodes.restart(node).unwrap();
         kore.settle().await;
     }
     for scan in [scan.clone(), scan.reversed()] {
-        let rows: Vec<ScannedRow> = kore.client.scan(scan).try_collect().await.unwrap();
+        let rows: Vec<ScannedRow> = kore.client.scan(scan).try_collect().await?;
         assert!(rows.len() == 40 && rows.iter().all(|it| it.row.value == "paid"), "{rows:?}");
     }
+    Ok(())
 }

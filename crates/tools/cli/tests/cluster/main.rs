@@ -47,6 +47,7 @@ mod identity;
 mod joining;
 mod kafka;
 mod kept_events;
+mod late_retries;
 mod limits;
 mod lost_site;
 mod membership;

@@ -65,6 +65,14 @@ pub async fn batch(
     check_content_type(&headers)?;
     let id = request_id(&headers)?;
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
+    if let Some((id, sent)) = id.as_ref().zip(first_sent(&headers)?) {
+        // Cluster time is behind while a stop is in doubt.
+        let age = api.node.view.now().max(crate::os::clock::wall()) - sent;
+        if id.is_too_old_to_send(age, time.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT)) {
+            let parameters = Ok(Query(BatchParameters { timeout: time }));
+            return ask(&gateway, &principal, parameters, &headers, Request::Cancel).await;
+        }
+    }
     let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
     let request = Request::Batch(Batch { id: id.clone(), ..batch.with_traceparent(trace) });
     let CallResponse { generated_id, response, .. } =

@@ -1,0 +1,70 @@
+//! A batch is sent again after its chosen ID has been forgotten.
+
+use std::time::{Duration, SystemTime};
+
+use kore_client::{CommitFailure, Inspection};
+use kore_model::{Add, Batch, RequestId, UnknownOutcome};
+use serde_json::json;
+
+use crate::support::{Kore, TABLE, key, until};
+
+fn id() -> RequestId {
+    RequestId::chosen("pay".into(), Duration::from_secs(5))
+}
+
+fn payment() -> Batch {
+    Batch::new().add(key("paid"), Add::unbounded(1)).with_id(id())
+}
+
+/// The payment commits, unless it has already, and its ID is then forgotten.
+async fn pay_and_forget(kore: &Kore) {
+    until("it has committed", async || {
+        kore.value(&key("paid")).await.is_some() || kore.client.commit(payment()).await.is_ok()
+    })
+    .await;
+    let is_forgotten = async || kore.client.inspect(id()).await == Ok(Inspection::NoOutcome);
+    until("the ID is forgotten", is_forgotten).await;
+}
+
+#[tokio::test]
+async fn the_batch_of_an_unknown_outcome_does_not_run_again_once_its_id_is_forgotten() {
+    let mut kore = Kore::start(1).await;
+    kore.value(&key("paid")).await;
+    kore.nodes.freeze(0);
+    let error =
+        kore.client.with_timeout(Duration::from_secs(2)).commit(payment()).await.unwrap_err();
+    kore.nodes.thaw(0);
+    assert!(error.is_unknown(), "{error}");
+    pay_and_forget(&kore).await;
+    let (paid, retry) =
+        (kore.value(&key("paid")).await, kore.client.commit(error.batch().clone()).await);
+    assert_eq!(retry.unwrap_err().failure, CommitFailure::Unknown(UnknownOutcome::TooOld));
+    assert_eq!(kore.value(&key("paid")).await, paid);
+}
+
+#[tokio::test]
+async fn http_does_not_run_a_late_retry_that_says_when_it_was_first_sent() {
+    let kore = Kore::start_with_http(1).await;
+    let send = async |key: &str, hours: u32| {
+        let sent = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(3600) * hours);
+        let http = kore
+            .http(0)
+            .with("idempotency-key", key)
+            .with("idempotency-first-sent", &sent.to_string());
+        http.batch(&json!({ "parts": [{ "add": { "table": TABLE, "key": "paid", "delta": 1 } }] }))
+            .await
+    };
+    send("in time", 23).await.json(200);
+    assert_eq!(send("in time", 25).await.json(200)["replayed"], true);
+    assert_eq!(send("late", 25).await.json(504)["reason"], "too_old");
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 1111")]
+async fn a_late_retry_with_no_time_of_its_first_send_runs_once() {
+    let kore = Kore::start(1).await;
+    pay_and_forget(&kore).await;
+    until("it is answered", async || kore.client.commit(payment()).await.is_ok()).await;
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1", "known issue 1111");
+}
