@@ -1,11 +1,13 @@
 //! Takes snapshots of some tables on all partitions, as of one instant. It only says which steps to
 //! send, so the server and the simulator run the same rounds. See `journal/table-snapshots.md`.
 //!
-//! 1. Every leader pauses its proposals, and says where its log ends.
-//! 2. Once all have, each logs a Take if its log still ends there, and goes on. Every entry before a
+//! 1. Every leader says that it is not resting. A pause that one refuses makes the others rest, so
+//!    without this round, two nodes that both try could keep some leader resting for ever.
+//! 2. Every leader pauses its proposals, and says where its log ends.
+//! 3. Once all have, each logs a Take if its log still ends there, and goes on. Every entry before a
 //!    Take was proposed before the instant between the rounds, and every entry that had committed by
 //!    then is before a Take. So the cut has every cause of each effect that it has.
-//! 3. A batch is in the snapshot if its home had committed it at the cut. Each partition that then
+//! 4. A batch is in the snapshot if its home had committed it at the cut. Each partition that then
 //!    held undecided intents is told which of them those are.
 
 use std::collections::BTreeSet;
@@ -35,6 +37,8 @@ pub struct SnapshotCut {
 
 #[derive(Clone, Copy, Debug)]
 enum Stage {
+    /// A Resume that ends no pause only asks how long the leader will rest.
+    Asking(Duration),
     Pausing(Duration),
     Taking,
     Settling,
@@ -76,9 +80,9 @@ impl SnapshotCut {
         round_trip: Duration,
     ) -> Self {
         let pause = (4 * round_trip).clamp(PAUSE_MIN, PAUSE_MAX);
-        let stage = Stage::Pausing(pause);
+        let stage = Stage::Asking(pause);
         let cut = Self { id, tables, stage, round: Vec::new(), rest: Duration::ZERO };
-        cut.then(stage, layout.groups().map(|it| (it, SnapshotStep::Pause(pause))))
+        cut.then(stage, layout.groups().map(|it| (it, SnapshotStep::Resume)))
     }
 
     /// The steps to send now, all at once.
@@ -89,7 +93,7 @@ impl SnapshotCut {
     /// How long to wait for their answers.
     pub fn timeout(&self) -> Duration {
         match self.stage {
-            Stage::Pausing(pause) => pause / 2,
+            Stage::Asking(pause) | Stage::Pausing(pause) => pause / 2,
             Stage::Resuming => PAUSE_MIN,
             Stage::Taking | Stage::Settling => ROUND_TIMEOUT,
         }
@@ -106,6 +110,10 @@ impl SnapshotCut {
         }
         let partitions: Vec<_> = self.round.iter().map(|request| request.group).collect();
         match self.stage {
+            Stage::Asking(pause) if self.rest.is_zero() && answers.iter().all(Option::is_some) => {
+                let steps = partitions.into_iter().map(|it| (it, SnapshotStep::Pause(pause)));
+                CutProgress::Next(self.then(Stage::Pausing(pause), steps))
+            }
             Stage::Pausing(_) => {
                 let takes = answers.iter().map(|answer| match answer {
                     &Some(Paused(after)) => {
@@ -132,7 +140,7 @@ impl SnapshotCut {
                 }
             }
             Stage::Settling => self.end(answers.iter().all(|answer| *answer == Some(Done))),
-            Stage::Resuming => self.end(false),
+            Stage::Asking(_) | Stage::Resuming => self.end(false),
         }
     }
 

@@ -53,6 +53,7 @@ mod retention;
 mod seeds;
 mod silence;
 mod slow_node;
+mod snapshot_cuts;
 mod snapshot_steps;
 mod transactions;
 mod trap;
