@@ -351,7 +351,7 @@ pub enum Effect {
     /// be deleted.
     Repaired,
     /// All of this process's replicas have been past probation, so its peers have met it. It comes
-    /// at most once.
+    /// at most once, when the WAL has that.
     Proven,
     /// Answers every [`Input::TrustDisk`] so far. The WAL has the end of each probation that needed
     /// nothing more.

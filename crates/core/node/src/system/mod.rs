@@ -93,6 +93,8 @@ pub(crate) struct SystemWorker {
     on_probation: BTreeMap<GroupId, u32>,
     /// Whether all replicas have been past probation at once.
     was_proven: bool,
+    /// Whether such a mark has been synced. Until then, the next process would be on probation again.
+    has_saved_proof: bool,
     trust: TrustCommand,
     /// The groups in which the disk was complete at the start, and that the node has held ever since.
     complete: BTreeSet<GroupId>,
@@ -132,6 +134,7 @@ impl SystemWorker {
             proven: vec![None; config.shards],
             on_probation: BTreeMap::new(),
             was_proven: false,
+            has_saved_proof: false,
             trust: TrustCommand::default(),
             complete: BTreeSet::new(),
             awaits_repair: config.disk == DiskState::Damaged,
@@ -263,6 +266,9 @@ impl SystemWorker {
                     let (speed, digest) = (self.slow_node.report(), self.map_log.digest());
                     self.neighbours.send_heartbeats(mark, self.clock.report(cx), speed, digest, cx);
                     self.neighbours.send_maps(&self.map_log, cx);
+                    if mark.proven && !std::mem::replace(&mut self.has_saved_proof, true) {
+                        cx.effects.push(Effect::Proven);
+                    }
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
                         cx.effects.push(Effect::Repaired);
@@ -593,9 +599,7 @@ impl SystemWorker {
     fn write_mark(&mut self, map: &ClusterMap, cx: &mut Context) {
         self.marks += 1;
         let mark = WalMark::new(cx.state.config.incarnation, self.marks, self.is_proven(map));
-        if mark.proven && !std::mem::replace(&mut self.was_proven, true) {
-            cx.effects.push(Effect::Proven);
-        }
+        self.was_proven |= mark.proven;
         if !(mark.proven && self.on_probation.is_empty()) {
             let scope = WalRecord::MarkScope(self.mark_scope(cx).into());
             cx.state.wal.append(GroupId::Control, &scope);
