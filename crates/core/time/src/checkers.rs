@@ -19,6 +19,8 @@ pub struct FollowerTime {
     /// Whether it may yet dispute a later time, and the sum of the leaps that it knows as disputed.
     pub is_apart: bool,
     pub disputed: Duration,
+    /// Whether it thinks that this time may lack a stop or a pause.
+    pub is_in_doubt: bool,
 }
 
 /// The followers that have checked this replica's time, and the age of its log.
@@ -112,14 +114,14 @@ impl Checkers {
         self.open.push((from, checker));
     }
 
-    /// Whether a node of our quorum has found since then that it had been paused.
-    pub(crate) fn knows_of_a_pause(&self, since: Timestamp, ours: &NodeTime) -> bool {
-        self.last
-            .iter()
-            .filter_map(|(_, it)| *it)
-            .map(|it| it.woke)
-            .chain([ours.woke])
-            .any(|woke| woke > since)
+    /// For each node of our quorum, whether it has found since then that it had been paused.
+    pub(crate) fn have_woken(
+        &self,
+        since: Timestamp,
+        ours: &NodeTime,
+    ) -> impl Iterator<Item = bool> {
+        let theirs = self.last.iter().filter_map(|(_, it)| *it).map(|it| it.woke);
+        theirs.chain([ours.woke]).map(move |woke| woke > since)
     }
 
     /// The furthest elapsed time that has been measured from every check since `since`.

@@ -9,9 +9,10 @@ use std::time::Duration;
 use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{ClockBounds, ClockReading};
+use crate::bounds::ClockBounds;
 use crate::companions::{Companions, Pause, SavedCompanions};
 use crate::heartbeat::{AGREEMENT, Estimate, Source};
+use crate::lone_clock::lag_in_doubt;
 use crate::rival::RivalMajority;
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
@@ -51,6 +52,8 @@ pub struct ClusterClock {
     boot: u64,
     companions: Companions,
     rival: RivalMajority,
+    /// What the time may lack, while it rests on one machine that may have been paused.
+    lag: Option<StopLength>,
     /// When the clocks were first compared.
     began: Option<Instant>,
     /// When we got a time, if this disk had never known one.
@@ -165,15 +168,15 @@ impl ClusterClock {
             None => return None,
         };
         let mut ours = vote(before, heard);
-        if before.source == Source::Own {
-            match self.companions.judge(&before, &ours, heard) {
-                Pause::Accounted => {}
-                Pause::Unknown => return self.last.map(|last| NodeTime { is_apart: true, ..last }),
-                Pause::Shared => {
-                    let leap = ours.elapsed.earliest - before.elapsed.latest;
-                    ours.leaps.disputed = before.leaps.disputed + leap;
-                }
-            }
+        let pause = match before.source {
+            Source::Own => self.companions.judge(&before, &ours, heard),
+            Source::Floor => self.companions.judge_after_reboot(&before, &ours, heard),
+            Source::Guess | Source::Copy => Pause::Accounted,
+        };
+        match pause {
+            Pause::Accounted => {}
+            Pause::Unknown => return self.last.map(|last| NodeTime { is_apart: true, ..last }),
+            Pause::Shared(leap) => ours.leaps.disputed = before.leaps.disputed + leap,
         }
         let is_all_heard = heard.peers.len() + 1 >= heard.nodes || waited >= REBOOT_WAIT;
         if is_all_heard {
@@ -187,9 +190,18 @@ impl ClusterClock {
                 self.woke = self.steady_since;
             }
         }
-        note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
         // Readings from before a pause of our machine lack it, as our time did.
         let are_fresh = heard.since() >= self.leapt;
+        let has_just_woken = !are_fresh && self.woke == self.steady_since && self.lag.is_none();
+        self.lag =
+            lag_in_doubt(&ours, heard).filter(|_| ours.source >= Source::Copy && !has_just_woken);
+        let is_agreed = note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
+        // Our wall clock was not paused with the peer that we copied.
+        let is_borne_out =
+            ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
+        if ours.source != Source::Floor && (is_agreed && self.lag.is_none() || is_borne_out) {
+            (ours.source, self.lag) = (Source::Own, None);
+        }
         if are_fresh && ours.source == Source::Own {
             self.rival.note(&ours, heard);
         }
@@ -212,12 +224,12 @@ impl ClusterClock {
             // We give no time at all, since every event would be dated too early by the stop.
             (Source::Floor, _) if !is_all_heard => return None,
             (Source::Floor, Some(stop)) if !are_fresh => Some(stop),
-            (Source::Floor, _) => Some(stop_length(ours.date().earliest, heard)),
-            _ => None,
+            (Source::Floor, _) => Some(heard.stop_length(ours.date().earliest)),
+            _ => self.lag,
         };
         let own_wall = heard.own_wall().earliest;
         let jumped = |last: NodeTime| {
-            if own_wall - last.own_wall > GAP_MIN { Some(now) } else { last.jumped }
+            if last.shows_a_pause(heard.wall, now) { Some(now) } else { last.jumped }
         };
         self.last = Some(NodeTime {
             ours,
@@ -228,6 +240,7 @@ impl ClusterClock {
             is_apart: self.companions.are_partial(),
             heard_since: heard.since(),
             own_wall,
+            is_synchronised: heard.wall.1,
             jumped: self.last.and_then(jumped),
         });
         self.last
@@ -263,7 +276,7 @@ impl ClusterClock {
             ours.lead += if ours.was_synchronised { span(ahead) } else { Duration::ZERO };
         }
         let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;
-        self.led_since = self.led_since.or(Some(now)).filter(|_| is_led);
+        self.led_since = self.led_since.or(Some(now)).filter(|_| is_led && self.lag.is_none());
         if self.led_since.take_if(|since| now - *since >= STEP_WAIT).is_some() {
             ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
         }
@@ -278,6 +291,7 @@ impl ClusterClock {
         asked: Instant,
         now: Instant,
     ) -> Option<bool> {
+        let after_pause = after_pause || self.lag.is_some();
         let refusal = (now - asked >= HEARING_TIME).then_some(false);
         let (Some(mut heard), Some(ours)) = (heard, &mut self.ours) else { return refusal };
         heard.peers.retain(|peer| peer.after >= asked);
@@ -313,11 +327,11 @@ impl ClusterClock {
     pub fn status(&mut self, heard: Option<&Heard>) -> ClockStatus {
         let new = self.ours.zip(heard).map_or_else(ClockStatus::default, |(ours, heard)| {
             let (date, walls) = (ours.date(), heard.walls());
-            let state = match ours.source {
-                Source::Floor if date.earliest - walls.latest > TOLERANCE => ClockState::Behind,
-                Source::Floor => ClockState::Unconfirmed,
-                _ if date.distance(walls) <= TOLERANCE => ClockState::Following,
-                _ => ClockState::Holding,
+            let state = match ours.source == Source::Floor || self.lag.is_some() {
+                true if date.earliest - walls.latest > TOLERANCE => ClockState::Behind,
+                true => ClockState::Unconfirmed,
+                false if date.distance(walls) <= TOLERANCE => ClockState::Following,
+                false => ClockState::Holding,
             };
             let own_ahead_ms = heard.own_wall().ahead_of(date);
             ClockStatus { state, own_ahead_ms, median_ahead_ms: walls.ahead_of(date) }
@@ -440,10 +454,15 @@ fn believe_stop(ours: &mut Estimate, heard: &Heard) {
     (ours.elapsed, ours.source) = (time.later(ours.elapsed), Source::Own);
 }
 
-/// Notes how lately a majority has had our time. Copies and floors count only if every voter has
-/// it, because one that is silent may have run through a pause or a stop of the rest. A heartbeat
-/// from before we `leapt` may have been sent in the middle of our pause.
-fn note_agreement(ours: &mut Estimate, heard: &Heard, leapt: Instant, companions: &mut Companions) {
+/// Notes how lately a majority has had our time, and returns whether one has. Copies and floors count
+/// only if every voter has it, because one that is silent may have run through a pause or a stop of
+/// the rest. A heartbeat from before we `leapt` may have been sent in the middle of our pause.
+fn note_agreement(
+    ours: &mut Estimate,
+    heard: &Heard,
+    leapt: Instant,
+    companions: &mut Companions,
+) -> bool {
     let agrees = |it: Estimate| it.elapsed.distance(ours.elapsed) <= LEAP_MIN;
     let agreeing = heard.peers.iter().filter(|it| it.after >= leapt && it.time.is_some_and(agrees));
     let last_agreed = |count: usize, source| {
@@ -457,22 +476,5 @@ fn note_agreement(ours: &mut Estimate, heard: &Heard, leapt: Instant, companions
     let at = last_agreed(heard.majority(), Source::Own).max(last_agreed(voters, Source::Guess));
     ours.agreed = ours.agreed.max(at.map(|at| ours.elapsed.earliest.at(at)).unwrap_or_default());
     companions.note(ours, agreeing, heard);
-    // Our wall clock was not paused with the peer that we copied.
-    let is_borne_out =
-        ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
-    if ours.source != Source::Floor && (at.is_some() || is_borne_out) {
-        ours.source = Source::Own;
-    }
-}
-
-/// What the wall clocks say of a stop in doubt. This only holds requests up, and expires nothing, so
-/// the clocks that are heard will do.
-fn stop_length(floor: ClockReading, heard: &Heard) -> StopLength {
-    let walls = heard.walls();
-    let min = heard.majority_walls().unwrap_or(walls).earliest - floor;
-    // Clocks that show a time before the stop say nothing of its length.
-    StopLength {
-        min,
-        max: if floor - walls.latest > TOLERANCE { Duration::MAX } else { walls.latest - floor },
-    }
+    at.is_some()
 }

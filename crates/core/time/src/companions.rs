@@ -4,10 +4,11 @@
 //! replaced. So it is not enough that the later clock was in some majority. It must have been with us.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kore_model::{Instant, Timestamp};
 
-use crate::heartbeat::Estimate;
+use crate::heartbeat::{Estimate, Source};
 use crate::{AGREEMENT_SPREAD, HEARING_TIME, Heard, LEAP_MIN, PeerClock};
 
 /// The machines that had our time when a majority last agreed with it.
@@ -41,8 +42,9 @@ pub(crate) enum Pause {
     Accounted,
     /// A companion may yet say so.
     Unknown,
-    /// All of them may have been paused with us, and then have confirmed lifetimes.
-    Shared,
+    /// All of them may have been paused with us, and then have confirmed lifetimes. So much of the
+    /// leap is to be disputed.
+    Shared(Duration),
 }
 
 impl Companions {
@@ -110,7 +112,43 @@ impl Companions {
             self.awaited_since = Some(since);
             Pause::Unknown
         } else {
-            Pause::Shared
+            Pause::Shared(voted.elapsed.earliest - before.elapsed.latest)
+        }
+    }
+
+    /// The same for a clock that has lost its power since. So may its companions, which then have other
+    /// boot IDs. The first of them to take the later time disputes it for all.
+    pub fn judge_after_reboot(
+        &mut self,
+        before: &Estimate,
+        voted: &Estimate,
+        heard: &Heard,
+    ) -> Pause {
+        let since = self.awaited_since.take().unwrap_or(heard.now);
+        let leap = (voted.elapsed.earliest - before.elapsed.latest)
+            .saturating_sub(voted.leaps.believed - before.leaps.believed);
+        let is_open = voted.source >= Source::Copy
+            && leap > voted.leaps.disputed - before.leaps.disputed + LEAP_MIN;
+        let Some(only) = self.only.as_ref().filter(|_| is_open) else { return Pause::Accounted };
+        // The neighbours that were no companions, less those that we can tell by their boots.
+        let mut strangers = (heard.voters - 1).saturating_sub(only.len());
+        let mut rebooted_with_it = 0;
+        for (boot, theirs) in heard.peers.iter().filter_map(|it| Some((it.boot, it.time?))) {
+            let has_it = voted.elapsed.earliest - theirs.elapsed.latest <= LEAP_MIN;
+            match (only.contains(&boot), theirs.stopped + AGREEMENT_SPREAD >= self.met_since) {
+                (true, _) if has_it => return Pause::Accounted,
+                (true, _) => {}
+                (false, true) => rebooted_with_it += usize::from(has_it),
+                (false, false) => strangers = strangers.saturating_sub(1),
+            }
+        }
+        if rebooted_with_it > strangers {
+            Pause::Accounted
+        } else if heard.times().count() + 1 < heard.voters && heard.now - since < HEARING_TIME {
+            self.awaited_since = Some(since);
+            Pause::Unknown
+        } else {
+            Pause::Shared(leap)
         }
     }
 }

@@ -6,7 +6,7 @@ use kore_model::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
-use crate::{LEAP_MIN, Leaps, TimeBounds};
+use crate::{LEAP_MIN, Leaps, StopLength, TOLERANCE, TimeBounds};
 
 /// Wall clocks set cluster time only if a majority of them agrees this well.
 pub(crate) const AGREEMENT: Duration = Duration::from_millis(1500);
@@ -155,11 +155,30 @@ impl Heard {
         self.each_wall(true).filter(|it| it.distance(time) <= LEAP_MIN).count() >= self.majority()
     }
 
+    /// What the wall clocks say of a stop in doubt. This only holds requests up, and expires nothing, so
+    /// the clocks that are heard will do.
+    pub(crate) fn stop_length(&self, floor: ClockReading) -> StopLength {
+        let walls = self.walls();
+        let min = self.majority_walls().unwrap_or(walls).earliest - floor;
+        // Clocks that show a time before the stop say nothing of its length.
+        StopLength {
+            min,
+            max: if floor - walls.latest > TOLERANCE {
+                Duration::MAX
+            } else {
+                walls.latest - floor
+            },
+        }
+    }
+
     fn walls_shared_by(&self, count: usize, must_be_synchronised: bool) -> Option<ClockBounds> {
         ClockBounds::shared_by(self.each_wall(must_be_synchronised).collect(), count)
     }
 
-    fn each_wall(&self, must_be_synchronised: bool) -> impl Iterator<Item = ClockBounds> {
+    pub(crate) fn each_wall(
+        &self,
+        must_be_synchronised: bool,
+    ) -> impl Iterator<Item = ClockBounds> {
         let peers = self.peers.iter().map(|peer| (peer.wall, peer.is_synchronised));
         let all = peers.chain([(self.own_wall(), self.wall.1)]);
         let fit = all.filter(move |&(_, is_synchronised)| is_synchronised || !must_be_synchronised);

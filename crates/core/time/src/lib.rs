@@ -29,6 +29,7 @@ mod leap;
 mod leaps;
 pub mod legacy;
 mod logged;
+mod lone_clock;
 mod node_time;
 mod rival;
 mod timekeeper;

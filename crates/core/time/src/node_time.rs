@@ -6,9 +6,7 @@ use kore_model::{CopyDate, Instant, TimeOrigin, Timestamp};
 
 use crate::bounds::{ClockBounds, ClockReading};
 use crate::heartbeat::{Estimate, Source};
-use crate::{
-    FollowerTime, GAP_MIN, HEARING_TIME, LEAP_MIN, Leaps, StopLength, TOLERANCE, TimeBounds,
-};
+use crate::{FollowerTime, HEARING_TIME, LEAP_MIN, Leaps, StopLength, TOLERANCE, TimeBounds};
 
 /// Nodes have saved the lead of their wall clocks by this long after a jump. If a stop came first, the
 /// jump would count as a part of it.
@@ -30,8 +28,9 @@ pub struct NodeTime {
     pub(crate) is_apart: bool,
     /// Each peer that we hear has told us its time since this instant.
     pub(crate) heard_since: Instant,
-    /// Our own wall clock, and when that last jumped forward.
+    /// Our own wall clock, whether it is synchronised, and when it last showed a sign of a pause.
     pub(crate) own_wall: ClockReading,
+    pub(crate) is_synchronised: bool,
     pub(crate) jumped: Option<Instant>,
 }
 
@@ -50,6 +49,7 @@ impl NodeTime {
             is_apart: false,
             heard_since: now,
             own_wall,
+            is_synchronised: false,
             jumped: None,
         }
     }
@@ -109,6 +109,7 @@ impl NodeTime {
             woke: self.woke,
             is_apart: self.is_apart,
             disputed: self.ours.leaps.disputed,
+            is_in_doubt: self.is_in_doubt(),
         }
     }
 
@@ -116,18 +117,24 @@ impl NodeTime {
     /// since then. Once heartbeats have been exchanged too, their vote stands, so a follower whose
     /// time is wrong holds nothing up for long.
     pub fn may_lag(&self, theirs: Option<FollowerTime>, since: Instant, now: Instant) -> bool {
-        self.heard_since < since && theirs.is_none_or(|theirs| self.is_behind(theirs, now))
+        let objects =
+            |it: FollowerTime| self.is_behind(it, now) || it.is_in_doubt && !self.is_in_doubt();
+        self.heard_since < since && theirs.is_none_or(objects)
     }
 
     pub(crate) fn is_behind(&self, theirs: FollowerTime, now: Instant) -> bool {
         theirs.elapsed - self.ours.elapsed.latest.at(now) > LEAP_MIN
     }
 
-    /// Whether our wall clock has jumped forward, as it does after a suspension, and our neighbours
+    /// Whether our wall clock has since been put forward or been found wrong, as after a suspension.
+    pub(crate) fn shows_a_pause(&self, wall: (Timestamp, bool), now: Instant) -> bool {
+        ClockReading::new(wall.0, now) - self.own_wall > LEAP_MIN || self.is_synchronised && !wall.1
+    }
+
+    /// Whether our wall clock, which is synchronised or not, has shown a pause, and our neighbours
     /// have yet to say if that time had passed by `since`. Those that stay silent are not awaited for long.
-    pub fn may_have_woken(&self, since: Instant, wall: Timestamp, now: Instant) -> bool {
-        let has_jumped = ClockReading::new(wall, now) - self.own_wall > GAP_MIN;
-        let jumped = if has_jumped { Some(now) } else { self.jumped };
+    pub fn may_have_woken(&self, since: Instant, wall: (Timestamp, bool), now: Instant) -> bool {
+        let jumped = if self.shows_a_pause(wall, now) { Some(now) } else { self.jumped };
         jumped.is_some_and(|jumped| self.heard_since < jumped.min(since) + SAVE_TIME)
             && now - self.heard_since < HEARING_TIME
     }
@@ -155,7 +162,7 @@ mod tests {
             let now = jumped + later;
             let node =
                 NodeTime { jumped: Some(jumped), heard_since: now, ..NodeTime::of_wall(wall, now) };
-            assert_eq!(node.may_have_woken(now, wall, now), waits);
+            assert_eq!(node.may_have_woken(now, (wall, false), now), waits);
         }
     }
 }

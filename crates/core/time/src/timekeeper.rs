@@ -96,13 +96,19 @@ impl Timekeeper {
     ) -> Option<Leap> {
         let (date, leaps, has_news) = (self.date(node), self.leaps(node), self.has_news(node));
         let measured = self.measured(log_time, starts, checkers, node, now);
-        // Machines that stop and boot in turn dispute a leap too, so a dispute alone shows no pause.
         let logged = log_time.moved(-self.leaps.set_ms);
-        let shows_pause =
-            |it: Starts| checkers.knows_of_a_pause(it.unconfirmed_since().min(logged), node);
-        let are_dates_likely = node.ours.was_synchronised
-            && leaps.epoch == self.leaps.epoch
-            && !starts.is_none_or(shows_pause);
+        let is_disputed = was_away(starts, node) && date.earliest - measured > LEAP_MIN;
+        let is_unchallenged = !is_disputed
+            && leaps.disputed == self.leaps.disputed
+            && self.stop.or(node.stop).is_none();
+        let are_likely = |it: Starts| {
+            let woken = || checkers.have_woken(it.unconfirmed_since().min(logged), node);
+            // A date is early only if the whole quorum that checked it was paused. Machines that stop
+            // and boot in turn dispute a leap too, so a dispute alone shows no pause.
+            is_unchallenged && !woken().all(|it| it)
+                || node.ours.was_synchronised && !woken().any(|it| it)
+        };
+        let are_dates_likely = leaps.epoch == self.leaps.epoch && starts.is_some_and(are_likely);
         // One paused node can cause a brief leap, which is not worth changing a date that callers have seen.
         let unmeasured_ms = date.latest.ahead_of(measured);
         let is_brief = unmeasured_ms - (leaps.set_ms - self.leaps.set_ms) <= millis(GAP_MIN);
@@ -119,7 +125,7 @@ impl Timekeeper {
             } else {
                 UnconfirmedKeys::Moved
             },
-            is_disputed: was_away(starts, node) && date.earliest - measured > LEAP_MIN,
+            is_disputed,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.
         let may_follow_stop = self.clock.is_none() && node.stop.is_some();

@@ -138,7 +138,9 @@ impl RaftGroup {
         let round = answers.iter().map(|it| it.round).min_by_key(|it| it.number).unwrap_or(latest);
         let (clocks, now) = (self.checked_time(cx), cx.now);
         // The whole quorum may have been paused with us.
-        if clocks.is_some_and(|it| it.may_have_woken(round.began, now.wall, now.instant)) {
+        if clocks.is_some_and(|it| {
+            it.may_have_woken(round.began, (now.wall, now.is_synchronised), now.instant)
+        }) {
             return None;
         }
         let state = &mut self.read_index;

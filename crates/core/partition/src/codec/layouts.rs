@@ -36,7 +36,7 @@ crate::codec_structs! {
     struct EventLogId { stream, partition }
     struct EventOffset { partition, offset }
     struct EventRef<'a> { key, value, headers, created }
-    struct kore_time::FollowerTime { elapsed, steady_since, woke, is_apart, disputed }
+    struct kore_time::FollowerTime { elapsed, steady_since, woke, is_apart, disputed, is_in_doubt }
     struct KeyRef<'a> { table, bytes }
     struct Participant { partition, position, has_id, has_events }
     struct Priority { arrived, first }

@@ -138,7 +138,7 @@ impl Machine {
         self.saved = self.clock.save(Some((self.boots, self.uptime)), self.instant());
     }
 
-    fn is_synchronised(&self) -> bool {
+    pub fn is_synchronised(&self) -> bool {
         self.ntp == Ntp::Lying || self.ntp == Ntp::Honest && self.wall_error_ms == 0
     }
 }

@@ -252,7 +252,7 @@ impl World {
         let (theirs, age) =
             (follower.time.map(|it| it.for_leader(then)), follower.checkers.log_age(then));
         let machine = &mut self.machines[leader];
-        let (now, wall) = (machine.instant(), machine.wall(self.now));
+        let (now, wall) = (machine.instant(), (machine.wall(self.now), machine.is_synchronised()));
         machine.checkers.note_log_age(age, now);
         let counts = !node.may_lag(theirs, began, now)
             && !node.may_have_woken(began, wall, now)

@@ -192,21 +192,6 @@ fn a_pause_of_all_machines_prolongs_a_key_by_no_more_than_the_pause() -> Judgeme
     })
 }
 
-/// Only the paused machine has a monotonic clock from before, and nothing says that the wall clocks are right.
-#[test]
-fn unsynchronised_machines_that_reboot_during_a_pause_prolong_a_key_by_no_more_than_the_pause()
--> Judgement {
-    is_late_by_at_most(20 * SECOND, |world| {
-        let (paused, others) = (HostId(0), [HostId(1), HostId(2)]);
-        world.cluster.pause(paused);
-        others.into_iter().for_each(|host| world.cluster.cut_power(host));
-        world.run_for(20 * SECOND)?;
-        world.cluster.resume_machine(paused, 20 * SECOND);
-        others.into_iter().for_each(|host| world.cluster.start(host));
-        Ok(())
-    })
-}
-
 fn is_late_by_at_most(pause: Duration, fault: fn(&mut World) -> Judgement) -> Judgement {
     for seed in 0..5 {
         let mut world = World::new(Shape::plain(3, 1), seed)?;

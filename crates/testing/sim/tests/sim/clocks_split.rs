@@ -1,5 +1,7 @@
 //! Two majorities keep different times at once, because nodes have few neighbours, or one is cloned.
 
+use std::time::Duration;
+
 use kore_model::{Key, NodeId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
@@ -40,6 +42,23 @@ fn a_minority_that_was_paused_with_most_of_its_neighbours_catches_up() -> Judgem
 
 #[test]
 fn a_neighbourhood_that_wakes_cut_off_from_the_rest_ends_no_lifetime_early() -> Judgement {
+    wake_a_neighbourhood(|_, _| Ok(()))
+}
+
+#[test]
+fn a_woken_neighbourhood_that_reboots_before_it_meets_the_rest_ends_no_lifetime_early() -> Judgement
+{
+    wake_a_neighbourhood(|world, hosts| reboot(world, hosts, Duration::ZERO))?;
+    wake_a_neighbourhood(|world, hosts| reboot(world, hosts, 6 * SECOND))
+}
+
+fn reboot(world: &mut World, hosts: &[HostId], then: Duration) -> Judgement {
+    hosts.iter().for_each(|&host| world.cluster.cut_power(host));
+    hosts.iter().for_each(|&host| world.cluster.start(host));
+    world.run_for(then)
+}
+
+fn wake_a_neighbourhood(before_healing: fn(&mut World, &[HostId]) -> Judgement) -> Judgement {
     for seed in 0..8 {
         let mut world = World::new(Shape::plain(9, 5), seed)?;
         world.run_for(3 * SECOND)?;
@@ -50,7 +69,8 @@ fn a_neighbourhood_that_wakes_cut_off_from_the_rest_ends_no_lifetime_early() -> 
         for &host in &paused {
             rest.iter().for_each(|&other| world.cluster.network.cut(host, other));
         }
-        assert!(!ends_early_after_a_pause(world, &paused, |_| Ok(()))?, "seed {seed}");
+        let is_early = ends_early_after_a_pause(world, &paused, |it| before_healing(it, &paused))?;
+        assert!(!is_early, "seed {seed}");
     }
     Ok(())
 }
@@ -77,12 +97,18 @@ fn a_paused_majority_that_loses_a_disk_ends_no_lifetime_early() -> Judgement {
 
 #[test]
 fn a_node_that_is_paused_with_the_clone_of_another_ends_no_lifetime_early() {
-    let is_early = (0..20).any(|seed| ends_early_beside_a_clone(seed).unwrap());
+    let is_early = (0..20).any(|seed| ends_early_beside_a_clone(seed, false).unwrap());
+    assert!(!is_early, "the key went early");
+}
+
+#[test]
+fn a_node_that_is_paused_with_the_clone_of_another_and_reboots_ends_no_lifetime_early() {
+    let is_early = (0..20).any(|seed| ends_early_beside_a_clone(seed, true).unwrap());
     assert!(!is_early, "the key went early");
 }
 
 /// One node and the clone are paused, and then confirm a claim. The original and the third ran on.
-fn ends_early_beside_a_clone(seed: u64) -> Judgement<bool> {
+fn ends_early_beside_a_clone(seed: u64, reboots: bool) -> Judgement<bool> {
     let mut world = World::new(Shape { has_identity_faults: true, ..Shape::plain(3, 1) }, seed)?;
     world.run_for(3 * SECOND)?;
     let [original, paused, loyal] = [0, 1, 2].map(HostId);
@@ -103,7 +129,7 @@ fn ends_early_beside_a_clone(seed: u64) -> Judgement<bool> {
     world.run_for(5 * SECOND)?;
     ends_early_after_a_pause(world, &[paused, clone], |world| {
         world.cluster.destroy_clone();
-        Ok(())
+        if reboots { reboot(world, &[paused], Duration::ZERO) } else { Ok(()) }
     })
 }
 

@@ -14,6 +14,7 @@ mod clocks_checked;
 mod clocks_in_doubt;
 mod clocks_outvoted;
 mod clocks_paused;
+mod clocks_paused_and_rebooted;
 mod clocks_split;
 mod clocks_synchronised;
 mod cloned_disk;
