@@ -18,8 +18,6 @@ use crate::{Time, wall_clock};
 pub const SOUND_ERROR_MS: i64 = 5;
 /// A node whose time is this close has made up for its pauses.
 const CAUGHT_UP: Duration = Duration::from_millis(150);
-/// A node looks at its clocks and saves what it sees within this time.
-const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// A machine that has booted cannot say what it checked before. The lifetimes from then are confirmed
 /// within this time.
 pub(crate) const REJOINING: Duration = Duration::from_secs(4);
@@ -30,7 +28,6 @@ pub(super) struct Pauses {
     /// How long its clocks have stood still, before the present pause.
     pub total: Duration,
     since: Option<Time>,
-    last: Option<Range<Time>>,
     /// Those that its node has yet to make up for.
     unfound: Vec<Range<Time>>,
     is_excused: bool,
@@ -67,7 +64,6 @@ impl Cluster {
         let Some(since) = self[host].pauses.since.take() else { return };
         self[host].pauses.total += now - since;
         self[host].pauses.unfound.push(since..now);
-        self[host].pauses.last = Some(since..now);
         self[host].clock_error_ms -= (now - since).as_millis() as i64;
         self.observations.push_back(Observation::Woke(now - since));
         self.note_return(host, true);
@@ -145,24 +141,16 @@ impl Cluster {
 
     /// If the host last said that it doubts a stop, its dates have lacked that since.
     pub(super) fn note_doubt(&mut self, host: HostId) {
-        let last = self[host].process().and_then(|it| it.time.zip(it.time_origin));
-        if let Some(((date, since), _)) = last.filter(|it| it.1.behind == TimeOrigin::IN_DOUBT) {
-            let lag = wall_clock(since) - date;
+        if let Some((since, lag)) = self.open_doubt(host) {
             self.observations.push_back(Observation::StopInDoubt { since, lag });
         }
     }
 
-    /// Kore assumes that clocks which were synchronised when it last looked were right as a stop began.
-    /// This host's is not, if it loses power so soon after a pause that it still lacks.
-    pub(super) fn note_hidden_pause(&mut self, host: HostId) {
-        let behind = Duration::from_millis(self[host].clock_error_ms.min(0).unsigned_abs());
-        if let Some(last) = &self[host].pauses.last
-            && self[host].has_power()
-            && self.now() < last.end + LOOK_PERIOD
-        {
-            let (since, lag) = (last.start, behind.min(last.end - last.start));
-            self.observations.push_back(Observation::HiddenPause { since, lag });
-        }
+    /// When the host last said that it doubts a stop, if that is its last word, and what its date lacked.
+    pub(crate) fn open_doubt(&self, host: HostId) -> Option<(Time, Duration)> {
+        let process = self[host].process()?;
+        let ((date, since), origin) = process.time.zip(process.time_origin)?;
+        (origin.behind == TimeOrigin::IN_DOUBT).then(|| (since, wall_clock(since) - date))
     }
 
     /// Checks what a node says of the time: no event has aged by more than has been measured since.

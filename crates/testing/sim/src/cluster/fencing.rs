@@ -39,6 +39,13 @@ impl Cluster {
         }
     }
 
+    /// Whether some peer will stop the host's process when they next meet.
+    pub fn is_fenced(&self, host: HostId) -> bool {
+        let Some(process) = self[host].process() else { return false };
+        let order = |peer: HostId| self[peer].epochs.compare(process.node, process.epoch);
+        self.hosts().any(|peer| peer != host && matches!(order(peer), EpochOrder::Fenced(_)))
+    }
+
     /// Whether the two running processes will talk. One that learns that it is fenced stops.
     pub(super) fn shake_hands(&mut self, sender: HostId, receiver: HostId) -> bool {
         let will_talk = self.accepts(receiver, sender)

@@ -206,7 +206,6 @@ impl Cluster {
     pub fn cut_power(&mut self, host: HostId) {
         if !self[host].is_out_of_service() {
             info!("{host} loses power");
-            self.note_hidden_pause(host);
             self.stop(host, HostState::Off);
             self[host].power_cuts += 1;
             self.note_power(None);

@@ -141,11 +141,6 @@ pub enum Observation {
     Unseen(Duration),
     /// A machine's clocks have stood still for this long.
     Woke(Duration),
-    /// So much of the pause that began `since` then may be taken for a part of the next stop.
-    HiddenPause {
-        since: Time,
-        lag: Duration,
-    },
     Elected(HostId),
     Stopped(HostId),
 }

@@ -37,7 +37,7 @@ pub(crate) struct SimStore {
     /// The paths whose last Put it acknowledged and dropped.
     dropped: BTreeSet<Path>,
     away_until: Time,
-    /// It has no more outages, because the run is checking that the cluster recovers.
+    /// It has no more outages or stalls, because the run is checking that the cluster recovers.
     is_healed: bool,
     pub objects_deleted: u64,
 }
@@ -59,7 +59,7 @@ impl SimStore {
     }
 
     fn delay(&mut self) -> Duration {
-        let millis = if self.rng.percent(4) { 100..4000 } else { 1..30 };
+        let millis = if self.rng.percent(4) && !self.is_healed { 100..4000 } else { 1..30 };
         self.rng.millis(millis)
     }
 

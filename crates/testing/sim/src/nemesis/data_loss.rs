@@ -240,6 +240,8 @@ impl Loss {
             && (map.members.values().all(|it| !it.is_retired())
                 || map.groups().all(|(group, _)| !cluster.leaders(group).is_empty()))
             && !map.is_retired(node)
+            // Its disk will count as old once it meets a peer that knew its clone.
+            && !cluster.is_fenced(host)
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 // `log_ends` leaves out the hosts that were down at the time.

@@ -71,8 +71,9 @@ fn check_age(
     let (decided, Shape { wrong_clock, clock_jumps, .. }) =
         (decided.unwrap_or_default(), history.shape);
     // While a stop is in doubt, only the wall clocks can say that the window closed in it.
-    let in_doubt =
-        (wrong_clock || clock_jumps).then(|| history.lags.in_doubt(Time::ZERO..=decided));
+    let created = closes.map(|it| it - (wall_clock(Time::ZERO) + history.shape.settings.id_window));
+    let in_doubt = (created.filter(|_| wrong_clock || clock_jumps))
+        .map(|created| history.lags.in_doubt(created..=decided));
     let unseen = history.lags.unseen(decided) + in_doubt.unwrap_or_default();
     let may_be_closed =
         |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.lags.skew(at) >= closes);

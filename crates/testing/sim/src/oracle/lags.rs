@@ -17,9 +17,6 @@ pub struct Lags {
     pub doubts: Vec<(RangeInclusive<Time>, Duration)>,
     /// When each machine's pause ended, and its length.
     pub pauses: Vec<(Time, Duration)>,
-    /// What a wall clock still lacked of a pause as its machine lost power a moment later, with the
-    /// span from that pause to that loss.
-    pub hidden: Vec<(RangeInclusive<Time>, Duration)>,
 }
 
 /// How much sooner than it should a lifetime may end, once machines have been `paused` for so long.
@@ -32,12 +29,6 @@ pub fn skew(paused: Duration) -> Duration {
 impl Lags {
     pub fn skew(&self, by: Time) -> Duration {
         skew(self.pauses.iter().filter(|&&(at, _)| at <= by).map(|&(_, span)| span).sum())
-    }
-
-    /// How much of a pause may count as a part of a stop, for a key that was put at this time.
-    pub fn hidden(&self, put: Time) -> Duration {
-        let spans = self.hidden.iter().filter(|(span, _)| span.contains(&put));
-        spans.map(|&(_, pause)| pause).max().unwrap_or_default()
     }
 
     pub fn unseen(&self, by: Time) -> Duration {

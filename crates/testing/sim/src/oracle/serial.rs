@@ -235,7 +235,7 @@ impl<'a> Search<'a> {
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
                     || self.history.is_drop_requested(&touch.key.table, transaction.to);
                 let (lags, began) = (&self.history.lags, transaction.began);
-                let born = began.saturating_sub(lags.skew(transaction.to) + lags.hidden(began));
+                let born = began.saturating_sub(lags.skew(transaction.to));
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
             })

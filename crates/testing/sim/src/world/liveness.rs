@@ -37,6 +37,10 @@ impl World {
         let late = self.history.unsettled().filter(|id| !early.contains(id)).collect();
         self.ask_again(&late)?;
         self.poll("the cluster comes to rest", Self::check_at_rest)?;
+        // A node whose system worker is stalled has yet to say again that it doubts a stop.
+        for (since, lag) in self.cluster.hosts().filter_map(|it| self.cluster.open_doubt(it)) {
+            self.history.lags.doubts.push((since..=self.cluster.now(), lag));
+        }
         self.history.judge()?;
         self.check_time_known()
     }

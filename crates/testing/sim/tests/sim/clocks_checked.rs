@@ -121,7 +121,7 @@ fn no_part_of_a_batch_is_applied_until_its_leaders_time_is_checked() -> Judgemen
 /// The participant's leader wakes to the Prepare. In some runs it was paused before it had applied the key's put.
 #[test]
 fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judgement {
-    for seed in 0..20 {
+    for (seed, pause) in (0..20).flat_map(|seed| [(seed, 2 * SECOND), (seed, 30 * SECOND)]) {
         let (mut world, [here, there]) = two_partitions(seed)?;
         let paused = leader(&world, AWAY);
         let node = world.cluster[paused].node();
@@ -143,8 +143,8 @@ fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judge
         world.run_for(Duration::from_millis(seed))?;
         hold_back(&mut world);
         world.cluster.pause(paused);
-        world.run_for(2 * SECOND)?;
-        world.cluster.resume_machine(paused, 2 * SECOND);
+        world.run_for(pause)?;
+        world.cluster.resume_machine(paused, pause);
         let request = at_home(&world, Batch::new().expect(there, Expect::Absent).put(here, ""));
         world.call(request.clone(), SECOND / 4)?;
         world.cluster.network.heal();

@@ -156,3 +156,19 @@ fn the_original_meets_only_c(mut world: World, is_paid: bool) -> Judgement {
     assert_eq!(status(&mut world)?, "pending");
     world.recover_and_judge()
 }
+
+/// Until then the nemesis must not take it for repaired, and make a second disk forget.
+#[test]
+fn an_original_counts_as_fenced_before_it_has_met_a_peer_that_knew_its_clone() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    assert!(!world.cluster.is_fenced(A));
+    world.cluster.isolate(A);
+    let clone = world.cluster.start_clone(A);
+    world.cluster.network.misdirect(B, A, clone);
+    world.run_for(3 * A_MOMENT)?;
+    world.cluster.destroy_clone();
+    assert!(world.cluster.is_fenced(A) && !replica(&mut world, A).on_probation);
+    world.recover()?;
+    assert!(!world.cluster.is_fenced(A));
+    Ok(())
+}
