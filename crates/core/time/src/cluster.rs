@@ -224,6 +224,10 @@ impl ClusterClock {
             // We give no time at all, since every event would be dated too early by the stop.
             (Source::Floor, _) if !is_all_heard => return None,
             (Source::Floor, Some(stop)) if !are_fresh => Some(stop),
+            // Clocks that NTP kept right may come back behind, and it has yet to answer.
+            (Source::Floor, _) if ours.was_synchronised => {
+                Some(StopLength { max: Duration::MAX, ..heard.stop_length(ours.date().earliest) })
+            }
             (Source::Floor, _) => Some(heard.stop_length(ours.date().earliest)),
             _ => self.lag,
         };

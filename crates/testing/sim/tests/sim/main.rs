@@ -17,6 +17,7 @@ mod clocks_paused;
 mod clocks_paused_and_rebooted;
 mod clocks_split;
 mod clocks_synchronised;
+mod clocks_unmeasured;
 mod cloned_disk;
 mod contention;
 mod damaged_log;

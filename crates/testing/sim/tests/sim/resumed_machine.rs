@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_sim::{Delivery, Judgement, Packet, World};
+use kore_model::{Request, Response};
+use kore_sim::{CALL_TIMEOUT, Delivery, Judgement, Packet, World};
 
-use crate::order::{A_MOMENT, commit, status};
+use crate::order::{A_MOMENT, commit, order, status};
 use crate::trap::{A, B, C, NODE_C, an_order_that_is_pending, cut_off, lagging, only_b_knows};
 
 /// C has heard heartbeats that A's process does not remember sending.
@@ -128,6 +129,23 @@ fn a_resume_that_leaves_no_sign_loses_only_the_writes_since_its_snapshot() -> Ju
     commit(&mut world, "settled")?;
     assert_eq!(status(&mut world)?, "settled");
     Ok(())
+}
+
+/// The kernel's count of keepalives would show the resume, but it ends with the process.
+#[test]
+#[should_panic(expected = "known issue 1611")]
+fn a_resumed_machine_undoes_no_write_if_its_process_is_killed_before_it_runs() {
+    let story = || {
+        let mut world = a_machine_that_has_been_resumed(cut_off)?;
+        world.cluster.kill(A);
+        world.run_for(Duration::from_secs(10))?;
+        world.accept_loss();
+        world.cluster.network.heal();
+        world.cluster.start(A);
+        world.call(Request::Get(order()), CALL_TIMEOUT)
+    };
+    let is_undone = matches!(story().unwrap(), Response::Row(Some(row)) if row.value != "paid");
+    assert!(!is_undone, "known issue 1611");
 }
 
 /// A and B have committed a write since the snapshot, and B has lost power.

@@ -1,0 +1,79 @@
+//! No clock shows some of the time that has passed. Most of these are open bugs.
+
+use std::time::Duration;
+
+use kore_model::{Key, RaftGroupId, Request, Response};
+use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Ntp, Shape, TABLE, World};
+
+use crate::leases::{MINUTE, SECOND, claim, has, put, restart_all, set_clocks};
+
+fn lease(world: &mut World) -> Judgement<Response> {
+    world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)
+}
+
+/// With no battery, a clock goes on from the time at which its machine stopped.
+#[test]
+fn clocks_that_come_back_behind_show_no_expired_key_before_ntp_answers() -> Judgement {
+    let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, 0)?;
+    put(&mut world, "lease", MINUTE / 2)?;
+    put(&mut world, "longer", 5 * MINUTE)?;
+    world.run_for(3 * SECOND)?;
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    set_clocks(&mut world, 3, -60_000);
+    restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+    assert!(!matches!(lease(&mut world)?, Response::Row(_)), "the key is not in doubt");
+    set_clocks(&mut world, 3, 0);
+    assert!(!has(&mut world, "lease")? && has(&mut world, "longer")?);
+    Ok(())
+}
+
+/// The same, on machines that have never had NTP.
+#[test]
+#[should_panic(expected = "known issue 1610")]
+fn no_expired_key_is_shown_after_a_stop_that_the_wall_clocks_leave_out() {
+    let story = || {
+        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        put(&mut world, "lease", MINUTE / 2)?;
+        world.run_for(3 * SECOND)?;
+        set_clocks(&mut world, 3, -60_000);
+        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+        lease(&mut world)
+    };
+    assert!(!matches!(story().unwrap(), Response::Row(Some(_))), "known issue 1610");
+}
+
+#[test]
+#[should_panic(expected = "known issue 1612")]
+fn a_pause_of_under_a_tenth_of_a_second_ends_no_key_early() {
+    let story = |seed| {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+        world.cluster.pause_machine(leader);
+        world.run_for(Duration::from_millis(90))?;
+        world.cluster.resume(leader);
+        let made = world.now();
+        world.ask(leader, claim(), CALL_TIMEOUT)?;
+        world.run_for(made + MINUTE - Duration::from_millis(30) - world.now())?;
+        lease(&mut world).map(|it| it == Response::Row(None) && world.now() < made + MINUTE)
+    };
+    assert!(!(0..10).any(|seed| story(seed).unwrap()), "known issue 1612");
+}
+
+#[test]
+#[should_panic(expected = "known issue 1613")]
+fn a_key_that_is_put_just_before_its_replicas_reboot_is_deleted_on_time() {
+    let story = || {
+        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(7, 1) }, 0)?;
+        world.run_for(3 * SECOND)?;
+        put(&mut world, "lease", MINUTE)?;
+        let (end, holders) = (world.now() + MINUTE, world.cluster.map().placements[0].holders());
+        let replicas = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
+        replicas.iter().for_each(|&host| world.cluster.cut_power(host));
+        world.run_for(20 * SECOND)?;
+        replicas.iter().for_each(|&host| world.cluster.start(host));
+        world.run_for(end + 5 * SECOND - world.now())?;
+        lease(&mut world)
+    };
+    assert_eq!(story().unwrap(), Response::Row(None), "known issue 1613");
+}
