@@ -47,7 +47,7 @@ pub struct Process {
     pub time: Option<(Timestamp, Time)>,
     /// The last date for copies that it gave, and when by its machine's monotonic clock.
     date: Option<(CopyDate, Time)>,
-    pub(super) time_origin: Option<kore_model::TimeOrigin>,
+    pub time_origin: Option<kore_model::TimeOrigin>,
     must_accept_clocks: bool,
     pub(super) event_ages: BTreeMap<PartitionId, kore_model::EventAges>,
     pub(super) log: Log,

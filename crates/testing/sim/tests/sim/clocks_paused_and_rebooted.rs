@@ -95,6 +95,8 @@ fn a_machine_that_returns_after_its_companion_has_rebooted_prolongs_no_key() -> 
     }
     world.run_for(5 * SECOND)?;
     world.recover()?;
+    let origin = world.cluster[a].process().and_then(|it| it.time_origin).expect("it has the time");
+    assert_eq!(origin.leaps.over_pauses, Duration::ZERO, "it disputes its outage");
     assert!(matches!(lease_at(&mut world, end - SECOND)?, Response::Row(Some(_))));
     assert_eq!(lease_at(&mut world, end + SECOND)?, Response::Row(None));
     Ok(())
