@@ -34,7 +34,7 @@ const READERS_MAX: usize = 32;
 /// The least time between two cuts, each of which adds an entry to every log.
 const CUT_GAP_MIN: Duration = Duration::from_millis(10);
 /// How long a follower may take over a page before the next is asked too.
-const FOLLOWER_PATIENCE: Duration = Duration::from_millis(100);
+const NEXT_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
 
 /// This node's cuts and renewals.
 pub(super) struct SnapshotService {
@@ -127,7 +127,7 @@ impl Api {
         let (mut asked, mut refusal) = (FuturesUnordered::new(), None);
         loop {
             asked.extend(followers.next().map(|it| client.scan_at(it, scan.clone(), timeout)));
-            let Ok(answer) = tokio::time::timeout(FOLLOWER_PATIENCE, asked.next()).await else {
+            let Ok(answer) = tokio::time::timeout(NEXT_FOLLOWER_DELAY, asked.next()).await else {
                 continue;
             };
             match answer {
