@@ -43,6 +43,13 @@ impl NodeKeys {
         Self { reported: BTreeMap::new(), revoked: self.revoked.clone() }
     }
 
+    /// Revokes all that `other` does. Returns whether any of those is new.
+    pub fn add_revoked(&mut self, other: &Self) -> bool {
+        let before = self.revoked.len();
+        self.revoked.extend(&other.revoked);
+        self.revoked.len() > before
+    }
+
     pub fn is_revoked(&self, key: NodeKey) -> bool {
         self.revoked.contains(&key)
     }

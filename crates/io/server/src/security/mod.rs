@@ -32,7 +32,7 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwapOption;
 use kore_budget::FairPool;
 use kore_client::{Client, ClientBuilder};
-use kore_control::{ClusterVersion, NodeKey, ROOT_HASH_FILE, TokenHash};
+use kore_control::{ClusterVersion, NodeKey, NodeKeys, ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
 use kore_storage::{Disk, identity};
 use kore_tls::{Connector, MaybeTlsStream, NodeCertificates};
@@ -137,6 +137,13 @@ impl Security {
 
     pub fn node_key(&self) -> Option<NodeKey> {
         self.secured.as_ref().map(|it| it.certificates.key())
+    }
+
+    /// Makes this node refuse the servers that have these revoked keys, until it has its map.
+    pub fn distrust(&self, revoked: NodeKeys) {
+        if let Some(secured) = &self.secured {
+            secured.certificates.set_node_keys(revoked);
+        }
     }
 
     /// Refuses an address beyond loopback, unless the node is secured or was told `--insecure`.

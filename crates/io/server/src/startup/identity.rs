@@ -4,7 +4,7 @@
 //! The disk's ID is saved before any other node learns it. The membership is saved before any
 //! worker runs, and before any other node can adopt its map.
 
-use kore_control::{ClusterMap, ClusterVersion, DiskId};
+use kore_control::{ClusterMap, ClusterVersion, DiskId, NodeKeys};
 use kore_model::NodeId;
 use kore_storage::{Disk, identity};
 use serde::{Deserialize, Serialize};
@@ -33,12 +33,16 @@ pub struct ClusterMembership {
     /// their clusters of one may have grown since.
     #[serde(default)]
     pub is_single_node: bool,
+    /// The revocations that the node has heard of. It needs them before it has read its log.
+    #[serde(default)]
+    pub revoked_keys: NodeKeys,
 }
 
 impl ClusterMembership {
     pub fn new(node: NodeId, map: ClusterMap) -> Self {
         let is_single_node = map.members.len() == 1 && map.is_formed();
-        Self { node, min_version: ClusterVersion::LATEST, is_single_node, map }
+        let revoked_keys = map.node_keys.only_revoked();
+        Self { node, min_version: ClusterVersion::LATEST, is_single_node, map, revoked_keys }
     }
 }
 
@@ -56,9 +60,17 @@ impl Identity {
 
     /// Raises a member's [`ClusterMembership::min_version`], durably.
     pub fn mark(disk: &dyn Disk, version: ClusterVersion) -> Result<(), Error> {
+        Self::update(disk, |it| it.min_version = version)
+    }
+
+    /// Changes a member's membership, durably.
+    pub fn update(
+        disk: &dyn Disk,
+        change: impl FnOnce(&mut ClusterMembership),
+    ) -> Result<(), Error> {
         let lost = || Error::NoIdentity { found: "a running node's".into() };
         let mut identity = Self::load(disk)?.ok_or_else(lost)?;
-        identity.membership.as_mut().ok_or_else(lost)?.min_version = version;
+        change(identity.membership.as_mut().ok_or_else(lost)?);
         identity.save(disk)
     }
 

@@ -12,6 +12,7 @@ pub mod joining;
 pub mod orders;
 pub mod outage_log;
 pub mod planner;
+mod revoked_keys;
 pub mod settings;
 pub mod shutdown;
 pub mod threads;
@@ -170,6 +171,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
                 return Err(Error::SingleNodeForGood);
             }
             membership.is_single_node |= options.single_node == Some(true);
+            security.distrust(membership.revoked_keys.clone());
             listener.set_saved_map(membership.map.clone(), membership.is_single_node);
             runtimes.peers.spawn(listener.clone().accept(tcp_listener));
             let checked = runtimes.peers.block_on(joining::verify_identity(
@@ -196,7 +198,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             (membership, wal)
         }
     };
-    let ClusterMembership { node: id, map, is_single_node, .. } = membership.clone();
+    let ClusterMembership { node: id, map, is_single_node, revoked_keys, .. } = membership.clone();
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
     let generation = generation::read();
@@ -290,6 +292,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         ));
     }
     runtimes.clients.spawn(node.auth.clone().follow_users());
+    runtimes.clients.spawn(revoked_keys::keep_saved(node.clone(), disk.clone(), revoked_keys));
     let asker = node.clone();
     runtimes.clients.spawn(node.auth.clone().confirm_users(move || asker.check_map()));
     if let Some(http) = http {

@@ -297,17 +297,7 @@ async fn a_removed_seeds_key_cannot_stop_a_node_that_starts() {
     kore.client.set_node_state(NodeId(3), removing).await.unwrap();
     tokio::task::block_in_place(|| kore.nodes.await_end(2)).unwrap();
 
-    let listener = TcpListener::bind(kore.nodes.address(2)).await.unwrap();
-    let (asked, was_asked) = tokio::sync::watch::channel(false);
-    tokio::spawn(async move {
-        let lie = framed(&HelloResponse::Revoked);
-        while let Ok((socket, _)) = listener.accept().await {
-            asked.send_replace(true);
-            let Ok(mut socket) = certificates.accept(socket, false).await else { continue };
-            _ = socket.write_all(&lie).await;
-            tokio::spawn(until_closed(socket));
-        }
-    });
+    let was_asked = call_all_revoked(kore.nodes.address(2), certificates).await;
     kore.nodes.kill(0);
     kore.nodes.restart(0).unwrap();
     tokio::task::block_in_place(|| kore.nodes.wait_ready()).unwrap();
@@ -323,4 +313,65 @@ async fn a_replaced_nodes_key_is_revoked_once_its_replacement_has_another() {
     tokio::task::block_in_place(|| kore.nodes.wait_ready()).unwrap();
     let connect = || Client::builder().tls(old.clone()).connect([kore.nodes.address(2)]);
     assert!(connect().await.is_err(), "the old key still has a node's rights");
+}
+
+/// Starts a seed that tells every node that its key is revoked. Returns whether it has been asked.
+async fn call_all_revoked(
+    address: &str,
+    certificates: NodeCertificates,
+) -> tokio::sync::watch::Receiver<bool> {
+    let listener = TcpListener::bind(address).await.unwrap();
+    let (asked, was_asked) = tokio::sync::watch::channel(false);
+    tokio::spawn(async move {
+        let lie = framed(&HelloResponse::Revoked);
+        while let Ok((socket, _)) = listener.accept().await {
+            asked.send_replace(true);
+            let Ok(mut socket) = certificates.accept(socket, false).await else { continue };
+            _ = socket.write_all(&lie).await;
+            tokio::spawn(until_closed(socket));
+        }
+    });
+    was_asked
+}
+
+/// Whether a node starts while the only seed that answers is a removed one, which lies.
+async fn starts_beside_a_removed_seed(has_heard_of_the_removal: bool) -> bool {
+    let mut kore = Kore::secured(if has_heard_of_the_removal { 4 } else { 5 }).await;
+    kore.settle().await;
+    let certificates = NodeCertificates::load(&kore.nodes.node_certs_dir(2)).unwrap();
+    let file = kore.nodes.log_file(0);
+    let has_logged = |text| fs::read_to_string(&file).unwrap().contains(text);
+    if !has_heard_of_the_removal {
+        kore.run("cluster drain 1").text();
+        kore.nodes.kill(0);
+    }
+    kore.client.set_node_state(NodeId(3), kore_control::NodeState::Removing).await.unwrap();
+    tokio::task::block_in_place(|| kore.nodes.await_end(2)).unwrap();
+    if has_heard_of_the_removal {
+        until("it has heard", async || has_logged("saved the revoked keys")).await;
+    }
+    kore.nodes.kill_all();
+
+    let was_asked = call_all_revoked(kore.nodes.address(2), certificates).await;
+    kore.nodes.restart(0).unwrap();
+    let has_stopped = || has_logged("certificate is revoked");
+    let client = kore.client.with_timeout(Duration::from_secs(1));
+    until("it serves or stops", async || {
+        has_stopped() || client.node_status(kore.nodes.address(0)).await.is_ok()
+    })
+    .await;
+    until("it has asked that seed", async || *was_asked.borrow()).await;
+    kore.nodes.kill_all();
+    !has_stopped()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_starts_alone_remembers_which_seed_was_removed() {
+    assert!(starts_beside_a_removed_seed(true).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 1513")]
+async fn a_node_that_missed_a_removal_and_starts_alone_is_not_stopped_by_that_seed() {
+    assert!(starts_beside_a_removed_seed(false).await, "known issue 1513: it has stopped");
 }
