@@ -18,6 +18,7 @@ mod ledger;
 mod lints;
 mod monitoring;
 mod mutants;
+mod promises;
 mod sdk;
 mod sim;
 mod suites;
@@ -53,6 +54,7 @@ enum Chore {
     Ledger(ledger::Args),
     Lints(lints::Args),
     Mutants(mutants::Args),
+    Promises(promises::Args),
     Sdk(sdk::Args),
     Sim(sim::Args),
     Suites(suites::Args),
@@ -100,6 +102,7 @@ fn run() -> Result<()> {
         Chore::Ledger(args) => args.run(&sh),
         Chore::Lints(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
+        Chore::Promises(args) => args.run(&sh),
         Chore::Sdk(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
         Chore::Suites(args) => args.run(&sh),
