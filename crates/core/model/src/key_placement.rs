@@ -93,16 +93,24 @@ impl KeyPlacement {
     /// The setting that lists the stream's last few numbers of partitions, newest first.
     const FORMER_COUNTS: &str = "kore.former.partitions";
     const FORMER_COUNTS_MAX: usize = 4;
+    /// The setting that says that some keys have been placed otherwise than by Kore's hash.
+    const WAS_UNHASHED: &str = "kore.was.unhashed";
 
     /// Whether a setting stays when a change of a stream's settings leaves it out.
     pub fn is_lasting(setting: &str) -> bool {
-        [Self::SETTING, Self::FORMER_COUNTS, crate::StreamQuota::SETTING].contains(&setting)
+        [Self::SETTING, Self::FORMER_COUNTS, Self::WAS_UNHASHED, crate::StreamQuota::SETTING]
+            .contains(&setting)
             || STRAYS.contains(&setting)
     }
 
     /// Makes it the placement of all the stream's keys, strays included.
     pub fn store_in(self, configs: &mut TopicConfigs) {
-        configs.insert(Self::SETTING.into(), self.name().into());
+        let old = configs.insert(Self::SETTING.into(), self.name().into());
+        let was_unhashed =
+            old.is_some_and(|it| matches!(it.parse(), Ok(Self::Producers | Self::Any)));
+        if was_unhashed || strays(configs).next().is_some() {
+            configs.insert(Self::WAS_UNHASHED.into(), "true".into());
+        }
         for (_, stray) in configs.iter_mut().filter(|(name, _)| STRAYS.contains(&name.as_str())) {
             *stray = Name::default();
         }
@@ -175,6 +183,16 @@ impl Catalog {
         let mut strays = self.topic_configs.get(&stream).into_iter().flat_map(strays);
         let is_stray = strays.any(|it| it == own.get_or_insert_with(|| fingerprint(key)));
         if is_stray { KeyPlacement::Producers } else { self.key_placement(stream) }
+    }
+
+    /// Whether [`Self::hashes_to`] holds for every partition that a hash of this key has ever chosen.
+    pub fn knows_places_of(&self, stream: StreamId, key: &[u8]) -> bool {
+        let is_complete = |configs: &TopicConfigs| {
+            former_counts(configs).count() < KeyPlacement::FORMER_COUNTS_MAX
+                && !configs.contains_key(KeyPlacement::WAS_UNHASHED)
+        };
+        self.placement_of_key(stream, key) == KeyPlacement::Hashed
+            && self.topic_configs.get(&stream).is_some_and(is_complete)
     }
 
     /// Whether Kore's hash puts the key on this partition, or did before partitions were added. A

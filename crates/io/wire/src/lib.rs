@@ -29,6 +29,7 @@ mod sizes;
 pub mod status;
 mod stream;
 mod tier;
+mod time;
 mod transaction;
 mod user;
 
@@ -50,6 +51,7 @@ pub use stream::{
     Fetch, KEEP_ALIVE, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
 };
 pub use tier::TierStatus;
+pub use time::parse_time;
 
 /// All of `proto/`, as an encoded `FileDescriptorSet`, for gRPC's reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -47,10 +47,15 @@ to get 3.")]
         /// For a name of your own: how long it is to stay cancelled, such as `24h`
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         keep: Option<Duration>,
-        /// When the batch was first sent, in UTC. Give the same --keep as the batch had
-        #[arg(long, value_name = "DATE", value_parser = humantime::parse_rfc3339_weak)]
+        /// When the batch was first sent, in UTC or with its offset. Give the same --keep as the batch had
+        #[arg(long, value_name = "DATE", value_parser = parse_date)]
         first_sent: Option<SystemTime>,
     },
+}
+
+fn parse_date(text: &str) -> Result<SystemTime, &'static str> {
+    let time = kore_wire::parse_time(text).ok_or("write a time, as 2027-01-31T09:00:00Z")?;
+    Ok(SystemTime::UNIX_EPOCH + Duration::from_millis(time.0))
 }
 
 #[derive(clap::Args)]

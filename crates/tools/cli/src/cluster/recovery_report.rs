@@ -49,8 +49,32 @@ struct InDoubt {
     /// If it is committed, the partitions that may lack their part.
     unconfirmed: Vec<PartitionId>,
     /// What its intents held. If it is not committed, this is what was dropped.
-    writes: Vec<(String, JsonBytes)>,
+    writes: Vec<WrittenKey>,
     events: Vec<(String, u32)>,
+}
+
+/// A table, a key, and its routing key if it has one.
+#[derive(Serialize)]
+struct WrittenKey(
+    String,
+    JsonBytes,
+    #[serde(skip_serializing_if = "Option::is_none")] Option<JsonBytes>,
+);
+
+impl WrittenKey {
+    fn new(table: String, stored: &[u8]) -> Self {
+        let (key, routing_key) = kore_model::unqualify(stored);
+        let copy = |bytes: &[u8]| JsonBytes(bytes.to_vec().into());
+        Self(table, copy(key), routing_key.map(copy))
+    }
+}
+
+impl fmt::Display for WrittenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(table, key, routing_key) = self;
+        write!(f, "key {key} of {table}")?;
+        routing_key.iter().try_for_each(|it| write!(f, ", with routing key {it}"))
+    }
 }
 
 impl PlanReport {
@@ -117,7 +141,11 @@ impl Outcome {
             batch,
             committed: it.is_committed,
             unconfirmed: partitions_of(it.unconfirmed.into_iter().map(GroupId::from), map),
-            writes: it.writes.into_iter().map(|(id, key)| (table(id), JsonBytes(key))).collect(),
+            writes: it
+                .writes
+                .into_iter()
+                .map(|(id, key)| WrittenKey::new(table(id), &key))
+                .collect(),
             events: it.events.into_iter().map(|(id, at)| (stream(id), at.0)).collect(),
         };
         Self {
@@ -180,9 +208,23 @@ impl fmt::Display for InDoubt {
         } else {
             write!(f, "{} is aborted, but other parts of it may have committed.", self.batch)?;
         }
-        self.writes.iter().try_for_each(|(table, key)| write!(f, "\n  key {key} of {table}"))?;
+        self.writes.iter().try_for_each(|key| write!(f, "\n  {key}"))?;
         self.events
             .iter()
             .try_for_each(|(stream, at)| write!(f, "\n  an event for partition {at} of {stream}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_key_in_doubt_is_listed_as_it_was_written() {
+        let listed = |stored| json!(WrittenKey::new("orders".into(), stored));
+        assert_eq!(listed(b"order/1"), json!(["orders", "order/1"]));
+        assert_eq!(listed(b"\xff\0\0\0\x04m/9order/1"), json!(["orders", "order/1", "m/9"]));
     }
 }

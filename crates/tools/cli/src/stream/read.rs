@@ -1,7 +1,7 @@
 //! `kore stream fetch` and `kore stream tail`.
 
 use std::fmt;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, ConsumerRecord, Error, Fetch, ReadPosition, Record, Start};
@@ -122,10 +122,9 @@ impl Reading {
 }
 
 pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
-    let ago = |span| SystemTime::now().checked_sub(span).unwrap_or(UNIX_EPOCH);
-    let time = humantime::parse_rfc3339_weak(text).or(humantime::parse_duration(text).map(ago));
-    let time = time.or(Err("write a time in UTC, as 2027-01-31T09:00:00Z, or a span, as 5m"))?;
-    Ok(Timestamp(0) + time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    let ago = |span| Timestamp(0) + UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(span);
+    let time = kore_wire::parse_time(text).or(humantime::parse_duration(text).ok().map(ago));
+    time.ok_or("write a time, as 2027-01-31T09:00:00Z, or a span, as 5m")
 }
 
 #[derive(Serialize)]

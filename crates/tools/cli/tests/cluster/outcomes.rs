@@ -242,3 +242,17 @@ async fn a_node_reports_a_chosen_id_as_aborted_only_to_a_caller_that_checks_its_
         }
     }
 }
+
+#[tokio::test]
+async fn a_first_send_in_another_zone_is_not_taken_for_a_later_one() {
+    let kore = Kore::start_with_http(1).await;
+    let local = std::time::SystemTime::now() + Duration::from_secs(3600);
+    let an_hour_ago = humantime::format_rfc3339_millis(local).to_string().replace('Z', "+02:00");
+    for (id, keep, code, status) in [("old", "30m", 5, 504), ("young", "2h", 3, 409)] {
+        kore.run(&format!("batch cancel {id} --keep {keep} --first-sent {an_hour_ago}"))
+            .failed(code, &[]);
+        let http = kore.http(0).with("idempotency-key", id).with("idempotency-keep", keep);
+        let http = http.with("idempotency-first-sent", &an_hour_ago);
+        http.send("POST", "/v1/batch/cancel", None).await.unwrap().json(status);
+    }
+}

@@ -290,3 +290,25 @@ async fn a_read_from_a_time_finds_the_events_that_were_dated_in_a_doubt() {
     let later = true_time().moved(2000);
     until("a later read skips the event", async || start(&kore, later).await == Offset(2)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancel_over_http_denies_no_forgotten_batch_while_the_stop_is_in_doubt() {
+    let Some(machines) = Machines::new(false) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    kore.nodes.options_mut().reserves_http = true;
+    machines.reboot(&mut kore);
+    until_all_are(&kore, ClockState::Unconfirmed).await;
+
+    let sent = humantime::format_rfc3339(std::time::SystemTime::now()).to_string();
+    kore.run("table put orders order/1 paid --request-id late --keep 2s").text();
+    let http = kore.http(0).with("idempotency-key", "late").with("idempotency-keep", "2s");
+    let id = RequestId::chosen("late".into(), STOP);
+    until("it is forgotten", async || {
+        kore.client.inspect(id.clone()).await == Ok(kore_client::Inspection::NoOutcome)
+    })
+    .await;
+    let http = http.with("idempotency-first-sent", &sent);
+    let answer = http.send("POST", "/v1/batch/cancel", None).await.unwrap();
+    assert_eq!(answer.json(504)["reason"], "too_old");
+}

@@ -6,7 +6,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use kore_control::{Permission, Right};
-use kore_model::{KeyPlacement, Name, Offset, StreamPartition};
+use kore_model::{Name, Offset, StreamPartition};
 use kore_wire::{Fetch, Start};
 use serde::Deserialize;
 use serde_json::json;
@@ -70,8 +70,7 @@ pub async fn search(
 
     let map = api.node.current_map().await?;
     let (catalog, stream) = (&map.catalog, map.catalog.stream(&name)?);
-    let is_whole = parameters.all_partitions
-        || catalog.placement_of_key(stream.id, key) != KeyPlacement::Hashed;
+    let is_whole = parameters.all_partitions || !catalog.knows_places_of(stream.id, key);
     let may_have_key = |it: &u32| is_whole || catalog.hashes_to(stream, key, StreamPartition(*it));
     let first_from = |first: u32| (first..stream.partitions).find(may_have_key);
 

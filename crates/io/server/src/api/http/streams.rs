@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::body::Body;
@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, stream};
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Header, Name, Offset, StreamPartition, Timestamp, limits};
+use kore_model::{Header, Name, Offset, StreamPartition, limits};
 use kore_records::{DecodeError, Record};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::EventHeader;
@@ -316,14 +316,11 @@ pub fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpErro
 }
 
 pub fn parse_start(text: &str) -> Result<Start, HttpError> {
-    let time = || humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok();
     let start = match text {
         "oldest" => Some(Start::OLDEST),
         "end" => Some(Start::End),
         _ => text.parse().ok().map(|offset| Start::Offset(Offset(offset))),
     };
-    let start = start.or_else(|| Some(Start::Time(Timestamp(0) + time()?)));
-    start.ok_or_else(|| {
-        malformed("`from` is an offset, `oldest`, `end` or a time in RFC 3339 and UTC")
-    })
+    let start = start.or_else(|| kore_wire::parse_time(text).map(Start::Time));
+    start.ok_or_else(|| malformed("`from` is an offset, `oldest`, `end` or a time in RFC 3339"))
 }

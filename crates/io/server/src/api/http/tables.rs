@@ -1,7 +1,7 @@
 //! The routes for batches, their outcomes, and gets. A batch has the same JSON as for `kore batch --file`.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -15,8 +15,8 @@ use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{
-    AbortReason, Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, UnknownOutcome,
-    WriteResult, limits,
+    AbortReason, Batch, ClockState, Key, Receipt, Request, RequestId, Response, Row, Timestamp,
+    UnknownOutcome, WriteResult, limits,
 };
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
@@ -32,6 +32,9 @@ use super::{GatewayState, HttpGateway, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
+
+/// A first send that is further in the future shows that the caller's clock and ours disagree.
+const CALLER_AHEAD_MAX: Duration = Duration::from_secs(10);
 
 /// How long an `Idempotency-Key` is remembered by default: a day, as is usual for payment APIs.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
@@ -112,7 +115,7 @@ async fn ask(
         let (api, id) = (gateway.api()?, required_id(headers)?);
         let first_sent = first_sent(headers)?;
         let called = call(api, principal, question(id.clone()), 0, parameters?.timeout).await?;
-        let age = first_sent.map(|sent| api.node.view.now() - sent);
+        let age = first_sent.map(|sent| age_of(sent, api));
         let is_forgotten = |abort| id.may_hide_a_commit(abort, age);
         let too_old = Response::Unknown(UnknownOutcome::TooOld);
         let response = match &called.response {
@@ -131,11 +134,20 @@ async fn ask(
 
 /// When the caller first sent the batch that it asks about, if it says.
 fn first_sent(headers: &HeaderMap) -> Result<Option<Timestamp>, HttpError> {
-    let time = header(headers, "idempotency-first-sent")?.map(humantime::parse_rfc3339_weak);
-    let time = time
-        .transpose()
-        .map_err(|why| malformed(format!("Idempotency-First-Sent is no time in UTC: {why}")))?;
-    Ok(time.map(|it| Timestamp(0) + it.duration_since(UNIX_EPOCH).unwrap_or_default()))
+    let refusal = || malformed("Idempotency-First-Sent is no time, such as 2027-01-31T09:00:00Z");
+    let text = header(headers, "idempotency-first-sent")?;
+    text.map(|it| kore_wire::parse_time(it).ok_or_else(refusal)).transpose()
+}
+
+/// The most time that can have passed since the caller's clock showed `sent`.
+fn age_of(sent: Timestamp, api: &Api) -> Duration {
+    let view = &api.node.view;
+    let now = view.now().max(crate::os::clock::wall());
+    match view.clocks().state {
+        ClockState::Unconfirmed | ClockState::Behind => Duration::MAX,
+        _ if sent > now + CALLER_AHEAD_MAX => Duration::MAX,
+        ClockState::Unknown | ClockState::Following | ClockState::Holding => now - sent,
+    }
 }
 
 fn required_id(headers: &HeaderMap) -> Result<RequestId, HttpError> {

@@ -56,3 +56,37 @@ async fn a_query_that_is_not_text_is_refused_and_not_taken_for_another_key() {
         kore.http(0).get(&format!("/v1/{path}=%E9")).await.json(400);
     }
 }
+
+#[tokio::test]
+async fn a_search_finds_events_that_were_placed_before_many_growths_or_by_another_hash() {
+    let kore = Kore::start_with(kore_local::Options {
+        partitions: 32,
+        reserves_http: true,
+        ..Kore::options(1)
+    })
+    .await;
+    let keys = || (0..8).map(|nth| format!("key-{nth}"));
+    kore.run("stream create grown --partitions 1").text();
+    kore.run("stream create rehashed --partitions 5").text();
+    kore.run("stream alter rehashed --key-placement producers").text();
+    for key in keys() {
+        let named = json!({ "stream": "rehashed", "partition": 0, "key": key, "value": "" });
+        let hashed = json!({ "stream": "grown", "key": key, "value": "" });
+        let batch = json!({ "parts": [{ "append": named }, { "append": hashed }] });
+        kore.http(0).batch(&batch).await.json(200);
+    }
+    kore.run("stream alter rehashed --key-placement hashed").text();
+    for partitions in [2, 4, 8, 16, 32] {
+        kore.run(&format!("stream alter grown --partitions {partitions}")).text();
+    }
+    for (stream, key) in keys().flat_map(|key| [("grown", key.clone()), ("rehashed", key)]) {
+        let (mut found, mut cursor) = (0, json!("0"));
+        while let Some(at) = cursor.as_str() {
+            let path = format!("/v1/streams/{stream}/events?key={key}&cursor={at}");
+            let page = kore.http(0).get(&path).await.json(200);
+            found += page["events"].as_array().unwrap().len();
+            cursor = page["cursor"].clone();
+        }
+        assert_eq!(found, 1, "{key} in {stream}");
+    }
+}
