@@ -160,6 +160,7 @@ Read these five first:
 | [simulation](simulation.md) | How does the simulator judge a run? | It searches for a serial order on a plain table, guided by row versions. A search that gives up is a failure. | Stands. |
 | [mutants-and-models](mutants-and-models.md) | How do we know that the tests can fail? | Known bugs are planted in a scratch copy, and each must be caught. A model checker runs the real commit protocol. | Stands. |
 | [ci-stages](ci-stages.md) | How does CI take half the time? | Its stages run side by side, each with a share of the cores. | Stands. |
+| [promise-list](promise-list.md) | What does the independent check hold Kore to? | 250 numbered promises. | Stands. |
 | [fault-suite](fault-suite.md) | How are real processes judged? | From what clients sent and got back, both by row versions and by Porcupine. | Stands. |
 
 ## Benchmarks
@@ -177,3 +178,7 @@ Read these five first:
 | entry | question | decision | status |
 |---|---|---|---|
 | [former-names](former-names.md) | What are the names in older entries and commits called today? | Most were replaced by the words of Raft, Kafka and CockroachDB. | A record. |
+| [logged-sizes](logged-sizes.md) | What do a limit in bytes and a quota count, and who deletes? | The leader logs each size once, and only the log moves a start offset. | Stands. |
+| [late-kafka-requests](late-kafka-requests.md) | What keeps a late Kafka request out of the next transaction? | Its client must repeat it, unless its connection is known to be current. | Stands. |
+| [one-cut](one-cut.md) | A promotion is a record that only grows, and a write counts only once the store has shown it. |
+| [lost-site](lost-site.md) | A cluster that has a standby changes no data without a site lease. |

@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The open ones are the
-[known issues](../../docs/known-issues.md). Numbers are not consecutive, and related bugs are listed together.
+[known issues](../../README.md#known-issues). Numbers are not consecutive, and related bugs are listed together.
 
 | entry | what happened | fix | status |
 |---|---|---|---|
@@ -343,3 +343,97 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-554-overtaken-deletion](bug-554-overtaken-deletion.md) | A deletion by ID that is overtaken deleted the next topic of that name. | The drop carries the ID. | Fixed. |
 | [bug-650-two-majorities-with-two-times](bug-650-two-majorities-with-two-times.md) | Lifetimes that a paused majority confirmed end early, if a second majority ran on apart from it. | A leap is disputed unless a machine of our own last majority ran through the pause. | Fixed. |
 | [bug-651-saved-time-behind-the-log](bug-651-saved-time-behind-the-log.md) | After a stall and a power cut, a log's time stands still, and new keys are found late. | The leader tells its node what the log knows of the time. | Stands. |
+| [bug-1100-scan-shows-a-version-with-another-value](bug-1100-scan-shows-a-version-with-another-value.md) | A scan gave a counter's present version with another sum, so a compare-and-set erased an add. | Each Take reserves a version for such sums. | Fixed. |
+| [bug-1101-outage-restarts-a-ttl](bug-1101-outage-restarts-a-ttl.md) | A key away from its batch's home began its TTL again after an outage. | A Resolve carries the time of the commit. | Fixed. |
+| [bug-1102-cursor-of-another-scan](bug-1102-cursor-of-another-scan.md) | A cursor gave other rows with another prefix, and a garbled live one skipped rows. | Every cursor has its scan's digest and a checksum. | Fixed. |
+| [bug-1103-new-leader-ends-scans](bug-1103-new-leader-ends-scans.md) | Adding, pausing or restarting a node ended running scans. | A follower that holds the snapshot serves its pages. | Fixed. |
+| [bug-1104-cut-off-export-exits-with-0](bug-1104-cut-off-export-exits-with-0.md) | An export whose pipe closed exited with 0. | It fails. | Fixed. |
+| [bug-1105-import-blames-a-sound-line](bug-1105-import-blames-a-sound-line.md) | An import named a later line than the bad one. | It names the record's first line. | Fixed. |
+| [bug-1106-import-moves-expiry-times](bug-1106-import-moves-expiry-times.md) | An outage moved an import's expiry times, and common forms of them were refused. | A slow batch's rows are put again. | Fixed. |
+| [bug-1107-live-scan-shows-a-sum-that-never-was](bug-1107-live-scan-shows-a-sum-that-never-was.md) | A live page had a later add and lacked an acknowledged one. | It waits while an add is overtaken. | Fixed. |
+| [bug-1108-event-passes-a-revoked-condition](bug-1108-event-passes-a-revoked-condition.md) | "Paid" committed on condition of "open", and was published after "closed". | Conditions stay locked until events have offsets. | Fixed. |
+| [bug-1109-init-founds-a-second-cluster](bug-1109-init-founds-a-second-cluster.md) | `init` founded a second cluster on late volumes, and Compose ran it at each start. | `--cluster-id`, and a Compose profile. | Fixed. |
+| [bug-1110-read-from-a-time-misses-events](bug-1110-read-from-a-time-misses-events.md) | After a reboot with no NTP, a read from a time missed events. | Each log notes the periods of early dates. | Fixed. |
+| [bug-1000-copies-deleted-events-within-their-limit](bug-1000-copies-deleted-events-within-their-limit.md) | A move, the tier or a restore deleted events within their limit, or filled a quota. | Limits count the sizes that the leader logged, and not what a copy takes. | Fixed. |
+| [bug-1001-late-compaction-lost-live-keys](bug-1001-late-compaction-lost-live-keys.md) | A compacted stream lost live keys whenever compaction was late. | A limit in bytes deletes from a compacted stream only by what a new pass finds its live keys to take. | Fixed. |
+| [bug-1002-restore-revived-deleted-events](bug-1002-restore-revived-deleted-events.md) | A restore brought back events that retention had deleted. | Retention moves a start offset only through the log, which a restore replays. | Fixed. |
+| [bug-1003-backup-lost-its-tiered-events](bug-1003-backup-lost-its-tiered-events.md) | A backup of a tiered stream failed once retention passed its events. | Nodes serve held events from the tier, and keep their holds through a restart. | Fixed. |
+| [bug-1004-move-deleted-last-good-copy](bug-1004-move-deleted-last-good-copy.md) | A move deleted the last good copies of a damaged object. | A new replica reads back each object whose events its peers may still have on disk. | Fixed. |
+| [bug-1005-copy-deleted-the-originals-objects](bug-1005-copy-deleted-the-originals-objects.md) | A copy of a stopped cluster deleted the original's objects. | Once a disk has run in two places, no node deletes an object until an operator confirms. | Fixed. |
+| [bug-1006-skipped-events-became-a-hole-again](bug-1006-skipped-events-became-a-hole-again.md) | A new replica could be left with a hole that no peer could explain. | Events that a replica skips count as missing until its start offset is saved. | Fixed. |
+| [bug-1007-unlisted-upload-stayed-for-an-hour](bug-1007-unlisted-upload-stayed-for-an-hour.md) | A leader's unlisted upload stayed in the store until the next inventory. | A leader deletes its own upload as soon as a rival is listed. | Fixed. |
+| [bug-1200-late-end-txn](bug-1200-late-end-txn.md) | A late EndTxn ended the producer's next transaction. | An EndTxn on another connection than the last must be repeated before it is served. | Fixed. |
+| [bug-1201-aborted-records-commit](bug-1201-aborted-records-commit.md) | Aborted records committed in place of the next transaction's. | After an abort, each connection must repeat one Produce before any is staged. | Fixed. |
+| [bug-1202-false-retry](bug-1202-false-retry.md) | A transaction acknowledged new records as a retry, and committed without them. | A retry must have the sequence numbers and the digest of one of the transaction's last five record batches. | Fixed. |
+| [bug-1203-staged-for-a-dropped-topic](bug-1203-staged-for-a-dropped-topic.md) | A transaction lost its records for a topic that had been made again. | A partition refuses the staged rows, offsets and owners of a stream that it has dropped. | Fixed. |
+| [bug-1204-streams-zombie-commits](bug-1204-streams-zombie-commits.md) | A paused instance of Kafka Streams paid twice. | A thread of Streams commits only while its group's coordinator keeps a row for it. | Fixed. |
+| [bug-1205-offset-moved-back](bug-1205-offset-moved-back.md) | A transaction moved a group's offset back. | If an offset has changed since TxnOffsetCommit, the commit leaves the greater one. | Fixed. |
+| [bug-1206-fast-producer-cut-off](bug-1206-fast-producer-cut-off.md) | A fast producer was cut off after its records had committed, again and again. | A connection is not read until there is room for its next request. | Fixed. |
+| [bug-1207-self-assigned-group-skips](bug-1207-self-assigned-group-skips.md) | A group that assigned itself partitions skipped an added partition's first events. | A later partition of a stream that the group uses reads as offset 0. | Fixed. |
+| [bug-1208-subscribed-group-skips](bug-1208-subscribed-group-skips.md) | A subscribed group skipped an added partition's first events. | A coordinator takes a partition for missing only if the control group says so. | Fixed. |
+| [bug-1209-retried-end-txn-overtaken](bug-1209-retried-end-txn-overtaken.md) | A later record overtook a transaction whose retried EndTxn had succeeded. | A retry writes the ID's row before it is answered. | Fixed. |
+| [bug-1210-deleted-offset-survives](bug-1210-deleted-offset-survives.md) | A transaction committed though its offset had been deleted. | Deleting an offset or a group deletes its fencing tokens. | Fixed. |
+| [bug-1211-gap-hangs-transaction](bug-1211-gap-hangs-transaction.md) | A transactional producer hung on a topic that had been made again. | A record batch after a gap is deferred only until its producer goes back to it. | Fixed. |
+| [bug-1212-full-node-refuses-offsets](bug-1212-full-node-refuses-offsets.md) | A full node could not commit a staged transaction with offsets. | An open transaction's fencing token is written even near the limit. | Fixed. |
+| [bug-1213-late-add-partitions](bug-1213-late-add-partitions.md) | A late AddPartitionsToTxn fenced a healthy producer. | It must be repeated if it comes on another connection than the last. So must AddOffsetsToTxn and InitProducerId. | Fixed. |
+| [bug-1214-commit-after-revocation](bug-1214-commit-after-revocation.md) | EndTxn wrote to a stream and a group after those rights were revoked. | A commit checks the right to write to each of its streams and groups. | Fixed. |
+| [bug-1215-staged-for-a-change-stream](bug-1215-staged-for-a-change-stream.md) | A transaction staged records for a change stream, and then could not commit. | Produce and AddPartitionsToTxn refuse a change stream. | Fixed. |
+| [bug-1216-high-watermark-between-steps](bug-1216-high-watermark-between-steps.md) | A consumer could reach the high watermark in the middle of a transaction. | While a transaction is being published, a fetch's high watermark is past all that it has. | Fixed. |
+| [bug-1217-held-delete-topics](bug-1217-held-delete-topics.md) | A cut-off node held a DeleteTopics, and dropped the topic that was made afterwards. | A change of a topic is decided within two seconds, while its client is connected, and is bound to the stream's ID or revision. | Fixed. |
+| [bug-1218-old-settings-described](bug-1218-old-settings-described.md) | A cut-off node described a topic's old settings. | DescribeConfigs fails unless the node has the latest map. | Fixed. |
+| [bug-1219-unnamed-zombie-rewinds](bug-1219-unnamed-zombie-rewinds.md) | A paused member that named itself in no offset paid twice, and moved the offset back. | An offset that names no member is refused if the partition's owner has reached it. | Fixed. |
+| [bug-1220-unnamed-zombie-ahead](bug-1220-unnamed-zombie-ahead.md) | A zombie that names no member, and is ahead of the new owner, publishes events twice. | Nothing tells it from the owner. | Open. |
+| [bug-1800-zone-of-a-time-dropped](bug-1800-zone-of-a-time-dropped.md) | A time's zone was dropped. | One parser honours a time's offset, for the command and for HTTP. | Fixed. |
+| [bug-1801-http-cancel-in-a-doubt](bug-1801-http-cancel-in-a-doubt.md) | HTTP's cancel called a committed batch aborted. | A node that is in doubt of the time treats every first send as too old, and otherwise goes by the later of its clocks. | Fixed. |
+| [bug-1802-search-by-key-misses-events](bug-1802-search-by-key-misses-events.md) | The search by key missed events. | The search reads every partition unless the map can name all those where the key was ever hashed. | Fixed. |
+| [bug-1803-recover-lists-stored-keys](bug-1803-recover-lists-stored-keys.md) | `recover` listed routed keys by their stored bytes. | The report gives each key as it was written, and its routing key beside it. | Fixed. |
+| [bug-1810-paused-majority-and-an-old-disk](bug-1810-paused-majority-and-an-old-disk.md) | A paused majority ended lifetimes early. | A node that ran on remembers a majority with another time, and disputes the pause itself. | Fixed. |
+| [bug-1811-slow-heartbeats-swallow-a-pause](bug-1811-slow-heartbeats-swallow-a-pause.md) | A stop gained an earlier pause. | The wall clocks' lead from before a stop stands as far as the readings allow. | Fixed. |
+| [bug-1812-returned-node-counts-as-silent](bug-1812-returned-node-counts-as-silent.md) | A partition refused writes though its majority had room. | A leader goes by a node's own answers, if the map still calls it silent. | Fixed. |
+| [bug-1813-wide-readings-leave-a-doubt](bug-1813-wide-readings-leave-a-doubt.md) | A stop stayed in doubt with perfect clocks. | Readings that are too wide to agree count as unheard. | Fixed. |
+| [bug-1814-doubt-after-founding](bug-1814-doubt-after-founding.md) | A power cut in the first second stayed in doubt. | A founder waits up to 3 s for a majority's clocks before its time begins. | Fixed. |
+| [bug-1815-timer-moved-after-founding](bug-1815-timer-moved-after-founding.md) | A kill in the first second moved a timer. | A new log has no unconfirmed lifetimes, and the first time is saved and shared before it is used. | Fixed. |
+| [bug-1816-leap-before-the-last-answer](bug-1816-leap-before-the-last-answer.md) | A timer moved though one replica had run throughout. | Before a long leap, a new leader waits 100 ms for the replicas outside its quorum. | Fixed. |
+| [bug-1501-long-polls-stop-writes](bug-1501-long-polls-stop-writes.md) | Waiting fetches filled the pool that every request with a task needs. | A pool of their own. | Fixed. |
+| [bug-1502-one-user-takes-all-connections](bug-1502-one-user-takes-all-connections.md) | A user with no quota could take all of a node's connections, tails or health watches. | Each pool has shares. | Fixed. |
+| [bug-1503-tails-exceed-quota](bug-1503-tails-exceed-quota.md) | Each tail got a page a minute, whatever its user's quota of bytes. | Debt has no cap, and readers ask again. | Fixed. |
+| [bug-1504-admin-calls-not-audited](bug-1504-admin-calls-not-audited.md) | A change of a group's settings left no entry in the audit log, and nor did a listing of the users. | The check writes the entry. | Fixed. |
+| [bug-1505-old-secured-directory-served](bug-1505-old-secured-directory-served.md) | A secured directory of release 0.1.0 started without `--certs` once its audit log had been moved. | Such a directory needs a flag. | Fixed. |
+| [bug-1506-backup-cursor-forces-rewrites](bug-1506-backup-cursor-forces-rewrites.md) | A position that was at no frame of a checkpoint file was taken for damage. | The position is checked. | Fixed. |
+| [bug-1507-pods-share-a-key](bug-1507-pods-share-a-key.md) | A removal revoked nothing there, because the remaining members used the same key. | A secret for each pod. | Fixed. |
+| [bug-1508-token-printed-as-a-file](bug-1508-token-printed-as-a-file.md) | The command and all five libraries repeated a token that was in `KORE_TOKEN_FILE` or `--token-file`. | It is left out. | Fixed. |
+| [bug-1500-patterns-freeze-a-node](bug-1500-patterns-freeze-a-node.md) | A user with `write` on one group could stop a node's groups and HTTP writes for 20 s at a time. | Patterns are matched outside the lock. | Fixed. |
+| [bug-1509-points-forget-security](bug-1509-points-forget-security.md) | A cluster that was secured during a continuous backup was restored as an unsecured one. | Each point records it. | Fixed. |
+| [bug-1510-restore-forgets-revoked-keys](bug-1510-restore-forgets-revoked-keys.md) | A removed node's key had every right in a restored cluster or a standby with the same authority. | Backups keep them. | Fixed. |
+| [bug-1511-store-errors-have-secrets](bug-1511-store-errors-have-secrets.md) | A session token that the store repeated, or a password in its endpoint, reached logs, messages and the cluster's status. | Errors are cut down. | Fixed. |
+| [bug-1400-damaged-site-never-fenced](bug-1400-damaged-site-never-fenced.md) | After a promotion, a first site that had lost one group went on committing in the others. | Each group is fenced by itself. | Fixed. |
+| [bug-1401-points-beneath-a-mount](bug-1401-points-beneath-a-mount.md) | After a remount no later point could be restored, while the lag showed a second. | A write is confirmed before it counts. | Fixed. |
+| [bug-1402-latest-ignores-newer-backup](bug-1402-latest-ignores-newer-backup.md) | A backup by hand lost to any older cut of a continuous backup. | The later cut wins. | Fixed. |
+| [bug-1403-failed-listing-passes-for-empty](bug-1403-failed-listing-passes-for-empty.md) | One error inside a 200 sent a promotion back to the last base. | Such an answer is repeated. | Fixed. |
+| [bug-1404-late-put-rewrites-promotion](bug-1404-late-put-rewrites-promotion.md) | A write that arrived late undid a `cancel`, or a decision. | The record only grows. | Fixed. |
+| [bug-1405-standby-promoted-twice](bug-1405-standby-promoted-twice.md) | On empty mount points it brought the cluster back at the old cut, with the same ID. | A node is promoted in one directory. | Fixed. |
+| [bug-1406-base-dated-before-points](bug-1406-base-dated-before-points.md) | A base was dated by a clock that was behind the points. | Points and bases share one date. | Fixed. |
+| [bug-1407-clock-glitch-dates-points-ahead](bug-1407-clock-glitch-dates-points-ahead.md) | After three seconds a day ahead, every later point was dated tomorrow. | The nodes' clocks bound a date. | Fixed. |
+| [bug-1408-restore-stops-incremental-groups](bug-1408-restore-stops-incremental-groups.md) | No consumer could join such a group, and none got an added partition. | A lower version alone proves nothing. | Fixed. |
+| [bug-1409-prune-deletes-promotion-cut](bug-1409-prune-deletes-promotion-cut.md) | A machine that was later than `--keep` could never finish, and the second site never served. | A promotion stops pruning. | Fixed. |
+| [bug-1410-promotion-at-damaged-cut](bug-1410-promotion-at-damaged-cut.md) | `promote` fenced the first site for a cut that the standby could not reach. | The cut is checked first. | Fixed. |
+| [bug-1411-one-time-two-clusters](bug-1411-one-time-two-clusters.md) | A base that ended between their commands changed the ID. | The advice names the base. | Fixed. |
+| [bug-1412-fence-refuses-reads](bug-1412-fence-refuses-reads.md) | The fence stopped batches that only read. | Reads pass the fence. | Fixed. |
+| [bug-1413-lost-and-found-fails-backups](bug-1413-lost-and-found-fails-backups.md) | At the top of its own volume, a location was of no use to a user other than root. | Other directories are left alone. | Fixed. |
+| [bug-1414-s3-timeout-fails-backup](bug-1414-s3-timeout-fails-backup.md) | A 400 `RequestTimeout` was not repeated. | It is repeated. | Fixed. |
+| [bug-1415-damaged-manifest-blocks-all-times](bug-1415-damaged-manifest-blocks-all-times.md) | `--at` failed for times that needed nothing of the damaged base. | It is passed over. | Fixed. |
+| [bug-1416-delete-error-panics](bug-1416-delete-error-panics.md) | Each leader of the control group in turn met the same answer, and stopped. | The answer is checked first. | Fixed. |
+| [bug-1417-line-break-in-aws-key](bug-1417-line-break-in-aws-key.md) | So did one in the session token or the region. | Settings are trimmed and checked. | Fixed. |
+| [bug-1418-apostrophe-hides-objects](bug-1418-apostrophe-hides-objects.md) | On MinIO the tier called its events lost, and no backup was listed. | Keys are decoded first. | Fixed. |
+| [bug-1419-object-lock-behind-endpoint](bug-1419-object-lock-behind-endpoint.md) | Only a location with no `endpoint` sent the checksum that such a bucket needs. | A bucket that asks gets checksums. | Fixed. |
+| [bug-1420-salvage-takes-error-for-nothing](bug-1420-salvage-takes-error-for-nothing.md) | A passing error at a node's start could make `recover` give up writes that were still on the disk. | Only damage is passed over. | Fixed. |
+| [bug-1421-flipped-bit-spoils-all-bases](bug-1421-flipped-bit-spoils-all-bases.md) | Each base reused a damaged object, and the lag showed nothing. | Bases are read back in shares. | Fixed. |
+| [bug-1422-lost-site-takes-writes](bug-1422-lost-site-takes-writes.md) | Until its `follow` ran, a first site that came back acknowledged writes which the promoted standby lacked. | Writes need a site lease. | Fixed. |
+| [bug-1423-fenced-cluster-changes-its-map](bug-1423-fenced-cluster-changes-its-map.md) | It acknowledged changes that the standby never got, such as the revocation of a token. | The map is fenced too. | Fixed. |
+| [bug-1424-gap-after-restart](bug-1424-gap-after-restart.md) | No time could be restored until the next base, and a standby copied everything again. | Replay keeps the entries. | Fixed. |
+| [bug-1425-hot-group-gaps-backup](bug-1425-hot-group-gaps-backup.md) | Only the instants of the bases could be restored. | The groups share one budget. | Fixed. |
+| [bug-1426-cut-off-node-stops-points](bug-1426-cut-off-node-stops-points.md) | `follow` waited ten minutes for a replica that could not catch up. | The series ends all the same. | Fixed. |
+| [bug-1427-newest-backup-by-chance](bug-1427-newest-backup-by-chance.md) | Of two backups that began in one second, a command could take the older for the newest. | Names sort by time. | Fixed. |
+| [bug-1428-revision-repeats-after-restore](bug-1428-revision-repeats-after-restore.md) | Two changes that each required the same revision could both pass. | A revision always rises. | Fixed. |
+| [bug-1429-final-point-before-changes](bug-1429-final-point-before-changes.md) | A change event could get another offset on the standby than at the first site. | It waits for every write. | Fixed. |
+| [bug-1430-stuck-replica-fails-backup](bug-1430-stuck-replica-fails-backup.md) | With `--stall-timeout` under ten seconds, one hung or full disk failed every backup. | It goes on at the deadline. | Fixed. |

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use super::Tree;
 
-const PAGE: &str = "docs/known-issues.md";
+const PAGE: &str = "README.md";
 const MARK: &str = "#[should_panic(expected = \"known issue ";
 const PYTHON_MARK: &str = "@pytest.mark.xfail(reason=\"known issue ";
 
 pub fn violations(tree: &Tree) -> Vec<String> {
-    let listed = numbers_after("| ", tree.text(PAGE).unwrap_or_default());
+    let listed = numbers_after("| [", tree.text(PAGE).unwrap_or_default());
     let marked_in = |extension: &'static str, mark: &'static str| {
         let sources = tree.files().filter(move |(path, _)| path.ends_with(extension));
         sources.flat_map(move |(_, text)| numbers_after(mark, text))
@@ -40,12 +40,12 @@ mod tests {
 
     #[test]
     fn a_row_with_no_test_and_a_test_with_no_row_are_found() {
-        let page = "# Known issues\n| bug |\n| 1 | a |\n| 2 | b |";
+        let page = "# Known issues\n| bug |\n| [1](a.md) | a |\n| [2](b.md) | b |";
         let tests = format!("{MARK}2\")]\n    {MARK}3\")]");
         let tree = Tree::of(&[(PAGE, page), ("crates/a/tests/b.rs", &tests)]);
         let expected = [
             "known issue 1 has no test that is expected to fail",
-            "known issue 3 has no row in docs/known-issues.md",
+            "known issue 3 has no row in README.md",
         ];
         assert_eq!(violations(&tree), expected);
     }
