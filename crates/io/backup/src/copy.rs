@@ -97,6 +97,11 @@ impl<S: Source> Copier<'_, S> {
     ) -> Result<StreamBackup, Error> {
         let (log @ EventLogId { stream, partition }, end) = (copy.log(group), copy.end);
         let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
+        // A replica may still have deleted events on its disk.
+        if from < start_at_cut.min(end) {
+            from = start_at_cut.min(end);
+            (copy.start, copy.objects) = (from, Vec::new());
+        }
         add(&self.events, from.0);
         // We do not know how clean the base's events are, and so assume the worst.
         let mut clean_to = if copy.objects.is_empty() { end } else { copy.start };
