@@ -516,7 +516,15 @@ async fn a_node_that_missed_a_drop_takes_the_new_topic_for_the_old_one_in_no_del
     network::heal(STALE).unwrap();
 
     let trimmed = records.receive::<DeleteRecordsRequest>(2).await.topics[0].partitions[0].clone();
-    let deleted = topics.receive::<DeleteTopicsRequest>(6).await.responses[0].error_code;
+    let mut deleted = topics.receive::<DeleteTopicsRequest>(6).await.responses[0].error_code;
+    // A node that cannot confirm its map soon does nothing, and the client asks again.
+    until("the node decides", async || {
+        if result(deleted) == Err(Code::RequestTimedOut) {
+            deleted = topics.call(6, &delete).await.responses[0].error_code;
+        }
+        result(deleted) != Err(Code::RequestTimedOut)
+    })
+    .await;
     let oldest = Fetch::new(STREAM, StreamPartition(0), Start::OLDEST);
     let start = kore.client.fetch(oldest).await.unwrap().first;
     let is_true = trimmed.error_code != 0 || start == Offset(2);
