@@ -437,3 +437,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1428-revision-repeats-after-restore](bug-1428-revision-repeats-after-restore.md) | Two changes that each required the same revision could both pass. | A revision always rises. | Fixed. |
 | [bug-1429-final-point-before-changes](bug-1429-final-point-before-changes.md) | A change event could get another offset on the standby than at the first site. | It waits for every write. | Fixed. |
 | [bug-1430-stuck-replica-fails-backup](bug-1430-stuck-replica-fails-backup.md) | With `--stall-timeout` under ten seconds, one hung or full disk failed every backup. | It goes on at the deadline. | Fixed. |
+| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time runs again. | In Rust and over HTTP, it can say when it was first sent, and then cancels the ID. | Open in the other libraries, the command and plain gRPC. |
+| [bug-1112-export-copies-an-early-expiry](bug-1112-export-copies-an-early-expiry.md) | A key that is put between an unnoticed pause and a reboot is exported with an early expiry. | | Open. |
+| [bug-1113-rolling-restart-ends-scans](bug-1113-rolling-restart-ends-scans.md) | A scan ends once every replica of a partition has restarted. | | Open. |
+| [bug-1512-restart-forgets-revoked-keys](bug-1512-restart-forgets-revoked-keys.md) | A starting node believed a removed seed, even if it had known of the removal. | The identity file keeps the revocations. | Fixed. |
+| [bug-1513-missed-removal](bug-1513-missed-removal.md) | A node that was down during a removal believes the removed seed, if no other answers. | None: it cannot tell who was removed. | Open. |
+| [bug-1600-short-pause-before-a-power-cut](bug-1600-short-pause-before-a-power-cut.md) | A short pause just before a power cut ended a key early. | A leader now holds its answers until the nodes have saved any sign of a pause that its wall clock shows. | Fixed. |
+| [bug-1601-one-pause-moves-a-timer](bug-1601-one-pause-moves-a-timer.md) | One machine's pause moved a timer. | An expiry now stays as callers saw it, unless a whole quorum may have gone by an earlier time. | Fixed. |
+| [bug-1602-paused-side-reboots](bug-1602-paused-side-reboots.md) | A paused majority that rebooted ended lifetimes early. | A rebooted node that was apart from some neighbours disputes a later time, unless one of its companions has it. | Fixed. |
+| [bug-1603-lone-paused-clock](bug-1603-lone-paused-clock.md) | A machine that was paused while the others rebooted kept expired keys alive. | While cluster time rests on one machine, what the wall clocks show beyond it is in doubt. | Fixed. |
+| [bug-1604-cuts-keep-leaders-resting](bug-1604-cuts-keep-leaders-resting.md) | Tries at a snapshot kept each other from succeeding. | A cut pauses no leader until all have said that they are not resting. | Fixed. |
+| [bug-1605-proven-before-it-is-saved](bug-1605-proven-before-it-is-saved.md) | A node reported the end of its probation before its disk had it. | A node now reports that only once the mark is synced. | Fixed. |
+| [bug-1610-clocks-come-back-behind](bug-1610-clocks-come-back-behind.md) | Clocks that come back behind after a stop keep expired keys alive. | Older keys wait for NTP, if the machines had it. | Open. |
+| [bug-1611-restart-hides-a-resume](bug-1611-restart-hides-a-resume.md) | A restart just after a resume hides it, and writes are lost. | None. | Open. |
+| [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms can end a key early by as much. | None. | Open. |
+| [bug-1613-deleted-late-after-a-reboot](bug-1613-deleted-late-after-a-reboot.md) | A key that is put just before its replicas reboot is deleted late. | None. | Open. |

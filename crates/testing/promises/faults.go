@@ -198,18 +198,18 @@ func (m *Nemesis) rebootedBesideLostDisk() bool {
 // recover heals everything, and requires health with no more of an operator than the manual asks for.
 func (m *Nemesis) recover() {
 	m.rig.heal()
-	patience := now() + 15*second
+	waitMax := now() + 15*second
 	isSettled := until(healthLimit, func() bool {
 		each(m.rig.members(), (*Node).start)
-		if now() > patience && m.rebootedBesideLostDisk() {
+		if now() > waitMax && m.rebootedBesideLostDisk() {
 			m.trust()
-			patience = now() + 15*second
+			waitMax = now() + 15*second
 		}
 		if m.isTorn {
 			m.rig.cli(serveLimit, "cluster", "clear-torn-batches", "--yes")
 		}
 		isHealthy, isSettled := m.rig.status()
-		if m.rig.has(withNoNTP) && (!isHealthy && now() > patience-11*second || isSettled && m.flip(0.25)) {
+		if m.rig.has(withNoNTP) && (!isHealthy && now() > waitMax-11*second || isSettled && m.flip(0.25)) {
 			m.acceptClocks()
 		}
 		return isSettled
@@ -974,7 +974,7 @@ func (m *Nemesis) lieAboutSyncs() {
 	each(m.rig.members(), (*Node).cutPower)
 }
 
-// trustOldDisk is the trap, with an operator who wrongly vouches for the old disk.
+// trustOldDisk is the trap, with an operator who wrongly trusts the old disk.
 func (m *Nemesis) trustOldDisk() {
 	m.isTorn = true
 	m.trap("old")

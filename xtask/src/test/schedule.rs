@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn a_stage_brings_those_that_it_needs() {
-        assert_eq!(play(&["sdk"], 32, "").0, ["build", "drivers", "libraries", "sdk"]);
+        assert_eq!(play(&["sdk"], 32, "").0, ["build", "libraries", "sdk"]);
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! The seeds that every change must pass.
 //!
 //! Each run is judged by itself, for progress as well as for safety. Any change of the code draws the
-//! runs anew, so a count over them only shows that the workload has reached what it is for. Each such bound
-//! is far below its mean: see `journal/sound-ci.md`.
+//! runs anew, so a count over them only shows that the workload has reached what it is for. See
+//! `journal/sound-ci.md`.
 
 use kore_sim::{Features, Judgement, Report};
 use rayon::prelude::*;
