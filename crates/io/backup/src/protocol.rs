@@ -3,6 +3,7 @@
 //! The node's shards take no part in the reads.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use kore_control::{ClusterMap, StandbyChange};
@@ -15,6 +16,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most that one read asks for. It may get one block or one record batch more.
 pub const OBJECT_BYTES_MAX: u64 = 4 << 20;
+/// After this long a node answers with what it has read from the tier, well before the backup gives up.
+const TIER_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A backup's request to one node. Variants are encoded by position, so new ones go last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -233,6 +236,7 @@ impl ReadEvents {
         store: &EventStore,
         local: NodeResponse,
         read: impl Fn(Offset, usize) -> F,
+        elapsed: impl Fn() -> Duration,
     ) -> NodeResponse {
         if matches!(local, NodeResponse::Events { next, .. } if next > self.from) {
             return local;
@@ -243,6 +247,7 @@ impl ReadEvents {
         let (mut contents, mut next) = (Vec::new(), from);
         while next < end
             && contents.len() < wanted
+            && (next == from || elapsed() < TIER_TIME_MAX)
             && is_same_history()
             && let Some((mut page, page_end)) = read(next, wanted - contents.len()).await
         {
@@ -328,6 +333,39 @@ mod tests {
         };
         assert!(matches!(read(0), NodeResponse::Events { next: Offset(1), .. }));
         assert!(matches!(read(1), NodeResponse::Unavailable));
+    }
+
+    #[test]
+    fn a_slow_tier_of_small_objects_is_answered_for_before_the_backup_gives_up() {
+        let (stream, partition) = (StreamId(1), PartitionId(0));
+        let store =
+            EventStore::open(Arc::new(MemoryDisk::new()), EventStoreConfig::default()).unwrap();
+        store
+            .append(stream, partition, Offset(0), Timestamp(1), &vec![Event::new("k", "v"); 100])
+            .unwrap();
+        let read = ReadEvents {
+            stream,
+            partition,
+            first_term: 0,
+            from: Offset(0),
+            end: Offset(100),
+            bytes: OBJECT_BYTES_MAX,
+        };
+        let elapsed = std::cell::Cell::new(Duration::ZERO);
+        let one_event = |from: Offset, _| {
+            elapsed.update(|it| it + Duration::from_millis(200));
+            let answer = ReadEvents { from, end: Offset(from.0 + 1), ..read }.answer(&store);
+            let Ok(NodeResponse::Events { contents, next, .. }) = answer else {
+                panic!("it has that")
+            };
+            std::future::ready(Some((contents, next)))
+        };
+        let answer =
+            read.answer_from_tier(&store, NodeResponse::Unavailable, one_event, || elapsed.get());
+        assert!(matches!(
+            futures::executor::block_on(answer),
+            NodeResponse::Events { next: Offset(10), .. }
+        ));
     }
 
     #[test]

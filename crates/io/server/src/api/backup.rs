@@ -102,6 +102,7 @@ impl Api {
                 self.read_files(move |node| stored(&node.events, partition)).await
             }
             NodeRequest::ReadEvents(read) => {
+                let began = clock::instant();
                 let local = self.read_files(move |node| {
                     read.answer(&node.events).unwrap_or_else(|error| {
                         warn!(%error, "cannot read events for a backup");
@@ -110,7 +111,10 @@ impl Api {
                 });
                 let (stream, partition) = (read.stream, read.partition);
                 let page = |from, bytes| self.fanout.tier_batches(stream, partition, from, bytes);
-                read.answer_from_tier(&self.node.events, local.await, page).await
+                read.answer_from_tier(&self.node.events, local.await, page, || {
+                    clock::instant() - began
+                })
+                .await
             }
         }
     }

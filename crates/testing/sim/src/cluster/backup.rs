@@ -101,7 +101,7 @@ impl Cluster {
         let page =
             |from, bytes| ready(self.tier_page(host, (read.stream, read.partition), from, bytes));
         let local = read.answer(events).unwrap_or(NodeResponse::Unavailable);
-        let answer = read.answer_from_tier(events, local, page).now_or_never();
+        let answer = read.answer_from_tier(events, local, page, Default::default).now_or_never();
         answer.expect("it awaits only what is ready")
     }
 }
