@@ -62,7 +62,7 @@ struct Operator {
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let (rng, volume) = (&mut SimRng::new(seed), &Arc::new(InMemory::new()));
     let world = World::new(Shape::plain(5, 5), rng.bits())?;
-    let [base_every, keep] = [2, rng.pick(&[2, 3600])].map(Duration::from_secs);
+    let [base_every, keep] = [rng.pick(&[2, 2, 5]), rng.pick(&[2, 3600])].map(Duration::from_secs);
     let mut site = FirstSite {
         traffic: Traffic::new(rng.fork(), world.cluster.map().settings.id_window),
         world,
@@ -85,7 +85,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     block_on(site.truth.set_has_standby(rng.percent(30))).expect("it is in memory");
     let mounts = [(); 3].map(|()| Mount::new(volume, rng.fork()));
     let [ours, first, second] = mounts.each_ref().map(|mount| {
-        mount.set_faults(StoreFaults { late_puts: 300, short_listings: 200, unmounts: 20 });
+        mount.set_faults(StoreFaults { late_puts: 300, short_listings: 500, unmounts: 20 });
         Repository::new(mount.clone())
     });
     let mut operator = Operator { repository: ours, command: None, asked_at: None, decided: None };
@@ -108,6 +108,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
                 .chain([&site.mount])
                 .for_each(|it| _ = rng.percent(15) && it.land_late_put());
             if round >= first_command && rng.percent(50) {
+                mounts[0].end_calm();
                 operator.act_at_random(&site, rng)?;
             }
         } else {
@@ -245,7 +246,9 @@ impl FirstSite {
 
     fn lose_a_majority(&mut self, rng: &mut SimRng) {
         let map = self.world.cluster.map().clone();
-        for node in rng.pick(&map.placements).holders().take(2) {
+        // With no control group, no fence reaches the map.
+        let lost = if rng.percent(60) { map.control.clone() } else { rng.pick(&map.placements) };
+        for node in lost.holders().take(2) {
             self.world.cluster.kill(self.world.cluster.host_of(node));
         }
     }
@@ -314,7 +317,14 @@ impl Operator {
     fn go_on(&mut self, site: &FirstSite) -> Judgement {
         let Some(mut command) = self.command.take() else { return Ok(()) };
         match block_on(command.try_to_decide()) {
-            Ok(Ok(cut)) => self.note_decision(cut, site)?,
+            Ok(Ok(cut)) => {
+                let may_be_older = self.decided.is_some() || cut.is_final || site.has_flipped_bit;
+                require!(
+                    may_be_older || site.newest_reported <= cut.taken,
+                    "{cut:?} is not the newest"
+                );
+                self.note_decision(cut, site)?;
+            }
             Ok(Err(_)) => self.command = Some(command),
             Err(error) => info!("promote fails: {error}"),
         }

@@ -56,6 +56,14 @@ impl Mount {
         (state.faults, state.countdown) = (faults, state.countdown.min(CALM_REQUESTS));
     }
 
+    /// Lets a fault begin at the next request, unless the volume is unmounted.
+    pub fn end_calm(&self) {
+        let state = &mut *self.state();
+        if state.countdown <= CALM_REQUESTS {
+            state.countdown = 0;
+        }
+    }
+
     /// Lets one of the writes arrive that are still on their way. Returns whether there was any.
     pub fn land_late_put(&self) -> bool {
         let MountState { rng, late, .. } = &mut *self.state();
@@ -110,7 +118,14 @@ impl ObjectStore for Mount {
         options: PutOptions,
     ) -> Result<PutResult> {
         {
-            let MountState { rng, faults, late, .. } = &mut *self.state();
+            let MountState { rng, faults, late, countdown } = &mut *self.state();
+            // The unmount that is hardest to notice lasts for just one write.
+            if *countdown == 0
+                && path.as_ref().starts_with("log/")
+                && rng.within(0..1000) < 10 * faults.unmounts
+            {
+                *countdown = CALM_REQUESTS + 2;
+            }
             if rng.within(0..1000) < faults.late_puts {
                 late.push((path.clone(), bytes.clone(), options.clone()));
                 // Otherwise a second copy of the request overtakes that one.

@@ -62,16 +62,16 @@ async fn a_lost_site_that_returns_takes_no_write_though_one_node_outlived_its_ma
 async fn a_site_that_returns_fires_no_timer_until_an_operator_says_that_it_may() {
     let (mut kore, store) = with_standby(1).await;
     kore.run("table create timers --changes fired").text();
-    let fired = |kore: &Kore| kore.run("stream fetch fired --json").text().contains("expire");
+    let fired = |kore: &Kore| kore.run("stream fetch fired --json").text().lines().count() > 1;
+    let began = std::time::Instant::now();
     kore.run("table put timers order due --ttl 3s").text();
     kore.nodes.kill(0);
-    let stopped = std::time::SystemTime::now();
+    // On a busy machine the timer may have fired before the stop.
+    let was_due = began.elapsed() >= Duration::from_secs(3);
     kore.nodes.restart(0).unwrap();
     await_doubt(&kore).await;
-    // On a busy machine the timer may have fired before the stop.
-    let before = fired(&kore);
-    tokio::time::sleep(OUTAGE.saturating_sub(stopped.elapsed().unwrap())).await;
-    assert_eq!(fired(&kore), before);
+    tokio::time::sleep(OUTAGE).await;
+    assert!(was_due || !fired(&kore));
     kore.run(&format!("standby forget {}", store.location())).text();
     until("the timer fires", async || fired(&kore)).await;
 }
