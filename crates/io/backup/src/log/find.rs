@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::pin::pin;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use kore_model::{LogEnd, LogIndex, Name, RaftGroupId, SeriesId, Timestamp};
 
 use super::point::{
@@ -86,8 +86,9 @@ impl Repository {
         names: Vec<PointName>,
     ) -> Result<Manifest, Error> {
         // If the two cuts overlapped, the later one has all that was acknowledged before either began.
-        manifest.taken = names.first().map_or(manifest.taken, |it| it.0.max(manifest.taken));
+        let taken = names.first().map_or(manifest.taken, |it| it.0.max(manifest.taken));
         let points = self.points_after(&manifest, names).await?;
+        manifest.taken = taken;
         if let Some(last) = points.last() {
             let metadata = serde_json::from_slice(&self.slice(&last.metadata).await?);
             let metadata = metadata.map_err(|_| damaged(&last.metadata.path(), "is malformed"))?;
@@ -189,9 +190,14 @@ impl Repository {
             pin!(stream::iter(names).map(|it| self.point(it)).buffered(READ_AHEAD).fuse());
         let mut chain = Vec::new();
         loop {
-            let point = match points.try_next().await? {
+            let point = match points.next().await {
                 Some(listed) => listed,
-                None => self.point((wanted, series)).await?,
+                None => self.point((wanted, series)).await,
+            };
+            let point = match point {
+                // No entry of the point before the base is needed.
+                Err(Error::Damaged { .. }) if wanted <= base.taken => break,
+                other => other?,
             };
             if point.taken != wanted {
                 continue;
@@ -200,12 +206,13 @@ impl Repository {
                 return Err(damaged(&point_path((wanted, series)), "is of another cluster"));
             }
             if point.groups[0].after <= base.position() {
-                chain.reverse();
-                return Ok(chain);
+                break;
             }
             wanted = point.previous.filter(|&it| it < wanted).unwrap_or_default();
             chain.push(point);
         }
+        chain.reverse();
+        Ok(chain)
     }
 }
 
