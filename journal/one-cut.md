@@ -8,7 +8,7 @@ overwritten key, and trusted all three. Bugs 1400 to 1421 came of that, and of t
 Each step is written only if it is absent. A decision and a cancellation compete for the same key, so exactly one of them happens. `cancel` takes a step even if there
 is nothing to cancel, because a request may still be on its way. The old key has a copy of the last step, so a standby of release 0.2.0 is still promoted.
 
-A step counts as absent only if it is missing both before and after the follower's claim has been found. The simulator showed why: a volume that was away for one request hid the last step, and `cancel` took that step for its own.
+The record is believed only if it reads the same before and after the follower's claim has been found. The simulator showed why. A volume that was away for one request hid the last step, and `cancel` took that step for its own. Another showed a step that had been written beneath it.
 
 | option for a store with no conditional write | verdict |
 |---|---|

@@ -7,4 +7,4 @@
 - **Cause.** It waited ten seconds for the other replicas, and its deadline came first.
 - **Fix.** At the deadline, one checkpoint of each group is enough.
 - **Cost.** None.
-- **Test.** `a_fixed_set_of_runs_with_backups_passes`, whose stall timeout is now four seconds.
+- **Test.** `a_fixed_set_of_runs_with_backups_passes`, whose stall timeout is now four seconds. Its present seeds also pass without the fix.

@@ -102,19 +102,26 @@ impl Repository {
 
     /// The last step, with its number.
     pub(super) async fn last_step(&self) -> Result<(u32, Option<Promotion>), Error> {
-        let (mut number, mut last, mut is_confirmed) = (0, None, false);
+        // A volume that is unmounted for a moment hides a step, or shows one that was written beneath it.
+        let mut found = self.read_steps().await?;
         loop {
-            match self.read(&step_path(number + 1)).await? {
-                Some(next) => (number, last, is_confirmed) = (number + 1, Some(next), false),
-                None if is_confirmed => break,
-                // A volume that was unmounted for that one request must not hide a step.
-                None => is_confirmed = self.confirm(&Claim::path()).await.map(|()| true)?,
+            self.confirm(&Claim::path()).await?;
+            if std::mem::replace(&mut found, self.read_steps().await?) == found {
+                let (number, last) = found;
+                return Ok((
+                    number,
+                    last.map(|it| unseal(step_path(number).as_ref(), &it)).transpose()?,
+                ));
             }
         }
-        if last.is_none() {
-            last = self.read(&step_path(0)).await?;
+    }
+
+    async fn read_steps(&self) -> Result<(u32, Option<Bytes>), Error> {
+        let (mut number, mut last) = (0, None);
+        while let Some(next) = self.read(&step_path(number + 1)).await? {
+            (number, last) = (number + 1, Some(next));
         }
-        Ok((number, last.map(|it| unseal(step_path(number).as_ref(), &it)).transpose()?))
+        Ok((number, if number == 0 { self.read(&step_path(0)).await? } else { last }))
     }
 
     /// Returns the step of this number, which is `wanted` unless another was first.
