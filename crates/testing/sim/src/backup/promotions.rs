@@ -248,7 +248,7 @@ impl FirstSite {
         let map = self.world.cluster.map().clone();
         // With no control group, no fence reaches the map.
         let lost = if rng.percent(60) { map.control.clone() } else { rng.pick(&map.placements) };
-        for node in lost.holders().take(2) {
+        for node in lost.holders().take(lost.replicas.len() / 2 + 1) {
             self.world.cluster.kill(self.world.cluster.host_of(node));
         }
     }
