@@ -341,9 +341,10 @@ async fn a_reader_of_backups_cannot_make_a_node_take_a_checkpoint_for_damaged() 
             _ => None,
         }
     };
+    // A backup has each group write a checkpoint.
+    kore.run(&format!("backup create {}", kore.nodes.dir().join("backups").display())).text();
     let mut cursor = None;
     until("there is a checkpoint", async || {
-        kore.client.put(kore.key_on(0, "k"), "v".repeat(500_000)).await.unwrap();
         cursor = read(None).await;
         cursor.is_some()
     })
