@@ -34,6 +34,11 @@ Each entry names its scripted test.
 - Under wrong clocks, any earlier doubt prolonged a generated ID's window. Now only a doubt since the ID's creation does.
 - `a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause` has its pause of 30 s again, beside that of 2 s.
 
+## Fresh seeds since
+
+6,200 seeds from 91000000 on passed, in chunks of 100, over every mode but `--promotions`. The first 1,500 lacked the fix of bug 1610.
+At the old rate, about two of them would have failed, so this is weak evidence. A sweep of 100,000 has yet to be run.
+
 ## Not explained
 
 `--transactions` 1258 once left a batch stuck at "too old". It passes on the parent of `312ef5d0`, the commit that guessed at its cause, so that guess is still unproved.
