@@ -452,3 +452,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1611-restart-hides-a-resume](bug-1611-restart-hides-a-resume.md) | A restart just after a resume hides it, and writes are lost. | None. | Open. |
 | [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms can end a key early by as much. | None. | Open. |
 | [bug-1613-deleted-late-after-a-reboot](bug-1613-deleted-late-after-a-reboot.md) | A key that is put just before its replicas reboot is deleted late. | None. | Open. |
+| [bug-1431-many-small-tier-objects](bug-1431-many-small-tier-objects.md) | With a distant store, the backup failed with "no replica has offset 0". | A node answers within two seconds. | Fixed. |
