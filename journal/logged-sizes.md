@@ -27,8 +27,8 @@ Only the last was built. The reasons are argued.
   and events in the tier would have only their uncompressed size.
 - **Copies that were never measured are scaled down** until they fit the limit and the quota that held when they were first seen. That covers an earlier release's data and backups, and the
   last events before a cut or a move. It keeps the proportions, so a lower limit still frees its share.
-- **A compacted stream loses an event by size only if two measures agree:** the logged sizes, and the live keys by a pass that began after the stream was found over that limit.
-  The pass's result is not logged. An older one could be from before a mass deletion.
+- **A compacted stream loses an event by size only if two measures agree:** the logged sizes, and the live keys by a count that began after the stream was found over that limit.
+  The count's result is not logged. An older one could be from before a mass deletion. A count [only reads](bugs/bug-1050-limit-freed-no-full-disk.md).
 - **A quota counts the lesser of the stored and the logged bytes.** The disk limit, and the rule for streams with no quota, still count the disk.
 - **Copies are compressed whatever that saves,** so that they seldom need much more disk than the originals.
 
@@ -41,5 +41,5 @@ Holds are in a file and not in the log: the log would have to carry each renewal
 
 - A partition with no majority frees no disk. It needed only the control group before.
 - A disk holds up to 19% more than a limit in bytes, where it held 12.5%. That is the sixteenth, and a segment that the start offset divides.
-- A compacted stream that is over its limit gets a pass for each half of the limit that is written.
+- A compacted stream that is over its limit gets a count and a pass for each half of the limit that is written.
 - The log gets a small command for each flush of a limited stream partition, at most twice a second, and one for each rise of its start offset. The effect on throughput was not measured.

@@ -1,6 +1,6 @@
 # A compacted stream lost live keys whenever compaction was late
 
-**A limit in bytes deletes from a compacted stream only by what a new pass finds its live keys to take.**
+**A limit in bytes deletes from a compacted stream only by what a new count finds its live keys to take.**
 
 **Found by** independent tests of compaction and of a second site.
 

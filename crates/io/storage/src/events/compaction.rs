@@ -20,27 +20,35 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::{Compaction, EventSizes, Offset, Retention, StreamId, Timestamp};
+use kore_model::{Compaction, Offset, Retention, StreamId, Timestamp};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::live_keys::LiveKeyCount;
 use super::partition_log::PartitionLog;
 use super::purge::PurgeState;
-use super::record_set::{RecordSet, record_bytes_max};
+use super::record_set::RecordSet;
 use super::segment::{DraftSegment, EventSegment};
 use super::segment_list::SegmentList;
 use crate::{Error, Result};
 
 /// The most that one step reads.
-const STEP_BYTES: usize = 1 << 20;
+pub const STEP_BYTES: usize = 1 << 20;
 /// The most keys that one pass notes, which take about 25 MiB. The next pass takes the rest.
 const KEYS_MAX: usize = 800_000;
 /// Unless they are overdue, dirty events are left until they would fill this fraction of a segment.
 const DIRTY_BYTES_DIVISOR: u64 = 16;
 
-/// One pass of compaction over one partition log. Call [`Self::step`] until it returns `None`.
+/// One pass over one compacted partition log. Call [`Self::step`] until it returns `None`.
 #[derive(Debug)]
-pub struct CompactionPass {
+pub enum CompactionPass {
+    Counting(Box<LiveKeyCount>),
+    Cleaning(Box<CleaningPass>),
+}
+
+/// A pass that removes replaced events.
+#[derive(Debug)]
+pub struct CleaningPass {
     log: Arc<PartitionLog>,
     retention: Retention,
     compaction: Compaction,
@@ -57,8 +65,6 @@ pub struct CompactionPass {
     clean_to: Offset,
     /// For the hash of each key, the offset of its latest event.
     latest: HashMap<[u64; 2], Offset>,
-    /// What the live keys take in the segments that it has written.
-    live: EventSizes,
     stage: Stage,
 }
 
@@ -77,8 +83,6 @@ struct Rewrite {
     gap: Range<Offset>,
     is_gap_purged: bool,
     last_commit_time: Timestamp,
-    /// At least what its tombstones take.
-    tombstone_bytes: usize,
 }
 
 impl PartitionLog {
@@ -89,7 +93,7 @@ impl PartitionLog {
         retention: Retention,
         cutoff: Timestamp,
         now: Timestamp,
-    ) -> Result<Option<CompactionPass>> {
+    ) -> Result<Option<CleaningPass>> {
         let Some(compaction) = retention.compaction else { return Ok(None) };
         // An event may wait once for its segment to be closed, and once more for a pass.
         let is_overdue = |time: Timestamp| time + compaction.max_lag / 2 < now;
@@ -133,7 +137,7 @@ impl PartitionLog {
             || segments.iter().any(can_purge);
         // With a hole before its last purge, the log cannot be made clean that far.
         let reaches_purge = was_clean_to >= self.segment_list.lock().purged_to();
-        Ok((is_due && reaches_purge).then(|| CompactionPass {
+        Ok((is_due && reaches_purge).then(|| CleaningPass {
             log: self.clone(),
             retention,
             compaction,
@@ -143,7 +147,6 @@ impl PartitionLog {
             was_clean_to,
             clean_to: was_clean_to,
             latest: HashMap::new(),
-            live: EventSizes::default(),
             stage: Stage::NotingKeys,
         }))
     }
@@ -175,12 +178,24 @@ impl PartitionLog {
 
 impl CompactionPass {
     pub fn stream(&self) -> StreamId {
-        self.log.id.stream
+        match self {
+            Self::Counting(count) => count.log.id.stream,
+            Self::Cleaning(pass) => pass.log.id.stream,
+        }
     }
 
     /// Does a bounded amount of work, and returns how many bytes it read, or `None` once the pass is
     /// over. `now` must have certainly passed. After an error, drop the pass.
     pub fn step(&mut self, now: Timestamp) -> Result<Option<usize>> {
+        match self {
+            Self::Counting(count) => count.step(),
+            Self::Cleaning(pass) => pass.step(now),
+        }
+    }
+}
+
+impl CleaningPass {
+    fn step(&mut self, now: Timestamp) -> Result<Option<usize>> {
         match std::mem::replace(&mut self.stage, Stage::Rewriting(None)) {
             Stage::NotingKeys => self.note_keys(),
             Stage::Rewriting(rewrite) => {
@@ -244,7 +259,7 @@ impl CompactionPass {
     fn begin_rewrite(&mut self) -> Result<Option<Rewrite>> {
         let Some(first) = self.segments.front().filter(|it| it.file_id.first < self.clean_to)
         else {
-            self.log.note_finished_pass(self.clean_to, &self.live);
+            self.log.note_finished_pass(self.clean_to);
             return Ok(None);
         };
         let (limits, mut bytes) = (self.log.segment_limits(self.retention), 0);
@@ -259,14 +274,7 @@ impl CompactionPass {
         let directory = &self.log.directory;
         let draft = DraftSegment::create(directory, directory.new_file_id(self.log.id, start))?;
         let (gap, last_commit_time) = (start..start, Timestamp(0));
-        Ok(Some(Rewrite {
-            draft,
-            inputs,
-            gap,
-            is_gap_purged: false,
-            last_commit_time,
-            tombstone_bytes: 0,
-        }))
+        Ok(Some(Rewrite { draft, inputs, gap, is_gap_purged: false, last_commit_time }))
     }
 
     fn rewrite_batch(
@@ -312,22 +320,13 @@ impl CompactionPass {
             let offsets = rewrite.gap.start..Offset(last.offset.0 + 1);
             rewrite.gap.start = offsets.end;
             rewrite.is_gap_purged = is_purged && offsets.end < batch.end();
-            let before = out.len();
             kore_records::encode_compacted(offsets, batch.time, compacted, &records, out);
-            let tombstones = records.iter().filter(|it| is_tombstone(it));
-            rewrite.tombstone_bytes += match records.iter().all(is_tombstone) {
-                true => out.len() - before,
-                false => tombstones.map(|it| record_bytes_max(&it.event)).sum(),
-            };
         }
         (rewrite.gap.end, rewrite.last_commit_time) = (batch.end(), batch.time);
     }
 
     /// Puts the new segment in the place of its inputs. Returns false if the log has changed.
-    fn replace(&mut self, rewrite: Rewrite) -> Result<bool> {
-        let Rewrite { draft, inputs, tombstone_bytes, .. } = rewrite;
-        let live_bytes = draft.sizes().bytes().saturating_sub(tombstone_bytes as u64);
-        self.live = self.live.followed_by(&draft.sizes().scaled_to(live_bytes));
+    fn replace(&mut self, Rewrite { draft, inputs, .. }: Rewrite) -> Result<bool> {
         // Later segments count too, because their events are why earlier ones are removed.
         let is_as_planned =
             |list: &SegmentList| self.segments.iter().all(|segment| list.is_intact(segment));
@@ -356,7 +355,7 @@ impl Rewrite {
 }
 
 /// Each record batch of the set, with its records.
-fn decode(set: &RecordSet) -> impl Iterator<Item = (RecordBatch, Result<Vec<Record>>)> {
+pub fn decode(set: &RecordSet) -> impl Iterator<Item = (RecordBatch, Result<Vec<Record>>)> {
     set.batches().map(|it| {
         let bytes: Bytes = set.bytes.slice_ref(it.bytes);
         let records = kore_records::decode(bytes).collect::<std::result::Result<_, _>>();
@@ -366,7 +365,7 @@ fn decode(set: &RecordSet) -> impl Iterator<Item = (RecordBatch, Result<Vec<Reco
     })
 }
 
-fn is_tombstone(record: &Record) -> bool {
+pub fn is_tombstone(record: &Record) -> bool {
     record.event.key.is_some() && record.event.value.is_none()
 }
 

@@ -1,27 +1,75 @@
 //! Applies a limit in bytes to a compacted stream, by what its live keys take.
 //!
-//! Only a finished pass of compaction shows that. So the limit deletes nothing until a pass has covered
-//! every event that the log had when it was first found to be over that limit. Replaced events and
-//! tombstones never push out a live key, however late compaction runs.
+//! A *count* finds that out. It reads the log from its end, so the first event that it meets of each key
+//! is the live one, and it stops at the limit. It writes nothing, so a limit frees a full disk too.
+//!
+//! The limit deletes nothing until a count has covered every event that the log had when it was first
+//! found to be over that limit. Replaced events and tombstones never push out a live key, however late
+//! compaction runs.
+
+use std::sync::Arc;
 
 use kore_model::{EventSizes, Offset, StreamId};
+use kore_records::{Compacted, Record, RecordBatch};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::EventStore;
+use super::compaction::{STEP_BYTES, decode, is_tombstone};
 use super::partition_log::PartitionLog;
+use super::record_set::RecordSet;
+use crate::Result;
 
-/// A log that is over its limit gets a pass each time that it has grown by this part of the limit.
+/// A log that is over its limit gets a count and a pass each time that it has grown by this part of that.
 const GROWTH_DIVISOR: u64 = 2;
+/// A count has a word of bits for each offset, within these bounds. The greater is 32 MiB.
+const WORDS_MIN: u64 = 1 << 10;
+const WORDS_MAX: u64 = 1 << 22;
 
 /// What a partition log knows of the size of its live keys. A restart only makes it find out again.
 #[derive(Debug, Default)]
 pub struct LiveKeys {
-    /// How far the last finished pass got, and what the live keys before that take.
+    /// How far the last finished pass of compaction got.
     passed_to: Offset,
-    sizes: EventSizes,
     /// A pass is due until one has got this far.
     wanted: Offset,
-    /// The limit that the log was found to be over, and its end at that time.
-    over: Option<(u64, Offset)>,
+    over: Option<OverLimit>,
+}
+
+/// What is known since the log was first found to be over one limit.
+#[derive(Debug)]
+struct OverLimit {
+    limit: u64,
+    /// The end of the events that the latest count covers, and whether that has yet to finish.
+    end: Offset,
+    is_counting: bool,
+    /// What the last finished count found.
+    outcome: Option<CountOutcome>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum CountOutcome {
+    Fits,
+    /// The live keys from this offset on take at least the limit.
+    FullFrom(Offset),
+    /// It came to a hole, whose events may have replaced any earlier one.
+    MetHole,
+}
+
+/// One count of a partition log's live keys.
+#[derive(Debug)]
+pub struct LiveKeyCount {
+    pub(super) log: Arc<PartitionLog>,
+    limit: u64,
+    end: Offset,
+    /// The events from here to `end` have been counted.
+    counted_from: Offset,
+    /// Where the pages before that begin. A segment can only be read forwards.
+    page_starts: Vec<Offset>,
+    /// A bit for the hash of each key that it has met. Keys that share one make the stream keep more.
+    seen: Vec<u64>,
+    /// What the live events take, apart from those in `run`, which have yet to be compressed.
+    bytes: u64,
+    run: Vec<u8>,
 }
 
 impl LiveKeys {
@@ -29,28 +77,130 @@ impl LiveKeys {
         (self.passed_to < self.wanted).then_some(self.wanted)
     }
 
+    /// Whether it waits for a count or a pass.
+    pub fn is_waiting(&self) -> bool {
+        self.wanted_pass().is_some() || self.over.as_ref().is_some_and(|it| it.is_counting)
+    }
+
     /// Notes the limit that this replica now applies, if any.
     pub fn note_limit(&mut self, limit: Option<u64>) {
-        self.over.take_if(|(earlier, _)| Some(*earlier) != limit);
+        self.over.take_if(|it| Some(it.limit) != limit);
     }
 
     /// The offset before which the live keys exceed `limit`, for a log whose `logged` sizes do.
     pub fn expiry(&mut self, limit: u64, logged: &EventSizes, end: Offset) -> Offset {
-        let (_, needed) = *self.over.get_or_insert((limit, end));
-        let has_grown = logged.bytes_around(self.passed_to..end) > limit / GROWTH_DIVISOR;
-        if self.wanted < needed || (has_grown && self.wanted_pass().is_none()) {
+        let has_grown = |since| logged.bytes_around(since..end) > limit / GROWTH_DIVISOR;
+        if self.over.is_none() || (has_grown(self.passed_to) && self.wanted_pass().is_none()) {
             self.wanted = end;
         }
-        if self.passed_to < needed { Offset(0) } else { self.sizes.expiry(limit) }
+        let over =
+            self.over.get_or_insert(OverLimit { limit, end, is_counting: true, outcome: None });
+        if !over.is_counting && has_grown(over.end) {
+            (over.end, over.is_counting) = (end, true);
+        }
+        match over.outcome {
+            Some(CountOutcome::FullFrom(offset)) => offset,
+            Some(CountOutcome::Fits | CountOutcome::MetHole) | None => Offset(0),
+        }
+    }
+}
+
+impl LiveKeyCount {
+    /// Reads one page, and returns its size, or `None` once the count is over.
+    pub(super) fn step(&mut self) -> Result<Option<usize>> {
+        let (start, to) = (self.log.start_offset(), self.counted_from);
+        if to <= start {
+            return Ok(self.finish(CountOutcome::Fits));
+        }
+        let from = self.page_starts.pop().unwrap_or_else(|| {
+            let segments = self.log.segment_list.lock();
+            segments.intact().map(|it| it.file_id.first).rfind(|&it| it < to).unwrap_or_default()
+        });
+        let from = from.max(start);
+        let Some(page) = self.log.read(from, STEP_BYTES)?.ok().filter(|it| it.next > from) else {
+            return Ok(self.finish(CountOutcome::MetHole));
+        };
+        let bytes = page.record_batches.iter().map(|it| it.len()).sum();
+        if page.next < to {
+            self.page_starts.extend([from, page.next]);
+            return Ok(Some(bytes));
+        }
+        if self.seen.is_empty() {
+            self.seen = vec![0; (to.0 - start.0).clamp(WORDS_MIN, WORDS_MAX) as usize];
+        }
+        for bytes in page.record_batches.into_iter().rev() {
+            let set = RecordSet { offsets: from..page.next, bytes };
+            for (batch, records) in Vec::from_iter(decode(&set)).into_iter().rev() {
+                let records = records?.into_iter().filter(|it| (from..to).contains(&it.offset));
+                self.add(batch, records.rev());
+                if self.bytes >= self.limit.max(1) {
+                    return Ok(self.finish(CountOutcome::FullFrom(batch.first)));
+                }
+            }
+        }
+        self.counted_from = from;
+        Ok(Some(bytes))
+    }
+
+    /// Adds what compaction would store of the record batch, apart from tombstones.
+    fn add(&mut self, batch: RecordBatch, newest_first: impl Iterator<Item = Record>) {
+        let mut live = Vec::from_iter(newest_first.filter(|it| {
+            it.event.key.as_ref().is_none_or(|key| self.is_new(key)) && !is_tombstone(it)
+        }));
+        if live.is_empty() {
+            return;
+        }
+        live.reverse();
+        let compacted = Compacted { clean_to: self.end, is_purged: false, tombstones_since: None };
+        let offsets = batch.first..batch.end();
+        kore_records::encode_compacted(offsets, batch.time, compacted, &live, &mut self.run);
+        let config = &self.log.directory.config;
+        if !config.compresses || self.run.len() >= config.extent_bytes {
+            let packed = config.compresses.then(|| kore_compression::shrink_to(&self.run, 100));
+            self.bytes += packed.flatten().map_or(self.run.len(), |it| it.len()) as u64;
+            self.run.clear();
+        }
+    }
+
+    /// Notes the key, and returns whether it certainly had not been met.
+    fn is_new(&mut self, key: &[u8]) -> bool {
+        let position = xxh3_64(key) % (self.seen.len() as u64 * 64);
+        let (word, bit) = (&mut self.seen[(position / 64) as usize], 1 << (position % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    fn finish(&self, outcome: CountOutcome) -> Option<usize> {
+        if let Some(over) = &mut self.log.live_keys.lock().over
+            && (over.limit, over.end) == (self.limit, self.end)
+        {
+            (over.outcome, over.is_counting) = (Some(outcome), false);
+        }
+        self.log.directory.streams.note_change(self.log.id.stream);
+        None
     }
 }
 
 impl PartitionLog {
-    pub fn note_finished_pass(&self, clean_to: Offset, live: &EventSizes) {
-        {
-            let mut keys = self.live_keys.lock();
-            (keys.passed_to, keys.sizes) = (clean_to, live.split(clean_to).0);
-        }
+    /// Plans a count, if one is due.
+    pub fn plan_count(self: &Arc<Self>) -> Option<LiveKeyCount> {
+        let OverLimit { limit, end, is_counting, outcome } =
+            *self.live_keys.lock().over.as_ref()?;
+        let is_due = is_counting
+            || (matches!(outcome, Some(CountOutcome::MetHole)) && self.lacking().is_empty());
+        is_due.then(|| LiveKeyCount {
+            log: self.clone(),
+            limit,
+            end,
+            counted_from: end,
+            page_starts: Vec::new(),
+            seen: Vec::new(),
+            bytes: 0,
+            run: Vec::new(),
+        })
+    }
+
+    pub fn note_finished_pass(&self, clean_to: Offset) {
+        self.live_keys.lock().passed_to = clean_to;
         self.directory.streams.note_change(self.id.stream);
     }
 }

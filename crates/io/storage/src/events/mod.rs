@@ -539,8 +539,11 @@ impl EventStore {
         logs.filter_map(move |log| {
             let retention = retention(log.id.stream)?;
             let cutoff = self.cutoff(log.id.partition, retention.compaction?.min_lag, now);
-            log.plan_compaction(retention, cutoff, now.date).transpose()
+            let count = log.plan_count().map(|it| Ok(CompactionPass::Counting(it.into())));
+            let pass = log.plan_compaction(retention, cutoff, now.date).transpose();
+            Some(count.into_iter().chain(pass.map(|it| Ok(CompactionPass::Cleaning(it?.into())))))
         })
+        .flatten()
     }
 
     /// Removes a stream partition. Its files are deleted by the next flush or [`Self::maintain`].

@@ -15,7 +15,7 @@ const RECORD_OVERHEAD: usize = 32;
 const HEADER_OVERHEAD: usize = 8;
 
 /// The most that the event takes of a record batch.
-pub fn record_bytes_max(event: &Event) -> usize {
+fn record_bytes_max(event: &Event) -> usize {
     event.size() + RECORD_OVERHEAD + HEADER_OVERHEAD * event.headers.len()
 }
 

@@ -156,7 +156,7 @@ impl PartitionLog {
             expiry if expiry <= start || retention.compaction.is_none() => expiry,
             expiry => expiry.min(self.live_keys.lock().expiry(limit, sizes, end)),
         });
-        if retention.compaction.is_some() && self.live_keys.lock().wanted_pass().is_some() {
+        if retention.compaction.is_some() && self.live_keys.lock().is_waiting() {
             self.directory.streams.note_change(self.id.stream);
         }
         let of_objects = self.with_objects(|list| list.end_before(cutoff));

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{EventSizes, Offset, SizedRange, Timestamp};
+use kore_model::{Offset, SizedRange, Timestamp};
 use kore_records::RecordBatch;
 
 use super::consistency::{CompactedSegment, is_stale};
@@ -618,15 +618,6 @@ impl DraftSegment {
             self.open.add_run(run, &mut self.summary, (start, &mut bytes), &limits);
         }
         self.directory.disk.open(&self.path())?.write_at(start as u64, &bytes)
-    }
-
-    pub fn sizes(&self) -> EventSizes {
-        self.open
-            .index
-            .0
-            .iter()
-            .map(|it| SizedRange { end: it.end, bytes: it.len as u64 })
-            .collect()
     }
 
     /// Writes the index, and syncs the file.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_model::{
     Compaction, Event, LoggedSizes, Offset, Retention, Term, TierChange, TierUpdate, Timestamp,
@@ -232,4 +233,61 @@ fn live_keys_that_exceed_their_limit_are_deleted_from_the_oldest() {
         replica.lead(retention);
         assert!((40..50).contains(&replica.kept()), "{} are left", replica.kept());
     }
+}
+
+#[test]
+fn a_limit_frees_a_full_disk_by_the_live_keys_alone() {
+    let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
+    replica.write(0..200, true);
+    // Ten keys, whose replaced events take several pages.
+    replica.write((0..3000).map(|it| 200 + it % 10), true);
+    replica.disk.set_full(true);
+    // These tombstones stay in memory.
+    for key in 190..200 {
+        let event = [Event { value: None, ..Event::new(format!("{key:0100}"), "") }];
+        replica.store.append(STREAM, FIRST, replica.offsets().end, Timestamp(0), &event).unwrap();
+    }
+    replica.lead(retention);
+    for mut pass in
+        replica.store.plan_compaction(StoreTime::default(), |_| Some(retention)).flatten()
+    {
+        while let Ok(Some(_)) = pass.step(Timestamp(1)) {}
+    }
+    replica.lead(retention);
+    let live = 10 + 190u64.saturating_sub(replica.offsets().start.0);
+    assert!((43..50).contains(&live), "{live} keys are left");
+}
+
+#[test]
+fn a_limit_applies_to_live_keys_that_are_too_young_to_be_compacted() {
+    let (replica, mut retention) = (Replica::new(false), compacted(Some(LIMIT)));
+    retention.compaction.as_mut().unwrap().min_lag = Duration::from_secs(3600);
+    replica.write(0..200, true);
+    replica.lead(retention);
+    replica.compact(retention);
+    replica.lead(retention);
+    assert!((43..50).contains(&replica.kept()), "{} are left", replica.kept());
+}
+
+#[test]
+fn live_keys_count_what_they_take_once_they_are_compacted_and_compressed() {
+    let [replica, twin] = [(); 2].map(|()| Replica::new(true));
+    for it in [&replica, &twin] {
+        it.write((0..2000).chain((0..8000).map(|it| 1000 + it % 1000)), true);
+    }
+    twin.store.compact_soon(STREAM);
+    twin.compact(compacted(None));
+    let start_with = |limit| {
+        replica.lead(compacted(Some(limit)));
+        // The logged sizes stay as they are, because only the count runs.
+        let mut passes =
+            replica.store.plan_compaction(StoreTime::default(), |_| Some(compacted(Some(limit))));
+        let mut count = passes.next().unwrap().unwrap();
+        while count.step(Timestamp(1)).unwrap().is_some() {}
+        replica.lead(compacted(Some(limit)));
+        replica.offsets().start.0
+    };
+    let bytes = twin.store.stream_sizes()[&STREAM];
+    assert_eq!(start_with(bytes), 0);
+    assert!(start_with(bytes / 4) > 0);
 }
