@@ -90,6 +90,9 @@ impl PartitionLog {
             self.copies.lock().note_backfill(lacking.end);
         }
         let room = self.copies.lock().room(from, logged.as_ref(), limits);
+        if let Some(compacted) = self.compacted_sizes(start, &known)? {
+            return Ok((compacted.clone(), Some(TierChange::Measure(Offset(0), compacted))));
+        }
         let least = match limits.retention.bytes.or(limits.share) {
             Some(_) => 1,
             // Once the events have left the disk, only their uncompressed size is known.
@@ -100,9 +103,7 @@ impl PartitionLog {
         let is_due = self.written_bytes_in(&(from..Offset(u64::MAX))) >= least;
         let new = if is_due { self.sizes_of(from, self.end())? } else { EventSizes::default() };
         if new.end() <= from {
-            let compacted = self.compacted_sizes(start, &known)?;
-            let change = compacted.clone().map(|it| TierChange::Measure(Offset(0), it));
-            return Ok((compacted.unwrap_or(known), change));
+            return Ok((known, None));
         }
         let all = known.followed_by(&new);
         match room.map(|it| self.bytes_that_fit(&all, it).max(known.bytes())) {
@@ -134,7 +135,8 @@ impl PartitionLog {
             return Ok(None);
         }
         let compacted = self.sizes_of(start, clean_to)?;
-        Ok((compacted.end() == clean_to).then(|| compacted.followed_by(&after)))
+        let is_lower = compacted.end() == clean_to && compacted.bytes() < before.bytes();
+        Ok(is_lower.then(|| compacted.followed_by(&after)))
     }
 
     /// What the events from `from` take in segments, or else in objects, up to about `end`. It stops

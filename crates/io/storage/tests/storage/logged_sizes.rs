@@ -291,3 +291,18 @@ fn live_keys_count_what_they_take_once_they_are_compacted_and_compressed() {
     assert_eq!(start_with(bytes), 0);
     assert!(start_with(bytes / 4) > 0);
 }
+
+#[test]
+fn a_pass_lowers_the_logged_sizes_of_a_stream_that_is_never_quiet() {
+    let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
+    replica.write(0..5, true);
+    for _ in 0..20 {
+        replica.store.compact_soon(STREAM);
+        replica.compact(retention);
+        replica.write([5; 10], true);
+        replica.lead(retention);
+    }
+    replica.write([5], true);
+    replica.lead(LIMITED);
+    assert_eq!(replica.offsets().start, Offset(0));
+}
