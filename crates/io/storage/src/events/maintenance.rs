@@ -201,6 +201,7 @@ impl PartitionLog {
         self.purge.lock().truncate();
         self.copies.lock().truncate(end);
         *self.live_keys.lock() = Default::default();
+        *self.emptied.lock() = None;
         let truncated = self.segment_list.lock().drop_after(end);
         for (segment, is_intact) in truncated {
             if segment.file_id.first < end {

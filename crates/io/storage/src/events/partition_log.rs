@@ -55,9 +55,11 @@ pub struct PartitionLog {
     pub unsynced_backfill: AtomicU64,
     /// Whether the first segment was last found to be worth [shortening](super::oversized).
     pub awaits_shortening: AtomicBool,
-    /// No other lock is taken while one of these four is held.
+    /// No other lock is taken while one of these five is held.
     pub copies: Mutex<CopiedEvents>,
     pub live_keys: Mutex<LiveKeys>,
+    /// Its end when it was found to have no event left, and a date that is after those of all its events.
+    pub emptied: Mutex<Option<(Offset, Timestamp)>>,
     pub backup_holds: Mutex<Vec<BackupHold>>,
     pub purge: Mutex<PurgeState>,
 }
@@ -109,6 +111,7 @@ impl PartitionLog {
             unsynced_backfill: 0.into(),
             awaits_shortening: false.into(),
             live_keys: Mutex::default(),
+            emptied: Mutex::default(),
             backup_holds: Mutex::default(),
             purge: Mutex::default(),
         })

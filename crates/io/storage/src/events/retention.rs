@@ -8,14 +8,14 @@
 //! - Only its partition's [`EventAges`] say how old an event is. One that they do not cover is kept.
 //! - Only the [logged sizes](super::measuring) count towards a limit in bytes, and of a compacted
 //!   stream only the [live keys](super::live_keys).
-//! - A leader never proposes its own log start offset. An earlier release may have moved that past
-//!   events that other replicas rightly keep.
+//! - A leader proposes its own log start offset only once all before it are known to be old enough. An
+//!   earlier release may have moved that past events that other replicas rightly keep.
 
 use std::time::Duration;
 
 use kore_model::{
-    EventAges, EventLogId, EventSizes, Instant, LoggedSizes, PartitionId, Retention, StreamId,
-    Term, TierChange, TierCommand, TierUpdate, Timestamp,
+    EventAges, EventLogId, EventSizes, Instant, LoggedSizes, Offset, PartitionId, Retention,
+    StreamId, Term, TierChange, TierCommand, TierUpdate, Timestamp,
 };
 
 use super::EventStore;
@@ -98,7 +98,9 @@ impl EventStore {
                 let id = EventLogId { stream, partition };
                 let command = |change| (term, TierCommand { log: id, change });
                 let (sizes, measured) = log.measure(limits)?;
-                plan.expiries.extend(log.expiry(retention, cutoff, &sizes)?.map(command));
+                let noted_to =
+                    self.ages.lock().get(&partition).map(EventAges::end).unwrap_or_default();
+                plan.expiries.extend(log.expiry(retention, cutoff, noted_to, &sizes)?.map(command));
                 plan.reports
                     .extend(measured.into_iter().chain(log.eviction(now.date)).map(command));
             }
@@ -144,11 +146,12 @@ impl EventStore {
 
 impl PartitionLog {
     /// The command that deletes what `retention` allows, if that is anything. Events with dates before
-    /// `cutoff` are old enough.
+    /// `cutoff` are old enough. `noted_to` is the end of the partition's ages.
     fn expiry(
         &self,
         retention: Retention,
         cutoff: Timestamp,
+        noted_to: Timestamp,
         sizes: &EventSizes,
     ) -> Result<Option<TierChange>> {
         let (start, end) = (self.with_objects(|list| list.start()), self.end());
@@ -160,8 +163,25 @@ impl PartitionLog {
             self.directory.streams.note_change(self.id.stream);
         }
         let of_objects = self.with_objects(|list| list.end_before(cutoff));
-        let expiry = self.expiry_by_age(retention, cutoff)?.max(of_objects).max(by_bytes).min(end);
+        let by_age =
+            self.expiry_by_age(retention, cutoff)?.max(self.expiry_if_empty(cutoff, noted_to));
+        let expiry = by_age.max(of_objects).max(by_bytes).min(end);
         Ok((expiry > start).then_some(TierChange::Expire(expiry)))
+    }
+
+    /// The log's end, if all its events are gone from here and are old enough. Or else 0.
+    ///
+    /// An earlier release logged no start offset, so a replica that was away may still have them. Only
+    /// their age can have removed them all, so they had been noted by then.
+    fn expiry_if_empty(&self, cutoff: Timestamp, noted_to: Timestamp) -> Offset {
+        let (start, end) = (self.start_offset(), self.end());
+        if start < end || noted_to == Timestamp(0) {
+            return Offset(0);
+        }
+        let mut emptied = self.emptied.lock();
+        emptied.take_if(|(earlier, _)| *earlier != end);
+        let (_, before) = *emptied.get_or_insert((end, noted_to));
+        if before <= cutoff { end } else { Offset(0) }
     }
 }
 

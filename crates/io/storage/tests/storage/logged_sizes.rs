@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{
-    Compaction, Event, LoggedSizes, Offset, Retention, Term, TierChange, TierUpdate, Timestamp,
+    Compaction, Event, EventAges, LoggedSizes, Offset, Retention, Term, TierChange, TierUpdate,
+    Timestamp,
 };
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, StoreTime, StreamLimits};
 
@@ -305,4 +306,27 @@ fn a_pass_lowers_the_logged_sizes_of_a_stream_that_is_never_quiet() {
     replica.write([5], true);
     replica.lead(LIMITED);
     assert_eq!(replica.offsets().start, Offset(0));
+}
+
+#[test]
+fn a_leader_logs_the_expiry_of_events_that_an_earlier_release_deleted_only_here() {
+    let leader = Replica::new(false);
+    leader.store.extend_to(STREAM, FIRST, Offset(20));
+    leader.store.skip_dropped(&mut leader.store.holes().remove(0), Offset(20));
+    let retention = Retention { age: Duration::from_secs(100), ..Retention::FOR_EVER };
+    let expiries_at = |seconds: u64| {
+        // Other streams of the partition go on getting events.
+        let (now, mut ages) = (Timestamp(1000 * seconds), EventAges::default());
+        ages.push(now, now, 0);
+        leader.store.set_ages(FIRST, ages);
+        let plan = leader.store.plan_retention(
+            StoreTime::steady(now),
+            |_| Some(retention.into()),
+            |_, _| true,
+        );
+        Vec::from_iter(plan.unwrap().confirmed(|_| true).into_iter().map(|(_, it)| it.change))
+    };
+    // For all that it knows, the retention was raised, and another replica rightly keeps them.
+    assert_eq!([0, 1000, 1099].map(expiries_at), [[], [], []]);
+    assert_eq!(expiries_at(1101), [TierChange::Expire(Offset(20))]);
 }
