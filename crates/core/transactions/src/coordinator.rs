@@ -182,10 +182,8 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
             if *first_serial.get_or_insert(old.serial) != old.serial || (commits && !is_open) {
                 return Err(TransactionError::WrongState);
             }
-            if let Err(late) = self.check_change(from, &loaded, [Asked::End { commits }])
-                && !old.read_staged(self.host).await?.iter().any(|it| it.is_of_kafkajs())
-            {
-                return Err(late);
+            if !old.senders.is_kafkajs {
+                self.check_change(from, &loaded, [Asked::End { commits }])?;
             }
             let mut new = old.closed(outcome);
             new.senders.name_coordinator(from);

@@ -91,6 +91,9 @@ pub(crate) struct Senders {
     groups: BTreeMap<Name, ConnectionId>,
     /// This is `None` until a transaction has ended in this epoch.
     ended: Option<Ended>,
+    /// Whether a Produce of this epoch has shown its client to be KafkaJS. That never sends an EndTxn
+    /// twice, and cannot go on after one has failed.
+    pub is_kafkajs: bool,
 }
 
 /// What is kept of an epoch's earlier transactions.
@@ -228,6 +231,18 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             return Ok(());
         }
         from.require_repeat(self.id, RowState::Whole(unchanged.clone()), asked)
+    }
+
+    /// Notes that the open transaction's client is KafkaJS, so that none of its EndTxns is deferred.
+    pub async fn note_kafkajs(&self, open: &Transaction) -> Result<()> {
+        if open.senders.is_kafkajs {
+            return Ok(());
+        }
+        let note = |_: &Loaded, new: &mut Transaction| {
+            new.senders.is_kafkajs = true;
+            (new.serial == open.serial).then_some(()).ok_or(TransactionError::WrongState)
+        };
+        self.update(open.producer, &[], note).await.map(drop)
     }
 
     /// Defers offsets that may be of an earlier transaction, or older than those that this one has.

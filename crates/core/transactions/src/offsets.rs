@@ -13,7 +13,7 @@
 //! A member may commit a later offset while the transaction is open, by itself or with another
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
-use std::cmp::Ordering::{Equal, Less};
+use std::cmp::Ordering::{self, Equal, Greater, Less};
 
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
@@ -97,9 +97,13 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         let mut now = self.host.now();
         for _ in 0..TRIES_MAX {
             let found = self.read_rows(&group, offsets).await?;
-            if let Some(identity) = &identity {
+            let progress = if let Some(identity) = &identity {
                 self.check_owners(&group, identity, &found).await?;
-            } else if is_overtaken(current, &found, offsets) {
+                Greater
+            } else {
+                progress(current, &found, offsets)
+            };
+            if progress == Less || (progress == Equal && !current.partitions.is_empty()) {
                 return Err(GroupError::StaleGeneration.into());
             }
             self.host.call_group(group.clone(), prepare.clone()).await?;
@@ -123,6 +127,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 }
                 self.check_offsets(from, old, &group)?;
                 transaction.senders.name_for_group(group.clone(), from);
+                transaction.stands_still = progress == Equal;
                 for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
                     let first = PendingOffset {
@@ -253,18 +258,22 @@ impl OffsetRow {
     }
 }
 
-/// Whether the owners of the partitions have already committed what a transaction that names no member
-/// has processed. Nothing else shows that such a one is a zombie's.
-fn is_overtaken(open: &Transaction, found: &[GroupRows], offsets: &[TransactionOffset]) -> bool {
-    let progress = |(rows, it): (&GroupRows, &TransactionOffset)| {
+/// Compares what a transaction that names no member has processed with what the partitions' owners have
+/// committed. Nothing else shows that such a one is a zombie's.
+fn progress(open: &Transaction, found: &[GroupRows], offsets: &[TransactionOffset]) -> Ordering {
+    let compare = |(rows, it): (&GroupRows, &TransactionOffset)| {
         let row = rows.offset.as_ref().filter(|_| rows.owner.is_some())?;
         Some(it.offset.valid_offset()?.cmp(&CommittedOffset::decode(&row.value).valid_offset()?))
     };
-    let progress = Vec::from_iter(found.iter().zip(offsets).map(progress));
-    let stands_still = open.offsets.is_empty()
-        && !progress.is_empty()
-        && progress.iter().all(|it| *it == Some(Equal));
-    progress.contains(&Some(Less)) || (stands_still && !open.partitions.is_empty())
+    let each = Vec::from_iter(found.iter().zip(offsets).map(compare));
+    let may_stand_still = open.stands_still || (open.offsets.is_empty() && !each.is_empty());
+    if each.contains(&Some(Less)) {
+        Less
+    } else if may_stand_still && each.iter().all(|it| *it == Some(Equal)) {
+        Equal
+    } else {
+        Greater
+    }
 }
 
 /// Whether the row exists, and will for much longer than any transaction lasts.

@@ -59,7 +59,7 @@ pub struct SequencedEvents {
     /// first of the partition's that is unacknowledged.
     pub is_resent: bool,
     /// KafkaJS has one record batch in flight, and takes back the numbers of one that fails. It cannot
-    /// safely be made to repeat one, and it never sends an EndTxn twice.
+    /// safely be made to repeat one.
     pub is_of_kafkajs: bool,
 }
 
@@ -93,7 +93,6 @@ pub(crate) struct Head {
 pub(crate) struct HeadRest {
     /// The last record batches, newest first.
     recent: [Option<StagedBatch>; RECENT_MAX],
-    is_of_kafkajs: bool,
     /// Whether KafkaJS has sent other records under the numbers of staged ones. So those are from a
     /// send that failed, perhaps in an aborted transaction, and must not commit.
     is_disputed: bool,
@@ -166,7 +165,7 @@ impl Transaction {
                 }
                 return Err(TransactionError::OutOfOrder);
             }
-            let mut rest = HeadRest { is_of_kafkajs, ..head.rest };
+            let mut rest = head.rest;
             rest.recent.rotate_right(1);
             rest.recent[0] = this;
             let (rows, bytes) = (head.rows as usize + 1, head.bytes + value.len());
@@ -264,10 +263,6 @@ impl Head {
 }
 
 impl StagedPartition<'_> {
-    pub fn is_of_kafkajs(&self) -> bool {
-        self.head.rest.is_of_kafkajs
-    }
-
     pub fn is_disputed(&self) -> bool {
         self.head.rest.is_disputed
     }

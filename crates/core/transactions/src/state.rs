@@ -49,6 +49,9 @@ pub struct Transaction {
     pub(crate) term_epoch: TermEpoch,
     #[serde(skip)]
     pub(crate) senders: Senders,
+    /// Whether it has offsets, and each named no member and had been reached by its partition's owner.
+    #[serde(skip)]
+    pub(crate) stands_still: bool,
 }
 
 /// What follows a [`Transaction`] in its row, from cluster version 7.
@@ -58,6 +61,7 @@ pub(crate) struct Rest {
     senders: Senders,
     /// Each pending offset's [`PendingOffset::replaces`].
     replaces: Vec<Option<Version>>,
+    stands_still: bool,
 }
 
 /// Why an epoch ended.
@@ -90,6 +94,7 @@ impl Transaction {
             offsets: BTreeMap::new(),
             term_epoch,
             senders: Senders::default(),
+            stands_still: false,
         }
     }
 
@@ -98,14 +103,15 @@ impl Transaction {
         if rest.is_empty() {
             return Some(Self { senders: Senders::unknown(it.serial), ..it });
         }
-        let Rest { senders, replaces } = postcard::from_bytes(rest).ok()?;
+        let Rest { senders, replaces, stands_still } = postcard::from_bytes(rest).ok()?;
         it.offsets.values_mut().zip(replaces).for_each(|(it, version)| it.replaces = version);
-        Some(Self { senders, ..it })
+        Some(Self { senders, stands_still, ..it })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let replaces = self.offsets.values().map(|it| it.replaces).collect();
-        encode(&(self, Rest { senders: self.senders.clone(), replaces }))
+        let (senders, stands_still) = (self.senders.clone(), self.stands_still);
+        encode(&(self, Rest { senders, replaces, stands_still }))
     }
 
     /// The group of each of its offsets, in order.
@@ -155,7 +161,7 @@ impl Transaction {
     pub(crate) fn closed(&self, state: TransactionState) -> Self {
         let senders = self.senders.after(self, state == TransactionState::Committed);
         let (partitions, offsets) = Default::default();
-        Self { state, senders, partitions, offsets, ..self.clone() }
+        Self { state, senders, partitions, offsets, stands_still: false, ..self.clone() }
     }
 
     /// Moves to the next epoch, or to a new producer ID if there is none. `why` is `None` for a new client,

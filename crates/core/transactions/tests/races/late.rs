@@ -107,3 +107,27 @@ fn kafkajs_is_never_deferred_and_commits_no_records_whose_numbers_it_took_back()
     assert_eq!(put(1, "b"), Err(OutOfOrder));
     assert_eq!((run(producer.end(true)), &*letters(&host)), (Err(Fenced), "a"));
 }
+
+#[test]
+fn kafkajs_ends_a_transaction_with_no_staged_record_on_any_connection() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let events = SequencedEvents { is_of_kafkajs: true, ..lettered(0, "a") };
+    producer.add(0).and_then(|()| producer.stage(host.target(0), events)).unwrap();
+    run(producer.end(true)).unwrap();
+    for commits in [true, false] {
+        repeated(|| producer.add(0)).and_then(|()| run(producer.send_offset(false))).unwrap();
+        assert_eq!(run(producer.elsewhere().end(commits)), Ok(()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 1252")]
+fn a_client_that_cannot_repeat_a_record_batch_goes_on_after_an_abort() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let at_leader = producer.elsewhere();
+    producer.add(0).and_then(|()| at_leader.put(0, "a")).unwrap();
+    run(producer.end(false)).and_then(|()| producer.add(0)).unwrap();
+    assert_eq!(at_leader.put(1, "b"), Ok(()), "known issue 1252");
+}

@@ -49,7 +49,9 @@ impl<'a> Producer<'a> {
     /// Does what a broker does for a Produce request.
     fn stage(&self, to: StagingTarget, events: SequencedEvents) -> Outcome {
         let open = run(self.coordinator.open_transaction(self.epoch, std::slice::from_ref(&to)))?;
-        if !events.is_of_kafkajs {
+        if events.is_of_kafkajs {
+            run(self.coordinator.note_kafkajs(&open))?;
+        } else {
             open.check_records(&self.connection, [(&to, events.first_sequence)])?;
         }
         run(open.stage(self.host, &self.connection, &to, events, |_| Ok(()))).map(drop)

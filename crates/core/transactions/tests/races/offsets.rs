@@ -80,6 +80,28 @@ fn an_offset_that_names_no_member_is_refused_unless_it_is_past_the_owners() {
 }
 
 #[test]
+fn records_that_follow_an_offset_which_the_owner_has_reached_commit_only_with_a_later_one() {
+    let host = Host::new();
+    overtake(&host);
+    let commit = |sent: &str, later: &[u64]| {
+        let producer = Producer::new(&host, "c");
+        producer.begin();
+        run(producer.send_offset_of(2, false))?;
+        run(producer.send_offset_of(2, false))?;
+        if !sent.is_empty() {
+            producer.add(0).and_then(|()| producer.put(0, sent))?;
+        }
+        later.iter().try_for_each(|&it| run(producer.send_offset_of(it, false)))?;
+        run(producer.end(true))
+    };
+    assert_eq!(
+        [commit("b", &[]), commit("", &[]), commit("c", &[3])],
+        [Err(TransactionError::Fenced), Ok(()), Ok(())]
+    );
+    assert_eq!(letters(&host), "abc");
+}
+
+#[test]
 #[should_panic(expected = "known issue 1220")]
 fn a_zombie_that_names_no_member_and_is_ahead_of_the_owner_publishes_nothing_twice() {
     let host = Host::new();

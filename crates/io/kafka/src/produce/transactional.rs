@@ -104,7 +104,9 @@ impl<H: BrokerBackend> Broker<H> {
             coordinator.open_transaction(producer, &targets).await
         };
         let transaction = transaction.map_err(error)?;
-        if !is_of_kafkajs {
+        if is_of_kafkajs {
+            coordinator.note_kafkajs(&transaction).await.map_err(error)?;
+        } else {
             let records = targets.iter().zip(records).filter_map(|(to, records)| {
                 Some((to, ProducedBatch::check(records).ok()?.sequence?.first))
             });
