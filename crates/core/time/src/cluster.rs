@@ -331,8 +331,13 @@ impl ClusterClock {
     pub fn status(&mut self, heard: Option<&Heard>) -> ClockStatus {
         let new = self.ours.zip(heard).map_or_else(ClockStatus::default, |(ours, heard)| {
             let (date, walls) = (ours.date(), heard.walls());
+            let awaits_ntp = ours.source == Source::Floor && ours.was_synchronised;
             let state = match ours.source == Source::Floor || self.lag.is_some() {
                 true if date.earliest - walls.latest > TOLERANCE => ClockState::Behind,
+                // Every older key waits, so this must not pass for a short and harmless stop.
+                true if awaits_ntp && walls.ahead_of(date) <= millis(TOLERANCE) => {
+                    ClockState::Behind
+                }
                 true => ClockState::Unconfirmed,
                 false if date.distance(walls) <= TOLERANCE => ClockState::Following,
                 false => ClockState::Holding,

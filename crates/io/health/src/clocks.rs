@@ -45,7 +45,7 @@ pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
         ClockState::Behind => write!(
             f,
             "Every machine has rebooted, or the cluster was restored. Older keys with a TTL wait until the time is known.\n  \
-             Correct the clocks, or if they are right, see {ACCEPT}."
+             Wait for NTP or correct the clocks, or if they are right, see {ACCEPT}."
         ),
         _ => write!(
             f,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Key, RaftGroupId, Request, Response};
+use kore_model::{ClockState, Key, RaftGroupId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Ntp, Shape, TABLE, World};
 
 use crate::leases::{MINUTE, SECOND, claim, has, put, restart_all, set_clocks};
@@ -27,7 +27,25 @@ fn clocks_that_come_back_behind_show_no_expired_key_before_ntp_answers() -> Judg
     Ok(())
 }
 
-/// The same, on machines that have never had NTP.
+/// A short stop that is merely unconfirmed would leave the cluster healthy.
+#[test]
+fn nodes_report_that_every_older_key_waits_for_ntp_after_a_short_stop() -> Judgement {
+    let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, 0)?;
+    put(&mut world, "lease", 5 * MINUTE)?;
+    world.run_for(3 * SECOND)?;
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    set_clocks(&mut world, 3, -55_000);
+    restart_all(&mut world, Cluster::cut_power, MINUTE)?;
+    world.run_for(5 * SECOND)?;
+    assert!(!matches!(lease(&mut world)?, Response::Row(_)), "the key is not in doubt");
+    for host in world.cluster.hosts() {
+        let state = world.cluster[host].process().map(|it| it.clocks.state);
+        assert_eq!(state, Some(ClockState::Behind));
+    }
+    Ok(())
+}
+
+/// The clocks come back behind on machines that have never had NTP.
 #[test]
 #[should_panic(expected = "known issue 1610")]
 fn no_expired_key_is_shown_after_a_stop_that_the_wall_clocks_leave_out() {
