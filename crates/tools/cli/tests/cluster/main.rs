@@ -5,6 +5,7 @@
 mod snapshot_scans;
 mod support;
 mod tier;
+mod tier_image;
 
 mod added_partitions;
 mod backup;
