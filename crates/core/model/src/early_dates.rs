@@ -36,6 +36,20 @@ impl EarlyDates {
         self.join_oldest();
     }
 
+    /// Whether a period is open, and nothing says yet how early its dates are.
+    pub fn is_unbounded(&self) -> bool {
+        self.0.last().is_some_and(|it| it.latest == OPEN && it.by == Duration::MAX)
+    }
+
+    /// If so, they are now known to be early by up to this.
+    pub fn bound(&mut self, by: Duration) {
+        if self.is_unbounded()
+            && let Some(open) = self.0.last_mut()
+        {
+            open.by = by;
+        }
+    }
+
     /// Ends the open period, if there is one. No event has a later date than `last`, the true time is at
     /// most `now`, and the log has just made up for `gained`.
     pub fn end(&mut self, last: Timestamp, gained: Duration, now: Timestamp) {

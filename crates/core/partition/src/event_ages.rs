@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kore_model::{EarlyDates, EventAges, Timestamp};
+use kore_time::{LEAP_MIN, TimeBasis};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Outputs;
@@ -52,14 +53,28 @@ impl Partition {
         &self.event_aging.early
     }
 
-    /// Follows a leap, by which the log's time has gained so much. It may have begun, changed or ended a doubt.
-    pub(crate) fn note_early_dates(&mut self, gained_ms: i64, out: &mut Outputs) {
-        let stop = self.time_basis().and_then(|basis| basis.doubt).map(|doubt| doubt.stop.max);
+    /// Follows a leap, which may have begun, changed or ended a doubt.
+    pub(crate) fn note_early_dates(
+        &mut self,
+        [old, new]: [TimeBasis; 2],
+        unmeasured_ms: i64,
+        out: &mut Outputs,
+    ) {
+        let span = |ms: i64| Duration::from_millis(ms.try_into().unwrap_or(0));
+        let gained = span(new.leaps_ms.saturating_sub(old.leaps_ms));
+        let (jump, stop) = (gained.max(span(unmeasured_ms)), new.doubt.map(|it| it.stop.max));
+        // While the clocks bound nothing, one period stays open, until the believed stop bounds it.
+        let early = &mut self.event_aging.early;
+        match stop {
+            Some(Duration::MAX) if early.is_unbounded() && jump <= LEAP_MIN => return,
+            None if new.over_stops > old.over_stops => early.bound(jump),
+            _ => {}
+        }
         let (from, now) = (self.highest_time(), self.time_bounds.latest + stop.unwrap_or_default());
         let EventAging { noted, unnoted, early } = &mut self.event_aging;
         if stop.is_some() || !early.is_empty() {
             let last = unnoted.map_or(noted.end(), |(_, last)| last);
-            early.end(last, Duration::from_millis(gained_ms.try_into().unwrap_or(0)), now);
+            early.end(last, gained, now);
             stop.into_iter().for_each(|by| early.begin(from, by));
             out.push(ApplyOutput::EventsAged(noted.clone()));
         }

@@ -176,7 +176,7 @@ impl Partition {
         self.forget_empty_late_ranges();
         let (mut basis, version) =
             (self.time_basis().unwrap_or(leap.first_basis()), Version(self.position.0));
-        let earlier_leaps_ms = basis.leaps_ms;
+        let earlier = basis;
         let moves =
             leap.apply(&mut basis, self.starts.get_or_insert(Starts::new(version)), version);
         self.set_basis(basis, leap.time, moves.set_ms);
@@ -196,7 +196,7 @@ impl Partition {
         if is_first {
             self.inherit_event_ages(out);
         }
-        self.note_early_dates(basis.leaps_ms.saturating_sub(earlier_leaps_ms), out);
+        self.note_early_dates([earlier, basis], leap.unmeasured_ms, out);
     }
 
     pub(crate) fn confirm(&mut self, confirm: Confirm, out: &mut Outputs) {

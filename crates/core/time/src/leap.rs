@@ -18,7 +18,7 @@ pub struct Leap {
     pub(crate) leaps: Leaps,
     pub(crate) stop: Option<StopLength>,
     /// How far `time` is past the log's time plus what a replica has measured since.
-    pub(crate) unmeasured_ms: i64,
+    pub unmeasured_ms: i64,
     /// The elapsed time at which the leader's node last went on from a saved time.
     pub(crate) stopped: Timestamp,
     pub(crate) keys: UnconfirmedKeys,

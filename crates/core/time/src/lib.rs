@@ -51,7 +51,7 @@ pub use timekeeper::Timekeeper;
 
 /// Clocks that are read over a network differ by less than this with no leap. Lifetimes are only
 /// this exact.
-const LEAP_MIN: Duration = Duration::from_millis(100);
+pub const LEAP_MIN: Duration = Duration::from_millis(100);
 /// A shorter gap in time is taken for no pause, and is worth no wait.
 const GAP_MIN: Duration = Duration::from_secs(1);
 /// The nodes of one majority learn within this time of each other that they agree.

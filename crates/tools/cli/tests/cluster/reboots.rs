@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use kafka_protocol::messages::list_offsets_request::*;
 use kore_client::{Client, Fetch, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{Add, Batch, ClockState, Offset, RequestId, StreamPartition, Timestamp};
@@ -19,6 +20,7 @@ use tokio::task::block_in_place;
 use crate::backup;
 use crate::clocks::{WallClock, until_all_are};
 use crate::dev::{self, Dev};
+use crate::kafka::wire::{Wire, text};
 use crate::support::command::{command, finish};
 use crate::support::{BINARY, Kore, STREAM, TABLE, committed, key, until};
 
@@ -311,4 +313,50 @@ async fn a_cancel_over_http_denies_no_forgotten_batch_while_the_stop_is_in_doubt
     let http = http.with("idempotency-first-sent", &sent);
     let answer = http.send("POST", "/v1/batch/cancel", None).await.unwrap();
     assert_eq!(answer.json(504)["reason"], "too_old");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_from_a_time_skips_the_earlier_events_of_a_doubt_once_ntp_has_answered() {
+    let Some(machines) = Machines::new(true) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    machines.set_synchronised(false);
+    machines.reboot(&mut kore);
+    let client = kore.stranger().await;
+    let append =
+        |value| client.commit_outcome(Batch::new().append(STREAM, kore.event_on(0, value)));
+    committed(append("earlier").await);
+    let since = true_time().moved(3000);
+    until("that time has passed", async || true_time() > since.moved(2000)).await;
+    committed(append("later").await);
+    machines.set_synchronised(true);
+    let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Time(since));
+    until("the read begins with the later event", async || {
+        let page = client.fetch(fetch.clone()).await.unwrap();
+        assert!(page.first <= Offset(2), "it misses that event");
+        (page.first, page.end) == (Offset(2), Offset(3))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 1652")]
+async fn kafkas_search_by_time_finds_the_events_that_were_dated_in_a_doubt() {
+    // Only a panic skips a test that is expected to fail.
+    let machines = Machines::new(false).expect("known issue 1652 cannot be shown here");
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    machines.reboot(&mut kore);
+    let (since, event) = (true_time().moved(-2000), kore.event_on(0, "later"));
+    committed(kore.stranger().await.commit_outcome(Batch::new().append(STREAM, event)).await);
+    let partitions = vec![ListOffsetsPartition::default().with_timestamp(since.0 as i64)];
+    let topic = ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(partitions);
+    let request = ListOffsetsRequest::default().with_topics(vec![topic]);
+    until("the search is answered", async || {
+        let response = Wire::to(&kore, 0).await.call(6, &request).await;
+        let answer = &response.topics[0].partitions[0];
+        assert!(answer.error_code != 0 || answer.offset == 1, "known issue 1652: {answer:?}");
+        answer.error_code == 0
+    })
+    .await;
 }
