@@ -139,7 +139,9 @@ pub fn open_brief(name: &str, options: Options) -> (Cluster, Brief) {
 
 fn unpack_for<T: DeserializeOwned>(archive: &Path, mut options: Options) -> (Cluster, T) {
     // A directory or a backup from before release 0.2.0 is taken for that of a secured cluster.
-    options.flags.extend((!options.secure).then(|| "--insecure".into()));
+    let name = archive.file_name().unwrap().to_string_lossy();
+    let is_unmarked = ["b0ff177b", "7e9ce451"].iter().any(|it| name.starts_with(it));
+    options.flags.extend((is_unmarked && !options.secure).then(|| "--insecure".into()));
     let mut nodes = Cluster::prepare(Options { partitions: PARTITIONS, ..options }).unwrap();
     let fixture = kore_stored::unpack(archive, &nodes).unwrap();
     // Other tests run copies of these disks meanwhile, and must not share their flush records.
