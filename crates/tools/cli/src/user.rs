@@ -4,7 +4,7 @@ use std::fmt;
 use std::num::NonZero;
 
 use bytesize::ByteSize;
-use kore_client::{Client, Error, Grant, Quotas, Token, TokenId, User, UserAltered, UserChange};
+use kore_client::{Client, Error, Grant, Quotas, Token, User, UserAltered, UserChange};
 use kore_model::{Invalid, Name, NodeId};
 use serde::Serialize;
 
@@ -60,7 +60,8 @@ Example:
     RevokeToken {
         name: Name,
         /// As `kore user list` shows it
-        id: TokenId,
+        // Clap would repeat a value that is no ID, which may well be the token itself.
+        id: String,
     },
 }
 
@@ -147,6 +148,7 @@ impl Verb {
                 alter(&client, name, "changed", UserChange::SetQuotas(quotas.into())).await
             }
             Self::RevokeToken { name, id } => {
+                let id = id.parse().map_err(Failure::usage)?;
                 alter(&client, name, "changed", UserChange::RevokeToken(id)).await
             }
         };

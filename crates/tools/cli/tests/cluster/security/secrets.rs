@@ -5,6 +5,7 @@ use std::net::TcpListener;
 
 use kore_client::Token;
 
+use crate::support::Kore;
 use crate::support::command::{command, finish};
 
 #[test]
@@ -16,6 +17,15 @@ fn a_token_that_is_given_as_a_files_name_is_not_printed() {
         assert!(refused.stderr.contains("a token in place of a file"), "{}", refused.stderr);
         assert!(!refused.stderr.contains(token));
     }
+}
+
+#[tokio::test]
+async fn a_token_that_is_given_in_place_of_its_id_is_not_printed() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "").await;
+    let refused = kore.run(&format!("user revoke-token app {}", token.expose()));
+    assert!(refused.stderr.contains("16 hex digits"), "{}", refused.stderr);
+    assert!(!refused.stderr.contains(token.expose()));
 }
 
 /// Starts a store that refuses every request, and repeats it. Returns its address.
