@@ -32,8 +32,13 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Checks a permission without auditing. It is for filtering lists.
     fn allows(&self, needed: Permission<'_>) -> bool;
 
-    /// Waits until the user's quotas have room for a request of this size.
-    fn throttle(&self, request_bytes: usize) -> impl Future<Output = ()> + Send;
+    /// Waits until the user's quotas have room for a request of this size. The bytes of calls to groups
+    /// are counted apart.
+    fn throttle(
+        &self,
+        request_bytes: usize,
+        is_group_call: bool,
+    ) -> impl Future<Output = ()> + Send;
 
     /// Counts events that have been read against the user's quota.
     fn count_read(&self, bytes: usize);

@@ -141,7 +141,8 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                                 // Throttle only after the whole request has arrived, or the wait would count as
                                 // the sender's stall.
                                 let turn = turn.filter(|_| matches!(request.body, RequestBody::Produce(_)));
-                                let turn = keep_unless_delayed(turn, self.broker.backend.throttle(frame_bytes)).await;
+                                let throttle = self.broker.backend.throttle(frame_bytes, is_group_call(&request.body));
+                                let turn = keep_unless_delayed(turn, throttle).await;
                                 self.handle(request, claim, turn).await?;
                             }
                         }
@@ -386,6 +387,22 @@ fn is_harmful_if_late(body: &RequestBody) -> bool {
             | IncrementalAlterConfigs(_)
             // A late list of owned partitions could pass for a release. A late leave does no harm.
             | ConsumerGroupHeartbeat(ConsumerGroupHeartbeatRequest { member_epoch: 0.., .. })
+    )
+}
+
+/// Whether a consumer needs the request to keep its place in its group, or its offsets.
+fn is_group_call(body: &RequestBody) -> bool {
+    use RequestBody::*;
+    matches!(
+        body,
+        FindCoordinator(_)
+            | JoinGroup(_)
+            | SyncGroup(_)
+            | Heartbeat(_)
+            | LeaveGroup(_)
+            | ConsumerGroupHeartbeat(_)
+            | OffsetCommit(_)
+            | OffsetFetch(_)
     )
 }
 

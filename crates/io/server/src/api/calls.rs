@@ -219,7 +219,7 @@ impl Api {
         from: Option<SocketAddr>,
         cost: RequestCost,
     ) -> GroupResult {
-        self.node.auth.charge(principal, cost.request_bytes())?;
+        self.node.auth.charge_group_call(principal, cost.request_bytes())?;
         let group = call.group.clone();
         if matches!(call.request, NativeGroupRequest::Delete) {
             return self

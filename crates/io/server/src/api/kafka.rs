@@ -20,7 +20,7 @@ use super::Api;
 use crate::fanout::cursor::ReadCursor;
 use crate::fanout::high_watermark::whole_end;
 use crate::fanout::notifier::Watcher;
-use crate::security::Principal;
+use crate::security::{Authorizer, Principal};
 use crate::shared::inbox::RequestCost;
 
 /// The timeout for a request to another node. For Kafka's clients, stale metadata is better than
@@ -85,9 +85,10 @@ impl BrokerBackend for KafkaBackend {
         self.0.node.auth.allows(&self.1, needed)
     }
 
-    async fn throttle(&self, request_bytes: usize) {
+    async fn throttle(&self, request_bytes: usize, is_group_call: bool) {
+        let charge = if is_group_call { Authorizer::charge_group_call } else { Authorizer::charge };
         // A node that is out of touch holds the request until it closes the connection.
-        while let Err(why) = self.0.node.auth.charge(&self.1, request_bytes) {
+        while let Err(why) = charge(&self.0.node.auth, &self.1, request_bytes) {
             sleep(if let NotAttempted::Busy { retry_after } = why {
                 retry_after
             } else {

@@ -4,6 +4,7 @@
 //! neither fill the disk nor push an admin action out of the log. Nor can one user's actions push out
 //! another's: see [`super::audit_shares`].
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -11,13 +12,16 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
+use kore_budget::{FairPermit, FairPool};
 use kore_control::{Grant, MetadataChange, TokenHash, UserChange};
 use kore_storage::create_private_directory;
+use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tracing::warn;
 
@@ -30,6 +34,8 @@ use crate::os::clock;
 const REFUSALS_PER_SECOND: NonZero<u64> = NonZero::new(100).unwrap();
 /// When this many entries wait to be written, a refusal is only counted, and an admin action waits.
 const QUEUED_MAX: usize = 1024;
+/// Other uses of `admin` have this much room besides. A user's share holds a request that names every stream.
+const ALLOWED_MAX: usize = 1 << 14;
 /// A file of this size is renamed to end in `.1`, and so on up to [`OLD_FILES`].
 const FILE_BYTES_MAX: u64 = 16 << 20;
 const OLD_FILES: u32 = 3;
@@ -39,7 +45,12 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Queues entries for the thread that writes the audit files.
 pub struct AuditLog {
-    queue: mpsc::Sender<QueuedEntry>,
+    /// Each entry holds a permit of `room` or of `allowed_room`.
+    queue: mpsc::UnboundedSender<QueuedEntry>,
+    room: Arc<Semaphore>,
+    allowed_room: FairPool,
+    /// How many of each user's uses of `admin` have been left out since its last one that was written.
+    omitted_uses: Mutex<HashMap<Option<String>, u64>>,
     refusals: TokenBucket,
     /// How many refusals have been left out since the last one that was written.
     omitted: AtomicU64,
@@ -73,10 +84,10 @@ enum Kind {
 
 enum QueuedEntry {
     /// The sender is dropped once the entry is synced.
-    Admin(AuditEntry, oneshot::Sender<()>),
+    Admin(AuditEntry, oneshot::Sender<()>, OwnedSemaphorePermit),
     /// It is synced with the next action, so a flood of these cannot make that one late.
-    Allowed(AuditEntry),
-    Refusal(AuditEntry),
+    Allowed(AuditEntry, FairPermit),
+    Refusal(AuditEntry, OwnedSemaphorePermit),
 }
 
 impl AuditEntry {
@@ -123,13 +134,15 @@ impl AuditLog {
             }
             _ => {}
         }
-        let (queue, mut lines) = mpsc::channel(QUEUED_MAX);
+        let (queue, mut lines) = mpsc::unbounded_channel();
         let write = move || {
             while let Some(line) = lines.blocking_recv() {
                 match line {
-                    QueuedEntry::Admin(entry, _synced) => append(&admin, &entry, Kind::Action),
-                    QueuedEntry::Allowed(entry) => append(&admin, &entry, Kind::Allowed),
-                    QueuedEntry::Refusal(entry) => append(&refusals, &entry, Kind::Refusal),
+                    QueuedEntry::Admin(entry, _synced, _room) => {
+                        append(&admin, &entry, Kind::Action)
+                    }
+                    QueuedEntry::Allowed(entry, _room) => append(&admin, &entry, Kind::Allowed),
+                    QueuedEntry::Refusal(entry, _room) => append(&refusals, &entry, Kind::Refusal),
                 }
             }
         };
@@ -137,7 +150,14 @@ impl AuditLog {
             .name("kore-audit".into())
             .spawn(write)
             .map_err(Error::Thread)?;
-        Ok(Self { queue, refusals: TokenBucket::default(), omitted: AtomicU64::new(0) })
+        Ok(Self {
+            queue,
+            room: Arc::new(Semaphore::new(QUEUED_MAX)),
+            allowed_room: FairPool::new(ALLOWED_MAX),
+            omitted_uses: Mutex::default(),
+            refusals: TokenBucket::default(),
+            omitted: AtomicU64::new(0),
+        })
     }
 
     /// Whether a secured node has kept its log in this directory.
@@ -150,7 +170,8 @@ impl AuditLog {
     pub async fn admin(&self, entry: AuditEntry) {
         let (sender, synced) = oneshot::channel();
         let write = async {
-            _ = self.queue.send(QueuedEntry::Admin(entry.clone(), sender)).await;
+            let room = self.room.clone().acquire_owned().await.expect("it is never closed");
+            _ = self.queue.send(QueuedEntry::Admin(entry.clone(), sender, room));
             _ = synced.await;
         };
         if timeout(WRITE_TIMEOUT, write).await.is_err() {
@@ -158,25 +179,29 @@ impl AuditLog {
         }
     }
 
-    /// Records a use of `admin` without waiting. If the queue is full, it goes to the node's log.
+    /// Records a use of `admin` without waiting. Beyond its user's share of the queue, it is only counted.
     pub fn admin_soon(&self, entry: AuditEntry) {
-        match self.queue.try_reserve() {
-            Ok(slot) => slot.send(QueuedEntry::Allowed(entry)),
-            Err(_) => warn!(entry = json(&entry), "the audit log is slow, and lacks this entry"),
-        }
+        let mut omitted = self.omitted_uses.lock();
+        let Some(room) = self.allowed_room.take(entry.user.as_deref(), 1) else {
+            *omitted.entry(entry.user).or_default() += 1;
+            return;
+        };
+        let omitted_before = omitted.remove(&entry.user).and_then(NonZero::new);
+        _ = self.queue.send(QueuedEntry::Allowed(AuditEntry { omitted_before, ..entry }, room));
     }
 
     /// Records a refusal, or only counts it if there are too many. It never blocks.
     pub fn refusal(&self, entry: impl FnOnce() -> AuditEntry) {
         let now = clock::instant();
-        let slot = self.refusals.wait(now).is_none().then(|| self.queue.try_reserve().ok());
+        let slot =
+            self.refusals.wait(now).is_none().then(|| self.room.clone().try_acquire_owned().ok());
         let Some(slot) = slot.flatten() else {
             self.omitted.fetch_add(1, Relaxed);
             return;
         };
         self.refusals.add(1, REFUSALS_PER_SECOND, now);
         let omitted_before = NonZero::new(self.omitted.swap(0, Relaxed));
-        slot.send(QueuedEntry::Refusal(AuditEntry { omitted_before, ..entry() }));
+        _ = self.queue.send(QueuedEntry::Refusal(AuditEntry { omitted_before, ..entry() }, slot));
     }
 }
 
@@ -290,7 +315,8 @@ mod tests {
             }
             // This bypasses `admin`, which would stop waiting on a slow disk.
             let (sender, synced) = oneshot::channel();
-            assert!(log.queue.send(QueuedEntry::Admin(entry(action), sender)).await.is_ok());
+            let room = log.room.clone().try_acquire_owned().unwrap();
+            assert!(log.queue.send(QueuedEntry::Admin(entry(action), sender, room)).is_ok());
             _ = synced.await;
         }
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 4);

@@ -277,10 +277,27 @@ impl Authorizer {
     /// Counts one request of `bytes` against the user's quotas, or refuses it if they are used up.
     /// Every request passes here, so it also does [`Self::check_in_touch`].
     pub fn charge(&self, principal: &Principal, bytes: usize) -> Result<(), NotAttempted> {
+        self.admit(principal, |user, usage| usage.admit(&user.quotas, bytes, clock::instant))
+    }
+
+    /// The same, for a call to a group, which does not wait for the user's reads to be paid for.
+    pub fn charge_group_call(
+        &self,
+        principal: &Principal,
+        bytes: usize,
+    ) -> Result<(), NotAttempted> {
+        self.admit(principal, |user, usage| {
+            usage.admit_group_call(&user.quotas, bytes, clock::instant)
+        })
+    }
+
+    fn admit(
+        &self,
+        principal: &Principal,
+        count: impl FnOnce(&User, &QuotaUsage) -> Result<(), Duration>,
+    ) -> Result<(), NotAttempted> {
         self.check_in_touch(principal)?;
-        let wait = self.with_quotas(principal, |user, usage| {
-            usage.admit(&user.quotas, bytes, clock::instant).err()
-        });
+        let wait = self.with_quotas(principal, |user, usage| count(user, usage).err());
         let (Some(retry_after), Some((secured, login))) = (wait, self.checked(principal)) else {
             return Ok(());
         };
@@ -415,7 +432,7 @@ impl Authorizer {
         each: impl FnOnce(&dyn Fn(Permission<'a>) -> Result<(), Invalid>) -> Result<(), Invalid>,
     ) -> Result<(), Invalid> {
         if let Some(admin) = self.check_each(principal, each)? {
-            self.audit_allowed(principal, format_args!("use {admin}"));
+            self.audit_allowed(principal, format_args!("use {:.512}", admin.to_string()));
         }
         Ok(())
     }

@@ -24,6 +24,9 @@ pub struct QuotaUsage {
     connections: Arc<AtomicU64>,
     requests: TokenBucket,
     bytes: TokenBucket,
+    /// Calls to groups wait only for this one. A consumer that is behind keeps `bytes` in debt with its reads,
+    /// and would lose its partitions without ever committing.
+    group_bytes: TokenBucket,
     /// Copies of the map have their own bucket, so that a user who is over its quota can still find
     /// its leaders.
     maps: TokenBucket,
@@ -55,13 +58,34 @@ impl QuotaUsage {
         bytes: usize,
         now: impl FnOnce() -> Instant,
     ) -> Result<(), Duration> {
+        self.admit_to(&self.bytes, quotas, bytes, now)
+    }
+
+    /// The same, for a call to a group. Its bytes count like any others, but it waits only for such calls'.
+    pub fn admit_group_call(
+        &self,
+        quotas: &Quotas,
+        bytes: usize,
+        now: impl Fn() -> Instant,
+    ) -> Result<(), Duration> {
+        self.admit_to(&self.group_bytes, quotas, bytes, &now)?;
+        self.add_read(quotas, bytes, now);
+        Ok(())
+    }
+
+    fn admit_to(
+        &self,
+        bucket: &TokenBucket,
+        quotas: &Quotas,
+        bytes: usize,
+        now: impl FnOnce() -> Instant,
+    ) -> Result<(), Duration> {
         let Quotas { requests_per_second, bytes_per_second, .. } = *quotas;
         if requests_per_second.or(bytes_per_second).is_none() {
             return Ok(());
         }
         let now = now();
-        let rates =
-            [(&self.requests, requests_per_second, 1), (&self.bytes, bytes_per_second, bytes)];
+        let rates = [(&self.requests, requests_per_second, 1), (bucket, bytes_per_second, bytes)];
         let rates =
             rates.into_iter().filter_map(|(rate, limit, count)| Some((rate, limit?, count)));
         if let Some(wait) = rates.clone().filter_map(|(rate, ..)| rate.wait(now)).max() {
@@ -105,6 +129,7 @@ impl QuotaUsage {
     pub fn forgive(&self) {
         self.requests.0.store(0, Relaxed);
         self.bytes.0.store(0, Relaxed);
+        self.group_bytes.0.store(0, Relaxed);
     }
 }
 

@@ -61,7 +61,7 @@ impl BrokerBackend for RigHost {
         true
     }
 
-    async fn throttle(&self, _: usize) {}
+    async fn throttle(&self, _: usize, _: bool) {}
 
     fn count_read(&self, _: usize) {}
 

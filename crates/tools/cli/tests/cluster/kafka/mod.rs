@@ -3,6 +3,7 @@
 mod admin;
 mod exactly_once;
 mod fetching;
+mod greedy_users;
 mod groups;
 mod hostility;
 mod key_placement;
