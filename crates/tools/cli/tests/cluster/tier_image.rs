@@ -44,10 +44,10 @@ async fn an_image_of_a_stopped_clusters_machines_deletes_none_of_its_objects() {
     backup::start(&mut kore.nodes);
     kore.run(&format!("stream drop {STREAM} --yes")).text();
     // That is longer than a node waits after its start before it deletes.
-    let patience = Instant::now() + Duration::from_secs(18);
+    let deadline = Instant::now() + Duration::from_secs(18);
     until("the image deletes, or has long awaited an operator", async || {
         objects(store.path()) == 0
-            || Instant::now() > patience
+            || Instant::now() > deadline
                 && kore.run("cluster status").stdout.contains("deletes no object")
     })
     .await;
