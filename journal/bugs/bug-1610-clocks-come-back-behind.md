@@ -9,6 +9,7 @@
 **Cause.** The stop is in doubt, but only for as long as the wall clocks say.
 
 **Fix, in part.** If the clocks were synchronised before the stop, they now bound nothing until they are again. Every older key with a TTL waits until NTP answers, or an operator accepts the clocks. That wait is the cost.
+A backup of `7e9ce451` does not say whether its clocks were synchronised, and counts as if they were. So after its restore on machines with no NTP, those keys wait for the operator too.
 
 **What was tried.** The same rule for all clusters. Without NTP, every power cut then blocks every key with a TTL until an operator comes. That failed 11 of the 56 stories of stops, which require such a cluster to serve its keys.
 A count of stops in generated IDs was not built: libraries make those with no answer from the cluster.
