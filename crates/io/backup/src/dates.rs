@@ -19,6 +19,11 @@ use crate::{Progress, Source};
 /// Clocks that differ by no more than this agree.
 const SKEW_MAX: Duration = Duration::from_secs(10);
 
+/// Whether cluster time may have been well behind the nodes' wall clocks.
+pub fn may_be_behind(TimeOrigin { behind, .. }: TimeOrigin) -> bool {
+    behind > SKEW_MAX && behind != TimeOrigin::UNSYNCHRONISED
+}
+
 /// The last date, and what the nodes have said of the time.
 #[derive(Default)]
 pub struct CutDates {

@@ -46,7 +46,8 @@ impl Settlement {
         mut take: impl FnMut(ScannedRow, bool) -> Result<(), E>,
     ) -> Result<Verified, E> {
         let state = self.load(repository, manifest, group, |_| Ok(())).await?.into_restored();
-        let has_doubt = state.time_basis().is_some_and(|it| it.doubt.is_some());
+        let has_doubt = state.time_basis().is_some_and(|it| it.doubt.is_some())
+            || manifest.time.is_some_and(crate::dates::may_be_behind);
         for row in state.restored_rows(table) {
             let is_in_doubt = has_doubt && row.row.expires.is_some();
             take(row, is_in_doubt)?;

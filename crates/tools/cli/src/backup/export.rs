@@ -1,8 +1,7 @@
 //! `kore backup export`: prints a table from a backup, with no cluster.
 
-use std::sync::Once;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use kore_backup::Settlement;
 use kore_model::Name;
@@ -27,10 +26,18 @@ pub struct Export {
 
 impl Export {
     pub fn run(self, runtime: &Runtime) -> Result<(), Failure> {
-        self.print(runtime).map_err(Failure::of_export)
+        // Nothing ends a cut's doubt, so its rows are printed all the same.
+        if self.print(runtime).map_err(Failure::of_export)? {
+            let why =
+                "cluster time was in doubt, so an import could end the rows that have a TTL early";
+            let advice = "Every row was printed. For sound expiry times, export another cut.";
+            return Err(Failure::new(Kind::Failed, why).advise(advice).after_result());
+        }
+        Ok(())
     }
 
-    fn print(self, runtime: &Runtime) -> Result<(), Failure> {
+    /// Returns whether any row's expiry time is in doubt.
+    fn print(self, runtime: &Runtime) -> Result<bool, Failure> {
         let repository = &self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         let manifest = &runtime.block_on(self.choice.find(repository))?;
         let taken = Time(manifest.taken);
@@ -40,12 +47,10 @@ impl Export {
         };
         let settlement =
             Settlement::new(manifest, read_all_in_flight(runtime, repository, manifest)?)?;
-        let (rows, warning) = (AtomicUsize::new(0), Once::new());
+        let (rows, has_doubt) = (AtomicUsize::new(0), AtomicBool::new(false));
         let print = |row, is_in_doubt| {
             if is_in_doubt {
-                warning.call_once(|| {
-                    note("warning: cluster time was in doubt, so an import could end TTLs early")
-                });
+                has_doubt.store(true, Relaxed);
             }
             rows.fetch_add(1, Relaxed);
             Ok::<_, Failure>(Output { json: true }.print(&Line::new(row, true))?)
@@ -55,6 +60,6 @@ impl Export {
         };
         read_groups("exporting", &Vec::from_iter(manifest.settings.layout().groups()), export)?;
         note(format!("Exported {}, as of {taken}.", count(rows.into_inner(), "row")));
-        Ok(())
+        Ok(has_doubt.into_inner())
     }
 }

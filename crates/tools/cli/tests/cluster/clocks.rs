@@ -159,6 +159,20 @@ async fn a_row_is_not_exported_with_a_time_by_which_an_import_would_end_it() {
 }
 
 #[tokio::test]
+async fn the_export_of_a_cut_in_a_doubt_prints_every_row_and_fails() {
+    let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };
+    kore.run(&format!("table put {TABLE} lease held --ttl 1h")).text();
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+    kore.run(&format!("table put {TABLE} later held --ttl 1h")).text();
+    let store = crate::backup_follow::Store::new();
+    kore.run(&format!("backup create {}", store.location())).text();
+    let export = store.run("export", TABLE);
+    export.failed(1, &["in doubt", "Every row was printed"]);
+    assert_eq!(export.stdout.lines().count(), 2);
+}
+
+#[tokio::test]
 async fn writes_and_expiry_go_on_after_the_time_is_set_back() {
     let Some((clock, kore)) = WallClock::found(HOUR).await else { return };
     kore.run(&format!("table put {TABLE} lease held")).text();
