@@ -60,7 +60,10 @@ impl Promoter {
                     self.check(self.repository.newest_cut(self.id).await?).await?;
                 }
             }
-            self.repository.take_step(number + 1, Promotion::Requested(self.id)).await?;
+            let step = self.repository.take_step(number + 1, Promotion::Requested(self.id)).await?;
+            if let Promotion::Cancelled(_) = step {
+                return Err(Error::PromotionEnded);
+            }
         }
     }
 
@@ -68,18 +71,24 @@ impl Promoter {
     pub async fn try_to_decide(&mut self) -> Result<Result<ChosenCut, ChosenCut>, Error> {
         let (number, mut last) = self.repository.last_step().await?;
         if last == Some(Promotion::Requested(self.id)) {
-            let newest = self.repository.newest_cut(self.id).await?;
-            if !newest.is_final && !self.is_site_lost {
-                return Ok(Err(newest));
-            }
-            let cut = match self.check(newest).await {
+            let (taken, checked) = match self.repository.newest_cut(self.id).await {
+                Ok(newest) if !newest.is_final && !self.is_site_lost => return Ok(Err(newest)),
+                Ok(newest) => (newest.taken, self.check(newest).await.map(|()| newest)),
+                // The name of a damaged point still gives its time.
+                Err(damage @ Error::Damaged { .. }) => {
+                    let taken = self.repository.newest_time_after(Timestamp(0)).await?;
+                    (taken.unwrap_or_default(), Err(damage))
+                }
+                Err(error) => return Err(error),
+            };
+            let cut = match checked {
                 Err(damage @ Error::Damaged { .. })
                     if self.is_site_lost && self.on_damage == OnDamage::FallBack =>
                 {
                     (self.repository.warn)(&damage);
-                    self.last_sound_cut(newest.taken).await?.ok_or(damage)?
+                    self.last_sound_cut(taken).await?.ok_or(damage)?
                 }
-                checked => checked.map(|()| newest)?,
+                checked => checked?,
             };
             let decided = Promotion::Decided(self.id, cut);
             last = Some(self.repository.take_step(number + 1, decided).await?);

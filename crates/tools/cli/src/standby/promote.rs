@@ -70,7 +70,10 @@ impl Promote {
     pub async fn run(self) -> Result<Kept, Failure> {
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         let id = PromotionId(rand::random());
-        let newest = Time(repository.newest_cut(id).await?.taken);
+        let newest = match repository.newest_cut(id).await {
+            Err(Error::Damaged { .. }) => "its last sound cut".to_owned(),
+            newest => Time(newest?.taken).to_string(),
+        };
         if !self.yes {
             let loss = format!(" What it has acknowledged since {newest} may be lost.");
             let loss = if self.site_is_lost { &loss } else { "" };

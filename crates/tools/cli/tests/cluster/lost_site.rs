@@ -120,3 +120,13 @@ async fn a_fenced_cluster_changes_no_table_stream_or_user_until_the_fence_is_lif
     until("it commits again", async || !is_fenced(&kore.client).await).await;
     changes.iter().for_each(|change| _ = kore.run(change).text());
 }
+
+/// To the nodes, a follower that cannot reach the store is like none.
+#[tokio::test]
+#[should_panic(expected = "known issue 1453")]
+async fn a_site_that_keeps_running_while_cut_off_takes_no_write_after_the_promotion() {
+    let (kore, store) = with_standby(1).await;
+    standby(&store, "promote", "--yes --site-is-lost").text();
+    let put = kore.run(&format!("table put {TABLE} order paid"));
+    assert_ne!(put.code, 0, "known issue 1453: the first site committed after the promotion");
+}

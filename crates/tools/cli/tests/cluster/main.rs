@@ -66,6 +66,7 @@ mod scans;
 mod security;
 mod stale_replicas;
 mod standby;
+mod standby_edges;
 mod standby_faults;
 mod stored_data;
 mod stream_quotas;
