@@ -2,6 +2,7 @@
 //!
 //! Tests wait for conditions, never for speeds, so that they mean the same on any machine.
 
+mod slow_imports;
 mod snapshot_scans;
 mod support;
 mod tier;

@@ -1,12 +1,13 @@
 //! Commits an import's batches, and counts exactly what became of their rows.
 //!
 //! A row's time of expiry is sent as a TTL, which counts from the commit. So the rows of a batch that was
-//! slow are put again, unless somebody has written them since.
+//! slow are put again, unless somebody has written them since. On a slow link the import's own batches
+//! make each other slow, so it then sends fewer at once, and smaller ones.
 
-use std::cell::OnceCell;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kore_client::{Client, Error};
 use kore_import::{Cause, Row};
 use kore_model::{AbortReason, Batch, Expect, Mutation, Outcome, WriteResult, limits};
@@ -18,54 +19,89 @@ const BATCHES_AT_ONCE: usize = 32;
 const ROUNDING: Duration = Duration::from_millis(2);
 /// How much later than in the file a row may expire.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
-/// How often the rows of one batch are put again before the import gives up.
+/// How often the rows of one batch are put again before the import gives up correcting.
 const CORRECTIONS_MAX: usize = 10;
 
 /// A row to put, and what its key must hold.
 type Put = (Row, Option<Expect>);
 
-/// After a failure it sends no more, and waits for the batches that are under way.
-pub async fn all(
-    client: &Client,
-    batches: Vec<Vec<Row>>,
-    if_absent: bool,
-    done: &mut Imported,
-) -> Result<(), Cause> {
-    let failure = OnceCell::new();
-    let batches = batches.into_iter().take_while(|_| failure.get().is_none());
-    let commits = stream::iter(batches).map(async |rows| {
-        let expect = if_absent.then_some(Expect::Absent);
-        let mut puts = Vec::from_iter(rows.into_iter().map(|row| (row, expect.clone())));
-        let count = puts.len();
-        let mut outcome = one(client, &mut puts).await;
-        let corrected = match &mut outcome {
-            Ok(late) => correct_expiries(client, std::mem::take(late)).await,
-            Err(why) => Err(why.clone().into()),
-        };
-        _ = corrected.map_err(|why| failure.set(why));
-        (outcome, puts.len(), count - puts.len())
-    });
-    let outcomes: Vec<_> = commits.buffer_unordered(BATCHES_AT_ONCE).collect().await;
-    for (outcome, rows, skipped) in outcomes {
-        done.skipped += skipped;
-        match outcome {
-            Ok(_) => done.rows += rows,
-            Err(Error::Aborted(_) | Error::NotAttempted(_)) => {}
-            Err(_) => done.unknown += rows,
-        }
-    }
-    failure.into_inner().map_or(Ok(()), Err)
+/// What one import has learnt of its way to the cluster.
+pub struct Committer {
+    at_once: usize,
+    /// Why some rows are left to expire too late. No more are corrected then.
+    uncorrected: Option<String>,
 }
 
-async fn correct_expiries(client: &Client, mut late: Vec<Put>) -> Result<(), Cause> {
-    const HARM: &str = "some rows may expire later than the file says";
-    for _ in 0..CORRECTIONS_MAX {
-        late = one(client, &mut late).await.map_err(|why| format!("{HARM}: {why}"))?;
+impl Committer {
+    pub fn new() -> Self {
+        Self { at_once: BATCHES_AT_ONCE, uncorrected: None }
     }
-    if late.is_empty() {
-        Ok(())
-    } else {
-        Err(format!("{HARM}, because commits take over a second").into())
+
+    /// After a failure it sends no new rows, and waits for the batches that are under way.
+    pub async fn commit(
+        &mut self,
+        client: &Client,
+        batches: Vec<Vec<Row>>,
+        if_absent: bool,
+        done: &mut Imported,
+    ) -> Result<(), Cause> {
+        let put = |row| (row, if_absent.then_some(Expect::Absent));
+        let mut unsent = batches.into_iter().map(|it| (Vec::from_iter(it.into_iter().map(put)), 0));
+        let (mut corrections, mut running) = (Vec::new(), FuturesUnordered::new());
+        let mut failure = None;
+        loop {
+            while running.len() < self.at_once
+                && let Some((mut puts, round)) = (corrections.pop())
+                    .filter(|_| self.uncorrected.is_none())
+                    .or_else(|| unsent.next().filter(|_| failure.is_none()))
+            {
+                running.push(async move {
+                    let (count, began) = (puts.len(), Instant::now());
+                    let outcome = one(client, &mut puts).await;
+                    (outcome, round, began.elapsed(), puts.len(), count - puts.len())
+                });
+            }
+            let Some((outcome, round, took, rows, skipped)) = running.next().await else { break };
+            if round == 0 {
+                done.skipped += skipped;
+                match outcome {
+                    Ok(_) => done.rows += rows,
+                    Err(Error::Aborted(_) | Error::NotAttempted(_)) => {}
+                    Err(_) => done.unknown += rows,
+                }
+            }
+            match outcome {
+                Ok(late) => corrections.extend(self.correct(late, round, took)),
+                Err(why) if round == 0 => _ = failure.get_or_insert(why),
+                Err(why) => _ = self.uncorrected.get_or_insert(why.to_string()),
+            }
+        }
+        match (failure, self.check_expiries()) {
+            (None, _) => Ok(()),
+            (Some(why), Ok(())) => Err(why.into()),
+            (Some(why), Err(harm)) => Err(format!("{why}; also, {harm}").into()),
+        }
+    }
+
+    /// Fails if any row may expire too late.
+    pub fn check_expiries(&self) -> Result<(), Cause> {
+        let harm = |why| format!("some rows may expire later than the file says: {why}").into();
+        self.uncorrected.as_ref().map(harm).map_or(Ok(()), Err)
+    }
+
+    /// Sets the pace by a batch that has committed, and returns the batches that put its late rows again.
+    fn correct(&mut self, late: Vec<Put>, round: usize, took: Duration) -> Vec<(Vec<Put>, usize)> {
+        if late.is_empty() || self.uncorrected.is_some() {
+            let has_room = took < LATENESS_MAX / 2 || self.uncorrected.is_some();
+            self.at_once = BATCHES_AT_ONCE.min(self.at_once + usize::from(has_room));
+        } else if round == CORRECTIONS_MAX {
+            self.uncorrected = Some("commits take over a second".into());
+        } else {
+            self.at_once = self.at_once.div_ceil(2);
+            let halves = late.chunks(late.len().div_ceil(2));
+            return halves.map(|half| (half.to_vec(), round + 1)).collect();
+        }
+        Vec::new()
     }
 }
 

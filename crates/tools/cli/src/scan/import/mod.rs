@@ -75,10 +75,13 @@ impl Import {
         let outcome = if self.dry_run { Effect::Checked } else { Effect::Imported };
         let mut done = Imported { outcome, table: self.table, rows: 0, skipped: 0, unknown: 0 };
         let (progress, size, mut repeats) = (Progress::new(), file.metadata()?.len(), 0);
+        let mut committer = commit::Committer::new();
         while let Some(chunk::Batches { batches, repeated }) = chunks.recv().await {
             if self.dry_run {
                 done.rows += batches.iter().map(Vec::len).sum::<usize>();
-            } else if let Err(why) = commit::all(client, batches, self.if_absent, &mut done).await {
+            } else if let Err(why) =
+                committer.commit(client, batches, self.if_absent, &mut done).await
+            {
                 return Err(done.stopped(why, ""));
             }
             *(if self.if_absent && !self.dry_run { &mut done.skipped } else { &mut done.rows }) +=
@@ -94,10 +97,12 @@ impl Import {
                 count(repeats, "row")
             ));
         }
-        reader
-            .join()
-            .expect("the reader does not panic")
-            .map_err(|why| done.stopped(why, ", which is all before that line"))?;
+        let expiries = committer.check_expiries();
+        if let Err(why) = reader.join().expect("the reader does not panic") {
+            let harm = expiries.err().map(|it| format!("; also, {it}")).unwrap_or_default();
+            return Err(done.stopped(format!("{why}{harm}"), ", which is all before that line"));
+        }
+        expiries.map_err(|why| done.stopped(why, ", which is the whole file"))?;
         Ok(output.print(&done)?)
     }
 
