@@ -122,6 +122,7 @@ impl<'a> Permission<'a> {
             offset_commits: progress,
             traceparent: _,
             first_sent: _,
+            only_replays: _,
             bundle,
         } = batch;
         // A chosen ID stores the batch's reads for as long as the caller likes, so it needs the

@@ -31,9 +31,14 @@ pub struct Batch {
     pub traceparent: Option<Box<str>>,
     /// When a batch with a chosen ID was first sent, by this machine's clock. The Rust client's `commit` sets
     /// it in the batch of an unknown outcome. Once the ID may be forgotten, it cancels the ID and does not
-    /// send the batch. It has no form on the wire.
+    /// run the batch. It has no form on the wire.
     #[serde(skip)]
     pub first_sent: Option<crate::Timestamp>,
+    /// Every copy gets [`crate::CopyDate::UNKNOWN`], so none runs. The response is the chosen ID's outcome,
+    /// "reused" if that is another batch's, or "too old" if it has none.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub only_replays: bool,
     /// Takes the place of `events`, in a batch that a node runs for a Kafka producer. It has no form on
     /// the wire.
     #[doc(hidden)]
@@ -185,6 +190,9 @@ impl Batch {
     }
 
     pub fn with_id(mut self, id: RequestId) -> Self {
+        if self.id.as_ref().is_some_and(|earlier| earlier.digest() != id.digest()) {
+            self.first_sent = None;
+        }
         self.id = Some(id);
         self
     }

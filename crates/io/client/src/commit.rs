@@ -10,6 +10,7 @@ use kore_model::{
     AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, Outcome, Receipt, Request,
     RequestId, Response, Timestamp, UnknownOutcome,
 };
+use tokio::time::Instant;
 
 use crate::driver::wall_time;
 use crate::outcomes::outcome;
@@ -69,12 +70,11 @@ impl Client {
     async fn commit_as_is(&self, batch: Batch) -> Result<Committed, CommitError> {
         let is_chosen = matches!(batch.id, Some(RequestId::Chosen { .. }));
         let (earlier, now) = (batch.first_sent, is_chosen.then(wall_time));
+        let late = self.is_late_retry(&batch).then(|| Box::new(batch.clone()));
         let (id, mut request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
-        let response = match (&id, earlier.zip(now)) {
-            (Some(id), Some((sent, now))) if id.is_too_old_to_send(now - sent, self.timeout) => {
-                Box::pin(self.cancel_old(id.clone(), sent)).await
-            }
-            _ => self.driver.run(ClientTask::Request(request.clone()), self.timeout).await,
+        let response = match late {
+            Some(batch) => Box::pin(self.answer_late_retry(*batch)).await,
+            None => self.driver.run(ClientTask::Request(request.clone()), self.timeout).await,
         };
         let is_replay = response.is_replayed();
         let failure = match outcome(response) {
@@ -92,10 +92,30 @@ impl Client {
         Err(CommitError { failure, request })
     }
 
-    /// Stands in for a retry that could run a second time. It gives the first outcome if that is still known.
-    async fn cancel_old(&self, id: RequestId, first_sent: Timestamp) -> Response {
-        match self.cancel_since(id, UNIX_EPOCH + (first_sent - Timestamp(0))).await {
-            Ok(outcome) => Response::Replayed(outcome),
+    /// Sends the batch, unless it is a late retry.
+    pub(crate) fn send_batch(&self, batch: Batch) -> impl Future<Output = Response> {
+        match self.is_late_retry(&batch) {
+            true => Box::pin(self.answer_late_retry(batch)).left_future(),
+            false => self.forward(Request::Batch(batch), self.timeout).right_future(),
+        }
+    }
+
+    /// Whether the batch could run a second time, because its ID may be forgotten first.
+    fn is_late_retry(&self, batch: &Batch) -> bool {
+        let dated = batch.id.as_ref().zip(batch.first_sent);
+        dated.is_some_and(|(id, sent)| id.is_too_old_to_send(wall_time() - sent, self.timeout))
+    }
+
+    /// Cancels the ID in place of running the batch. It gives the first outcome if that is still known.
+    async fn answer_late_retry(&self, batch: Batch) -> Response {
+        let (id, sent) = batch.id.clone().zip(batch.first_sent).expect("a late retry has both");
+        let deadline = Instant::now() + self.timeout;
+        match self.cancel_since(id, UNIX_EPOCH + (sent - Timestamp(0))).await {
+            Ok(cancelled @ Err(AbortReason::Cancelled)) => Response::Replayed(cancelled),
+            Ok(_) => {
+                let replay = Request::Batch(Batch { only_replays: true, ..batch });
+                self.forward(replay, deadline - Instant::now()).await.after_vain_cancel()
+            }
             Err(Error::Unknown(why)) => Response::Unknown(why),
             Err(_) => Response::Unknown(UnknownOutcome::Interrupted),
         }
@@ -103,7 +123,7 @@ impl Client {
 
     /// Like [`Self::commit`], for a caller that records or counts all four outcomes alike.
     pub fn commit_outcome(&self, batch: Batch) -> impl Future<Output = Outcome> {
-        self.call(Request::Batch(batch), self.timeout).map(outcome)
+        self.send_batch(batch).map(outcome)
     }
 }
 

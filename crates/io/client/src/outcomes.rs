@@ -44,7 +44,7 @@ impl Client {
             batch.id = Some(self.generate_id(&batch));
         }
         let id = batch.id.clone();
-        let response = self.forward(Request::Batch(batch), self.timeout).await;
+        let response = self.send_batch(batch).await;
         CommitReport { id, is_replay: response.is_replayed(), outcome: outcome(response) }
     }
 

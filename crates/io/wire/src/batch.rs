@@ -40,6 +40,7 @@ impl TryFrom<pb::Batch> for Batch {
             offset_commits: each(batch.offset_commits),
             traceparent: None,
             first_sent: None,
+            only_replays: false,
             bundle: None,
         }
         .with_traceparent(&batch.traceparent))

@@ -113,6 +113,7 @@ impl FieldWriter<'_> {
             offset_commits,
             traceparent,
             first_sent: _,
+            only_replays: _,
             bundle: _,
         }: &Batch,
     ) -> &mut Self {

@@ -58,6 +58,7 @@ impl FieldReader<'_> {
             offset_commits: Vec::new(),
             traceparent: None,
             first_sent: None,
+            only_replays: false,
             bundle: None,
         };
         Some(match self.delimited(8, |text| str::from_utf8(text).ok()) {

@@ -246,6 +246,7 @@ impl PendingCall {
         assert!(self.sent_to().is_none(), "a call must have only one copy in flight");
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
+        let date = date.filter(|_| !self.only_replays());
         self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
         let dated = |keep| match self.date.zip(date) {
             Some((first, now)) => first.for_later_copy(now, keep),
@@ -269,6 +270,10 @@ impl PendingCall {
         (!self.is_awaiting_barrier()).then_some(keep)
     }
 
+    fn only_replays(&self) -> bool {
+        self.batch().is_some_and(|batch| batch.only_replays)
+    }
+
     /// Handles the response to the copy in flight. Returns the caller's response if the call is
     /// finished.
     pub fn on_response(
@@ -283,7 +288,7 @@ impl PendingCall {
         // of overload, and all of a client's calls share the date, so the retry budget is not used.
         let is_misdated =
             response == Response::Unknown(UnknownOutcome::TooOld) && self.time_to_keep().is_some();
-        let response = if is_misdated {
+        let response = if is_misdated && !self.only_replays() {
             Response::NotAttempted(NotAttempted::Unavailable { partition: self.routed_to })
         } else {
             response

@@ -1,12 +1,18 @@
 //! A batch is sent again after its chosen ID has been forgotten.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kore_client::{CommitFailure, Inspection};
-use kore_model::{Add, Batch, RequestId, UnknownOutcome};
+use kore_model::{AbortReason, Add, Batch, Invalid, Outcome, RequestId, Timestamp, UnknownOutcome};
 use serde_json::json;
 
 use crate::support::{Kore, TABLE, key, until};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+fn sent_ago(batch: Batch, age: Duration) -> Batch {
+    Batch { first_sent: Some(Timestamp(0) + (UNIX_EPOCH.elapsed().unwrap() - age)), ..batch }
+}
 
 fn id() -> RequestId {
     RequestId::chosen("pay".into(), Duration::from_secs(5))
@@ -57,6 +63,49 @@ async fn http_does_not_run_a_late_retry_that_says_when_it_was_first_sent() {
     send("in time", 23).await.json(200);
     assert_eq!(send("in time", 25).await.json(200)["replayed"], true);
     assert_eq!(send("late", 25).await.json(504)["reason"], "too_old");
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn a_late_retry_gets_no_outcome_of_another_batch() {
+    let kore = Kore::start_with_http(3).await;
+    let send = async |node: usize, delta: i64, age: Duration| {
+        let sent = humantime::format_rfc3339(SystemTime::now() - age).to_string();
+        let http =
+            kore.http(node).with("idempotency-key", "k").with("idempotency-first-sent", &sent);
+        let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": delta } });
+        http.batch(&json!({ "parts": [add] })).await
+    };
+    send(0, 1, Duration::ZERO).await.json(200);
+    for node in 0..3 {
+        assert_eq!(send(node, 2, DAY).await.json(422)["reason"], "id_reused");
+        assert_eq!(send(node, 1, DAY).await.json(200)["replayed"], true);
+    }
+    // The ID is at home in one of these, and away in the others.
+    for partition in 0..Kore::PARTITIONS {
+        let id = RequestId::chosen(kore.key_on(0, &format!("id {partition}")).bytes, DAY);
+        let put =
+            |value| Batch::new().put(kore.key_on(partition, "order"), value).with_id(id.clone());
+        let first = kore.client.commit(put("paid")).await.unwrap().receipt;
+        let other = kore.client.commit(sent_ago(put("refunded"), DAY)).await.unwrap_err();
+        assert_eq!(other.failure, CommitFailure::NotAttempted(Invalid::IdReused.into()));
+        assert_eq!(kore.client.commit(sent_ago(put("paid"), DAY)).await.unwrap().receipt, first);
+    }
+}
+
+#[tokio::test]
+async fn no_call_runs_a_late_retry_until_it_has_a_new_id() {
+    let kore = Kore::start(1).await;
+    let id = |name: &'static str| RequestId::chosen(name.into(), DAY);
+    let late = |name, age| sent_ago(payment().with_id(id(name)), age);
+    let too_old = Outcome::Unknown(UnknownOutcome::TooOld);
+    assert_eq!(kore.client.commit_outcome(late("a", DAY)).await, too_old);
+    assert_eq!(kore.client.commit_with_report(late("b", DAY)).await.outcome, too_old);
+    let replay = Batch { only_replays: true, ..payment() };
+    assert_eq!(kore.client.commit_outcome(replay).await, too_old);
+    let error = kore.client.commit(late("c", DAY - Duration::from_secs(120))).await.unwrap_err();
+    assert_eq!(error.failure, CommitFailure::Aborted(AbortReason::Cancelled));
+    kore.client.commit(error.batch().clone().with_id(id("d"))).await.unwrap();
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 

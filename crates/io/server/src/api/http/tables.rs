@@ -68,16 +68,31 @@ pub async fn batch(
     check_content_type(&headers)?;
     let id = request_id(&headers)?;
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
+    let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
+    let batch = Batch { id: id.clone(), ..batch.with_traceparent(trace) };
     if let Some((id, sent)) = id.as_ref().zip(first_sent(&headers)?) {
+        let timeout = time.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
+        let deadline = tokio::time::Instant::now() + timeout;
         // Cluster time is behind while a stop is in doubt.
         let age = api.node.view.now().max(crate::os::clock::wall()) - sent;
-        if id.is_too_old_to_send(age, time.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT)) {
-            let parameters = Ok(Query(BatchParameters { timeout: time }));
-            return ask(&gateway, &principal, parameters, &headers, Request::Cancel).await;
+        if id.is_too_old_to_send(age, timeout) {
+            let cancel = response_to(api, &principal, id, Some(sent), time, Request::Cancel);
+            let response = match cancel.await.map_err(HttpError::unanswered)?.ignoring_replay() {
+                Response::Final(cancelled @ Err(AbortReason::Cancelled)) => {
+                    Response::Replayed(cancelled)
+                }
+                // The outcome may be another batch's.
+                Response::Final(_) => {
+                    let replay = Request::Batch(Batch { only_replays: true, ..batch });
+                    let left = Some(deadline - tokio::time::Instant::now());
+                    call(api, &principal, replay, size, left).await?.response.after_vain_cancel()
+                }
+                other => return respond(Some(id.clone()), other).map_err(HttpError::unanswered),
+            };
+            return respond(Some(id.clone()), response);
         }
     }
-    let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
-    let request = Request::Batch(Batch { id: id.clone(), ..batch.with_traceparent(trace) });
+    let request = Request::Batch(batch);
     let CallResponse { generated_id, response, .. } =
         call(api, &principal, request, size, time).await?;
     respond(id.or(generated_id), response)
@@ -113,23 +128,33 @@ async fn ask(
 ) -> Result<HttpResponse, HttpError> {
     let answer = async {
         let (api, id) = (gateway.api()?, required_id(headers)?);
-        let first_sent = first_sent(headers)?;
-        let called = call(api, principal, question(id.clone()), 0, parameters?.timeout).await?;
-        let age = first_sent.map(|sent| age_of(sent, api));
-        let is_forgotten = |abort| id.may_hide_a_commit(abort, age);
-        let too_old = Response::Unknown(UnknownOutcome::TooOld);
-        let response = match &called.response {
-            Response::Final(Err(abort)) | Response::Replayed(Err(abort)) if is_forgotten(abort) => {
-                too_old
-            }
-            Response::NoOutcome if age.is_some() && is_forgotten(&AbortReason::Cancelled) => {
-                too_old
-            }
-            _ => called.response,
-        };
+        let (sent, time) = (first_sent(headers)?, parameters?.timeout);
+        let response = response_to(api, principal, &id, sent, time, question).await?;
         respond(Some(id), response)
     };
     answer.await.map_err(HttpError::unanswered)
+}
+
+/// The response to the question, or "too old" where that could hide a commit that has been forgotten.
+async fn response_to(
+    api: &Api,
+    principal: &Principal,
+    id: &RequestId,
+    first_sent: Option<Timestamp>,
+    timeout: Option<Duration>,
+    question: fn(RequestId) -> Request,
+) -> Result<Response, HttpError> {
+    let called = call(api, principal, question(id.clone()), 0, timeout).await?;
+    let age = first_sent.map(|sent| age_of(sent, api));
+    let is_forgotten = |abort| id.may_hide_a_commit(abort, age);
+    let too_old = Response::Unknown(UnknownOutcome::TooOld);
+    Ok(match &called.response {
+        Response::Final(Err(abort)) | Response::Replayed(Err(abort)) if is_forgotten(abort) => {
+            too_old
+        }
+        Response::NoOutcome if age.is_some() && is_forgotten(&AbortReason::Cancelled) => too_old,
+        _ => called.response,
+    })
 }
 
 /// When the caller first sent the batch that it asks about, if it says.
