@@ -69,6 +69,7 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
     }
     // The backup that is under way is killed.
     backups.running = None;
+    let completed_amid_faults = backups.complete.len() as u64;
     nemesis.finish(&mut world.cluster);
     world.recover()?;
     let nemesis_of_minority = (world.cluster.shape().replicas() >= 3).then_some(&mut nemesis);
@@ -99,7 +100,7 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
             require!(restored[place].starts_with(events), "{place:?} differs after a trusted disk");
         }
     }
-    let (faults, backups) = (nemesis.inflicted, backups.complete.len() as u64);
+    let (faults, backups) = (nemesis.inflicted, completed_amid_faults);
     Ok(Report {
         runs: 1,
         simulated: world.now(),

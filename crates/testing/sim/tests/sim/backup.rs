@@ -11,7 +11,10 @@ use crate::seeds::pass;
 
 #[test]
 fn a_fixed_set_of_runs_with_backups_passes() {
-    pass("--backups", 0..208, kore_sim::run_with_backups);
+    let completed = pass("--backups", 0..208, kore_sim::run_with_backups).backups;
+    // No single run need complete one amid the faults, but only such backups put restores to the test. A run
+    // has 2.0 on average, with a standard deviation of 1.9, so the bound is 7 deviations below the sum's mean.
+    assert!(completed > 208, "only {completed} backups completed amid faults");
     let first = || kore_sim::run_with_backups(0, None).unwrap();
     assert_eq!(first(), first());
 }
