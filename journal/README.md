@@ -56,6 +56,8 @@ Read these five first:
 |---|---|---|---|
 | [old-disks](old-disks.md) | What if a node restarts on an old copy of its disk? | A restarted replica takes no part in Raft until it has heard from every other replica, or a peer attests that its disk is complete. | Probation stands. `flush-record` replaces attestors. |
 | [continuous-backup](continuous-backup.md) | How is a cluster restored to any time? | Replicas keep their entries for a few seconds, and a backup stores them between cuts. A restore replays them from a base. | Stands. |
+| [one-cut](one-cut.md) | A promotion is a record that only grows, and a write counts only once the store has shown it. |
+| [lost-site](lost-site.md) | A cluster that has a standby changes no data without a site lease. |
 | [two-copies](two-copies.md) | What if two copies of one disk start on two sides of a cut? | A node names in advance the one peer that may attest, and a backup. | Replaced by `flush-record`. |
 | [trust-disk](trust-disk.md) | What if an operator trusts a disk that did forget? | The group jumps to a new epoch of terms, and replicas that diverged start over. | Stands. |
 | [lost-majority](lost-majority.md) | What if a majority is gone for good? | One command fences the lost nodes, and has each group's best survivor go on alone. | Stands. |
@@ -78,6 +80,7 @@ Read these five first:
 | [flushes](flushes.md) | How many logs, and how many syncs at once? | A node has one log. Up to four syncs overlap when the disk is slow. | Stands. |
 | [checkpoints](checkpoints.md) | How is state saved without a pause? | A checkpoint saves the dirty rows a slice at a time, and is appended to the last one. | Stands. |
 | [compression](compression.md) | How are stored events compressed? | A run of record batches becomes one packed record batch, at the flush. Readers get the original bytes. | Stands. |
+| [logged-sizes](logged-sizes.md) | What do a limit in bytes and a quota count, and who deletes? | The leader logs each size once, and only the log moves a start offset. | Stands. |
 | [bundles](bundles.md) | How does a large Kafka record batch go through the log? | As one compressed part, which only a reader unpacks. | Stands. |
 | [many-streams](many-streams.md) | How does a node with thousands of streams stay idle? | Periodic work visits changed streams at once, and the others in turn. | Stands. |
 | [event-format](event-format.md) | How are events stored? | As Kafka's record batches, the same bytes on disk and on the wire. | Stands. `tails` replaced its buffers. |
@@ -133,6 +136,7 @@ Read these five first:
 | [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |
 | [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. Its record batches are now pipelined. |
 | [kafka-transactions](kafka-transactions.md) | Where do an open transaction's records wait? | As rows on their own partitions. One batch commits them, and publishes them in bounded steps. | Stands. |
+| [late-kafka-requests](late-kafka-requests.md) | What keeps a late Kafka request out of the next transaction? | Its client must repeat it, unless its connection is known to be current. | Stands. |
 | [kafka-topics](kafka-topics.md) | How do topics change while they are in use? | Settings change in the map by compare-and-set. A start offset is a row on its own partition. | Stands. |
 | [compaction](compaction.md) | How do replicas that compact on their own stay in agreement? | Record batches keep their ranges of offsets, and say how clean they are. Stale ones are backfilled. | Stands. |
 | [client](client.md) | How do 2,500 clients find new leaders? | Calls wait while the client refreshes its metadata, and are sent again only when the connection or the leader changes. | Stands. Since `failover`, nodes also push leader changes. |
@@ -179,7 +183,3 @@ Read these five first:
 | entry | question | decision | status |
 |---|---|---|---|
 | [former-names](former-names.md) | What are the names in older entries and commits called today? | Most were replaced by the words of Raft, Kafka and CockroachDB. | A record. |
-| [logged-sizes](logged-sizes.md) | What do a limit in bytes and a quota count, and who deletes? | The leader logs each size once, and only the log moves a start offset. | Stands. |
-| [late-kafka-requests](late-kafka-requests.md) | What keeps a late Kafka request out of the next transaction? | Its client must repeat it, unless its connection is known to be current. | Stands. |
-| [one-cut](one-cut.md) | A promotion is a record that only grows, and a write counts only once the store has shown it. |
-| [lost-site](lost-site.md) | A cluster that has a standby changes no data without a site lease. |
