@@ -453,3 +453,24 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms can end a key early by as much. | None. | Open. |
 | [bug-1613-deleted-late-after-a-reboot](bug-1613-deleted-late-after-a-reboot.md) | A key that is put just before its replicas reboot is deleted late. | None. | Open. |
 | [bug-1431-many-small-tier-objects](bug-1431-many-small-tier-objects.md) | With a distant store, the backup failed with "no replica has offset 0". | A node answers within two seconds. | Fixed. |
+| [bug-1150-late-retry-gets-another-batchs-receipt](bug-1150-late-retry-gets-another-batchs-receipt.md) | A late retry of a different batch under a used ID was called committed. | A copy that cannot run checks the fingerprint. | Fixed. |
+| [bug-1151-import-over-a-slow-link-stops](bug-1151-import-over-a-slow-link-stops.md) | An import of rows with expiries stopped halfway on a slow link. | It sends fewer and smaller batches, and finishes the file. | Fixed. |
+| [bug-1050-limit-freed-no-full-disk](bug-1050-limit-freed-no-full-disk.md) | A lower limit on a compacted stream freed no full disk. | Live keys are counted by reading alone. | Fixed. |
+| [bug-1051-end-of-compaction-deleted-keys](bug-1051-end-of-compaction-deleted-keys.md) | Turning compaction off deleted a busy stream's keys within its limit. | What a pass frees is logged first. | Fixed. |
+| [bug-1052-upgraded-replica-kept-expired-events](bug-1052-upgraded-replica-kept-expired-events.md) | After an upgrade, a replica that had been down kept expired events for ever. | A leader with no event left logs their expiry. | Fixed. |
+| [bug-1250-zombie-sends-offsets-first](bug-1250-zombie-sends-offsets-first.md) | A paused member that sent its offsets before its records paid twice. | EndTxn checks that an offset has moved on. | Fixed. |
+| [bug-1251-kafkajs-cannot-end](bug-1251-kafkajs-cannot-end.md) | KafkaJS could not end a transaction with no staged record on a new connection. | The ID's row notes that its client is KafkaJS. | Fixed. |
+| [bug-1252-old-sarama-repeats-badly](bug-1252-old-sarama-repeats-badly.md) | Older releases of sarama fail some transactions after an abort. | None. | Open. |
+| [bug-1550-quota-starves-a-consumer](bug-1550-quota-starves-a-consumer.md) | A consumer under a quota of bytes could not heartbeat or commit | Calls to groups wait only for their own bytes | Fixed. |
+| [bug-1551-admin-checks-flood-the-logs](bug-1551-admin-checks-flood-the-logs.md) | One user's checks of `admin` kept others out of the audit log, and flooded the node's | Each user has a share of the queue | Fixed. |
+| [bug-1552-token-printed-as-an-id](bug-1552-token-printed-as-an-id.md) | `revoke-token` printed a token that was given in place of its ID | The error leaves out the value | Fixed. |
+| [bug-1450-promote-outlives-cancel](bug-1450-promote-outlives-cancel.md) | A `promote` that was checking the base went on after a `cancel`. | It ends if a cancellation takes its step. | Fixed. |
+| [bug-1451-damaged-point-defeats-fall-back](bug-1451-damaged-point-defeats-fall-back.md) | A damaged newest point blocked a lost site's promotion. | `fall-back` covers the point itself. | Fixed. |
+| [bug-1452-export-of-a-cut-in-doubt](bug-1452-export-of-a-cut-in-doubt.md) | `backup export` of a cut in a doubt gave early expiry times, and exited with 0. | It prints every row, and fails. | Fixed. |
+| [bug-1453-cut-off-site-takes-writes](bug-1453-cut-off-site-takes-writes.md) | A site that is only cut off takes writes after the promotion. | None yet. | Open. |
+| [bug-1454-backup-on-a-bare-mount-point](bug-1454-backup-on-a-bare-mount-point.md) | A backup that starts on a bare mount point writes there. | None yet. | Open. |
+| [bug-1455-standby-empties-itself-at-a-gap](bug-1455-standby-empties-itself-at-a-gap.md) | At a gap, a standby empties itself before it has read the new base. | None yet. | Open. |
+| [bug-1650-read-from-a-time-after-late-ntp](bug-1650-read-from-a-time-after-late-ntp.md) | After a reboot with late NTP, a read from a time began too early. | The believed stop bounds the doubt's dates. | Fixed. |
+| [bug-1651-healthy-while-every-key-waits](bug-1651-healthy-while-every-key-waits.md) | The status was healthy while every older key with a TTL waited for NTP. | Such clocks count as behind. | Fixed. |
+| [bug-1652-kafka-search-misses-events-of-a-doubt](bug-1652-kafka-search-misses-events-of-a-doubt.md) | Kafka's search by time misses events that were dated in a doubt. | None. | Open. |
+| [bug-1653-image-deletes-the-originals-objects](bug-1653-image-deletes-the-originals-objects.md) | An exact image of the machines deletes the original's tier objects. | None. | Open. |
