@@ -436,9 +436,19 @@ type GroupHeartbeat struct {
 	// once, in a new generation, and no other partition moves. The old member gets
 	// `instance_replaced`, and its offset commits are fenced.
 	Instance *string `protobuf:"bytes,9,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
-	// The `StreamInfo.id` that the member will read. Send it in the first heartbeat only. If the name
+	// The `StreamInfo.id` that the member will read. Send it only to join. If the name
 	// has since been given to another stream, the response is `stream_replaced`.
-	StreamId      *uint32 `protobuf:"varint,10,opt,name=stream_id,json=streamId,proto3,oneof" json:"stream_id,omitempty"`
+	StreamId *uint32 `protobuf:"varint,10,opt,name=stream_id,json=streamId,proto3,oneof" json:"stream_id,omitempty"`
+	// For a static member that joins: the ID of the only member whose instance it may take, or empty.
+	// If any other has the instance, nobody joins, and the response has `Assignment.instance_holder`.
+	// If this is unset, it replaces any member, even one that joined after this request was sent.
+	Replaces *string `protobuf:"bytes,11,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	// The member was removed, and joins again. It gets `instance_replaced` in place of an
+	// `instance_holder`, and `unknown_stream` in place of `stream_replaced`.
+	IsRejoin bool `protobuf:"varint,12,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
+	// For how long the application has been outside a poll. After ten release timeouts of that, the
+	// member is removed if another can take its partitions.
+	IdleMs        uint32 `protobuf:"varint,13,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +549,27 @@ func (x *GroupHeartbeat) GetInstance() string {
 func (x *GroupHeartbeat) GetStreamId() uint32 {
 	if x != nil && x.StreamId != nil {
 		return *x.StreamId
+	}
+	return 0
+}
+
+func (x *GroupHeartbeat) GetReplaces() string {
+	if x != nil && x.Replaces != nil {
+		return *x.Replaces
+	}
+	return ""
+}
+
+func (x *GroupHeartbeat) GetIsRejoin() bool {
+	if x != nil {
+		return x.IsRejoin
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetIdleMs() uint32 {
+	if x != nil {
+		return x.IdleMs
 	}
 	return 0
 }
@@ -798,9 +829,12 @@ type Assignment struct {
 	// Maps each partition to the generation in which it was assigned to this member. If that
 	// generation changes, the member lost the partition in between, and must fetch its committed
 	// offset again.
-	Partitions    map[uint32]uint32 `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partitions map[uint32]uint32 `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// If set, the member has not joined, because this other one has its instance. To take that over,
+	// send the heartbeat again with this as `replaces`.
+	InstanceHolder string `protobuf:"bytes,3,opt,name=instance_holder,json=instanceHolder,proto3" json:"instance_holder,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -845,6 +879,13 @@ func (x *Assignment) GetPartitions() map[uint32]uint32 {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *Assignment) GetInstanceHolder() string {
+	if x != nil {
+		return x.InstanceHolder
+	}
+	return ""
 }
 
 // Why a `GroupRequest` failed. Retry after `unknown_outcome`, and after `not_attempted` unless it
@@ -1145,8 +1186,10 @@ type GroupDescription struct {
 	Summary    *GroupSummary          `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
 	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The name of the assignment strategy.
-	Protocol      string                     `protobuf:"bytes,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	Members       []*GroupDescription_Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Protocol string                     `protobuf:"bytes,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Members  []*GroupDescription_Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// The streams that the group has read, and for each how many partitions it knows of.
+	Streams       map[string]uint32 `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1248,13 @@ func (x *GroupDescription) GetProtocol() string {
 func (x *GroupDescription) GetMembers() []*GroupDescription_Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupDescription) GetStreams() map[string]uint32 {
+	if x != nil {
+		return x.Streams
 	}
 	return nil
 }
@@ -1579,7 +1629,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\aCrashes\x12\x1d\n" +
 	"\n" +
 	"is_suspect\x18\x01 \x01(\bR\tisSuspect\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x9d\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x81\x04\n" +
 	"\x0eGroupHeartbeat\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12\x16\n" +
@@ -1593,10 +1643,14 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x10acked_generation\x18\b \x01(\rR\x0fackedGeneration\x12\x1f\n" +
 	"\binstance\x18\t \x01(\tH\x00R\binstance\x88\x01\x01\x12 \n" +
 	"\tstream_id\x18\n" +
-	" \x01(\rH\x01R\bstreamId\x88\x01\x01B\v\n" +
+	" \x01(\rH\x01R\bstreamId\x88\x01\x01\x12\x1f\n" +
+	"\breplaces\x18\v \x01(\tH\x02R\breplaces\x88\x01\x01\x12\x1b\n" +
+	"\tis_rejoin\x18\f \x01(\bR\bisRejoin\x12\x17\n" +
+	"\aidle_ms\x18\r \x01(\rR\x06idleMsB\v\n" +
 	"\t_instanceB\f\n" +
 	"\n" +
-	"_stream_id\"0\n" +
+	"_stream_idB\v\n" +
+	"\t_replaces\"0\n" +
 	"\n" +
 	"ClientInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1615,7 +1669,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x13.kore.v1.GroupErrorH\x00R\x05error\x12,\n" +
 	"\acrashes\x18\x06 \x01(\v2\x10.kore.v1.CrashesH\x00R\acrashesB\n" +
 	"\n" +
-	"\bresponse\"\xb0\x01\n" +
+	"\bresponse\"\xd9\x01\n" +
 	"\n" +
 	"Assignment\x12\x1e\n" +
 	"\n" +
@@ -1623,7 +1677,8 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"generation\x12C\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\v2#.kore.v1.Assignment.PartitionsEntryR\n" +
-	"partitions\x1a=\n" +
+	"partitions\x12'\n" +
+	"\x0finstance_holder\x18\x03 \x01(\tR\x0einstanceHolder\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc5\x04\n" +
@@ -1650,14 +1705,15 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\vSTATE_EMPTY\x10\x00\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_ASSIGNING\x10\x02\x12\x10\n" +
-	"\fSTATE_STABLE\x10\x03\"\xf6\x02\n" +
+	"\fSTATE_STABLE\x10\x03\"\xf4\x03\n" +
 	"\x10GroupDescription\x12/\n" +
 	"\asummary\x18\x01 \x01(\v2\x15.kore.v1.GroupSummaryR\asummary\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x1a\n" +
 	"\bprotocol\x18\x03 \x01(\tR\bprotocol\x12:\n" +
-	"\amembers\x18\x04 \x03(\v2 .kore.v1.GroupDescription.MemberR\amembers\x1a\xb8\x01\n" +
+	"\amembers\x18\x04 \x03(\v2 .kore.v1.GroupDescription.MemberR\amembers\x12@\n" +
+	"\astreams\x18\x05 \x03(\v2&.kore.v1.GroupDescription.StreamsEntryR\astreams\x1a\xb8\x01\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
 	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12+\n" +
@@ -1665,7 +1721,10 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.kore.v1.StreamPartitionRefR\n" +
 	"partitionsB\v\n" +
-	"\t_instance\"C\n" +
+	"\t_instance\x1a:\n" +
+	"\fStreamsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +
 	"\x11ListGroupsRequest\x12.\n" +
 	"\aoptions\x18\x01 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\"Z\n" +
 	"\tGroupList\x12-\n" +
@@ -1689,7 +1748,7 @@ func file_kore_v1_group_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kore_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_kore_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_kore_v1_group_proto_goTypes = []any{
 	(GroupSummary_State)(0),         // 0: kore.v1.GroupSummary.State
 	(*GroupRequest)(nil),            // 1: kore.v1.GroupRequest
@@ -1710,53 +1769,55 @@ var file_kore_v1_group_proto_goTypes = []any{
 	(*CommittedOffsets_Entry)(nil),  // 16: kore.v1.CommittedOffsets.Entry
 	nil,                             // 17: kore.v1.Assignment.PartitionsEntry
 	(*GroupDescription_Member)(nil), // 18: kore.v1.GroupDescription.Member
-	(*CallOptions)(nil),             // 19: kore.v1.CallOptions
-	(*Unit)(nil),                    // 20: kore.v1.Unit
-	(*NotAttempted)(nil),            // 21: kore.v1.NotAttempted
-	(*StreamPartitionRef)(nil),      // 22: kore.v1.StreamPartitionRef
+	nil,                             // 19: kore.v1.GroupDescription.StreamsEntry
+	(*CallOptions)(nil),             // 20: kore.v1.CallOptions
+	(*Unit)(nil),                    // 21: kore.v1.Unit
+	(*NotAttempted)(nil),            // 22: kore.v1.NotAttempted
+	(*StreamPartitionRef)(nil),      // 23: kore.v1.StreamPartitionRef
 }
 var file_kore_v1_group_proto_depIdxs = []int32{
-	19, // 0: kore.v1.GroupRequest.options:type_name -> kore.v1.CallOptions
+	20, // 0: kore.v1.GroupRequest.options:type_name -> kore.v1.CallOptions
 	4,  // 1: kore.v1.GroupRequest.heartbeat:type_name -> kore.v1.GroupHeartbeat
 	14, // 2: kore.v1.GroupRequest.fetch_offsets:type_name -> kore.v1.GroupRequest.Partitions
 	6,  // 3: kore.v1.GroupRequest.reset_offsets:type_name -> kore.v1.CommittedOffsets
-	20, // 4: kore.v1.GroupRequest.describe:type_name -> kore.v1.Unit
-	20, // 5: kore.v1.GroupRequest.delete:type_name -> kore.v1.Unit
+	21, // 4: kore.v1.GroupRequest.describe:type_name -> kore.v1.Unit
+	21, // 5: kore.v1.GroupRequest.delete:type_name -> kore.v1.Unit
 	2,  // 6: kore.v1.GroupRequest.handler_call:type_name -> kore.v1.HandlerCall
 	15, // 7: kore.v1.HandlerCall.events:type_name -> kore.v1.HandlerCall.Range
 	5,  // 8: kore.v1.GroupHeartbeat.client:type_name -> kore.v1.ClientInfo
 	16, // 9: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
-	20, // 10: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
+	21, // 10: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
 	8,  // 11: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
 	6,  // 12: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
 	11, // 13: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
 	9,  // 14: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
 	3,  // 15: kore.v1.GroupResponse.crashes:type_name -> kore.v1.Crashes
 	17, // 16: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
-	21, // 17: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
-	20, // 18: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
-	20, // 19: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
-	20, // 20: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
-	20, // 21: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
-	20, // 22: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
-	20, // 23: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
-	20, // 24: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
-	20, // 25: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
-	20, // 26: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
+	22, // 17: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
+	21, // 18: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
+	21, // 19: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
+	21, // 20: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
+	21, // 21: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
+	21, // 22: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
+	21, // 23: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
+	21, // 24: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
+	21, // 25: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
+	21, // 26: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
 	0,  // 27: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
 	10, // 28: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
 	18, // 29: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
-	19, // 30: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
-	10, // 31: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
-	22, // 32: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
-	22, // 33: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
-	5,  // 34: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
-	22, // 35: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 30: kore.v1.GroupDescription.streams:type_name -> kore.v1.GroupDescription.StreamsEntry
+	20, // 31: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
+	10, // 32: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
+	23, // 33: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
+	23, // 34: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
+	5,  // 35: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
+	23, // 36: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_group_proto_init() }
@@ -1805,7 +1866,7 @@ func file_kore_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_group_proto_rawDesc), len(file_kore_v1_group_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

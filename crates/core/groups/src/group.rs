@@ -120,7 +120,14 @@ impl Group {
                 (incremental.assignor().name().into(), incremental.describe_members(streams))
             }
         };
-        GroupDescription { summary: self.summary(), generation: *generation, protocol, members }
+        let streams = streams.partition_counts();
+        GroupDescription {
+            summary: self.summary(),
+            generation: *generation,
+            protocol,
+            members,
+            streams,
+        }
     }
 }
 

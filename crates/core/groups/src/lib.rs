@@ -24,6 +24,7 @@ mod coordinator;
 mod crashes;
 mod fencing;
 mod footprint;
+mod generations;
 mod group;
 mod incremental;
 mod io;

@@ -6,7 +6,8 @@
 //! partition changes owner, so the other members go on committing throughout.
 //!
 //! A *static* member also has an instance name. A member that joins with that name replaces it in
-//! one step, and gets its partitions in a new generation, which fences the old process.
+//! one step, and gets its partitions in a new generation, which fences the old process. Its join
+//! must name the member that it replaces, so one that arrives late replaces no newer member.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use kore_model::group::{
     Assignment, ClientInfo, Crashes, GroupError, GroupHeartbeat, GroupResponse, GroupState,
     HandlerCall, MemberDescription,
 };
-use kore_model::{Generation, Name, StreamId, StreamPartition};
+use kore_model::{Generation, Name, NotAttempted, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
@@ -24,6 +25,10 @@ use crate::crashes::{Call, CrashedCalls};
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
 use crate::{GroupCaller, TICK, limits};
+
+/// A member that has not polled for this many of its release timeouts gives its partitions to the
+/// others. By default that is five minutes, like Kafka's `max.poll.interval.ms`.
+const IDLE_RELEASE_TIMEOUTS_MAX: u32 = 10;
 
 /// The members of a native group, by the stream that they subscribe to.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -88,11 +93,25 @@ impl NativeMembers {
             .get(&stream)
             .is_some_and(|subscribers| subscribers.members.contains_key(&heartbeat.member))
         {
-            self.admit(heartbeat, cx)?;
+            let holder = self.by_stream.get(&stream).zip(heartbeat.instance.as_ref());
+            let holder = holder.and_then(|(subscribers, instance)| subscribers.holder_of(instance));
+            if let Some(holder) = obstacle(heartbeat, holder.as_ref(), cx.metadata.generation)? {
+                cx.reply(caller, Ok(GroupResponse::InstanceHeld(holder)));
+                return Ok(());
+            }
+            self.admit(heartbeat, holder, cx)?;
         }
         let subscribers = self.by_stream.get_mut(&stream).expect("it has this member");
+        let has_others = subscribers.members.len() > 1;
         let member =
             subscribers.members.get_mut(&heartbeat.member).expect("it was there, or was admitted");
+        let is_hung = heartbeat.idle / IDLE_RELEASE_TIMEOUTS_MAX > member.release_timeout;
+        if is_hung && has_others {
+            // Being slow is no crash.
+            member.call = None;
+            self.leave(&heartbeat.member, cx)?;
+            return Err(GroupError::UnknownMember);
+        }
         member.answer(cx);
         (member.silence, member.parked) = (Duration::ZERO, Some(caller));
         if heartbeat.known_generation != member.assignment.generation {
@@ -227,17 +246,10 @@ impl NativeMembers {
     fn admit(
         &mut self,
         heartbeat: &GroupHeartbeat,
+        replaced: Option<Name>,
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?;
-        let replaced = self.by_stream.get(&stream.id).zip(heartbeat.instance.as_ref());
-        let replaced = replaced.and_then(|(subscribers, instance)| subscribers.holder_of(instance));
-        if heartbeat.known_generation != Generation(0) {
-            // A replaced process must not join again, or it would replace its own successor.
-            return Err(
-                replaced.map_or(GroupError::UnknownMember, |_| GroupError::InstanceReplaced)
-            );
-        }
         limits::check_session(heartbeat.session_timeout)?;
         limits::check_new_member(&heartbeat.member, self.len() - usize::from(replaced.is_some()))?;
         heartbeat.instance.as_deref().map(limits::check_instance).transpose()?;
@@ -301,6 +313,31 @@ impl NativeMembers {
             }
             !subscribers.members.is_empty()
         });
+    }
+}
+
+/// Judges the heartbeat of a member that is not in the group, whose instance `holder` has. Returns
+/// that holder if the member must name it before it can join.
+fn obstacle(
+    heartbeat: &GroupHeartbeat,
+    holder: Option<&Name>,
+    generation: Generation,
+) -> Result<Option<Name>, GroupError> {
+    let is_join = heartbeat.known_generation == Generation(0);
+    match holder {
+        None if is_join => Ok(None),
+        None => Err(GroupError::UnknownMember),
+        Some(holder) if is_join && heartbeat.replaces.as_ref().is_none_or(|it| it == holder) => {
+            Ok(None)
+        }
+        Some(holder) if is_join && !heartbeat.is_rejoin => Ok(Some(holder.clone())),
+        // A successor would have raised the generation past the member's. So another coordinator has
+        // admitted the member, and this one no longer leads.
+        Some(_) if heartbeat.known_generation >= generation => {
+            Err(NotAttempted::Unavailable { partition: None }.into())
+        }
+        // A replaced process must not join again, or it would replace its own successor.
+        Some(_) => Err(GroupError::InstanceReplaced),
     }
 }
 

@@ -23,6 +23,7 @@ use kore_model::{
 };
 use rand_chacha::ChaCha8Rng;
 
+use crate::generations::RetiredGenerations;
 use crate::group::Group;
 use crate::io::BatchPurpose;
 use crate::store::GroupStore;
@@ -46,6 +47,7 @@ pub struct PartitionCoordinator {
     stores: BTreeMap<Name, GroupStore>,
     /// Whether any group has ever been dormant here.
     has_dormant: bool,
+    retired: RetiredGenerations,
     /// The requests that wait while their group's dormant row is read.
     waking: BTreeMap<Name, Vec<(GroupCaller, GroupRequest, Option<Name>)>>,
     unanswered: BTreeSet<GroupCaller>,
@@ -98,11 +100,15 @@ impl PartitionCoordinator {
             waiting_bytes: BTreeMap::new(),
             stores: BTreeMap::new(),
             has_dormant: false,
+            retired: RetiredGenerations::default(),
             waking: BTreeMap::new(),
             unanswered: BTreeSet::new(),
         };
         let batch = slots(cx.map).map(GroupStore::key).fold(Batch::new(), Batch::read);
-        let batch = batch.read(GroupStore::any_dormant_key()).put(epoch_key(), "");
+        let batch = batch
+            .read(RetiredGenerations::key())
+            .read(GroupStore::any_dormant_key())
+            .put(epoch_key(), "");
         coordinator.run_at(home, BatchPurpose::Load, batch, cx);
         coordinator
     }
@@ -344,6 +350,9 @@ impl PartitionCoordinator {
         };
         (self.epoch, self.waiting_bytes) = (Some(epoch), BTreeMap::new());
         self.has_dormant = receipt.reads.pop().flatten().is_some();
+        if let Some(row) = receipt.reads.pop().flatten() {
+            self.retired = RetiredGenerations::decode(&row.value);
+        }
         let rows = (0..).zip(receipt.reads);
         self.stores
             .extend(rows.filter_map(|(slot, row)| Some(GroupStore::load(slot, &row?.value))));
@@ -369,7 +378,9 @@ impl PartitionCoordinator {
             }
             self.stores.insert(group.clone(), GroupStore::new(slot, group.clone()));
         }
-        Ok(self.stores.get_mut(group).expect("it has one now"))
+        let store = self.stores.get_mut(group).expect("it has one now");
+        store.retired = store.retired.max(self.retired);
+        Ok(store)
     }
 
     /// The refusal of a group that has no slot. An empty group is about to give up its own.
@@ -405,6 +416,7 @@ impl PartitionCoordinator {
         let store = self.stores.get_mut(group).expect("it has just been used");
         let (batch, replies) = (store.take_batch(), store.take_replies());
         if store.is_vacant() {
+            self.retired = self.retired.max(store.retired);
             self.stores.remove(group);
         }
         if let Some(batch) = batch {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use kore_model::{Key, Layout, RaftGroupId};
 
+use crate::generations::RetiredGenerations;
 use crate::group::Group;
 use crate::limits;
 use crate::store::GroupStore;
@@ -24,8 +25,9 @@ impl Reslotter {
     /// The rows that the new Raft group stores for one of an old one. A consumer group for which no
     /// slot is left becomes dormant.
     pub fn rows_for(&mut self, key: &[u8], value: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
-        // Only the epoch row and the mark of dormant groups have no value.
-        if value.is_empty() {
+        // Only the epoch row and the mark of dormant groups have no value. No member of the old
+        // cluster can reach the restored one, so its generations need not stay retired.
+        if value.is_empty() || RetiredGenerations::key().bytes == key {
             return Vec::new();
         }
         let name = Group::decode(value).name;

@@ -20,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::context::{Changes, GroupContext};
 use crate::fencing::Fencing;
+use crate::generations::RetiredGenerations;
 use crate::group::{Group, Members};
 use crate::io::OffsetRead;
 use crate::streams::{StreamPartitionId, TrackedStreams};
@@ -54,6 +55,8 @@ pub struct GroupStore {
     pub bytes: usize,
     /// Whose share it counts against: the first user to write to it since it was loaded.
     pub user: Option<Name>,
+    /// Its first native member gets a later generation than these.
+    pub retired: RetiredGenerations,
     /// False before the group's first change, and after it is deleted.
     exists: bool,
     /// The values of the owner rows, as of the last batch that was built.
@@ -110,6 +113,7 @@ impl GroupStore {
             group,
             bytes: 0,
             user: None,
+            retired: RetiredGenerations::default(),
             exists: false,
             owners: BTreeMap::new(),
             fencing: Fencing::default(),
@@ -209,6 +213,10 @@ impl GroupStore {
                 Err(limits::BUSY)
             }
             request => {
+                if matches!(request, GroupRequest::Heartbeat(_)) && self.group.members.is_empty() {
+                    let generation = &mut self.group.metadata.generation;
+                    *generation = self.retired.0.max(*generation);
+                }
                 let mut is_deleted = request == GroupRequest::Delete;
                 let mut changes = self.with_context(map, rng, |members, cx| {
                     if let Err(error) = members.handle_request(caller, request, cx) {
@@ -416,10 +424,13 @@ impl GroupStore {
                 offset.map(|it| it.encode().into()),
             ));
         }
-        let batch = rows.into_iter().fold(Batch::new(), |batch, (key, value)| match value {
+        let mut batch = rows.into_iter().fold(Batch::new(), |batch, (key, value)| match value {
             Some(value) => batch.put(key, value),
             None => batch.delete(key),
         });
+        if !self.exists {
+            batch = self.retired.retire(self.group.metadata.generation, batch);
+        }
         let streams = self.group.metadata.streams.clone();
         (self.idle, self.lag_check_due) = (Duration::ZERO, Duration::ZERO);
         self.saving =

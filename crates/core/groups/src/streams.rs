@@ -74,6 +74,10 @@ impl TrackedStreams {
         self.0.get(&stream).map_or(0, |it| it.partitions)
     }
 
+    pub fn partition_counts(&self) -> BTreeMap<Name, u32> {
+        self.0.values().map(|it| (it.name.clone(), it.partitions)).collect()
+    }
+
     pub fn has(&self, stream: StreamId) -> bool {
         self.0.contains_key(&stream)
     }

@@ -125,6 +125,9 @@ impl From<GroupHeartbeat> for pb::GroupHeartbeat {
             acked_generation: heartbeat.acked_generation.0,
             instance: heartbeat.instance.map(Into::into),
             stream_id: heartbeat.subscription.stream_id.map(|id| id.0),
+            replaces: heartbeat.replaces.map(Into::into),
+            is_rejoin: heartbeat.is_rejoin,
+            idle_ms: short_millis(heartbeat.idle),
         }
     }
 }
@@ -144,6 +147,9 @@ impl From<pb::GroupHeartbeat> for GroupHeartbeat {
             release_timeout: Duration::from_millis(heartbeat.release_timeout_ms.into()),
             known_generation: Generation(heartbeat.known_generation),
             acked_generation: Generation(heartbeat.acked_generation),
+            replaces: heartbeat.replaces.map(Into::into),
+            is_rejoin: heartbeat.is_rejoin,
+            idle: Duration::from_millis(heartbeat.idle_ms.into()),
             instance: heartbeat.instance.map(Into::into),
         }
     }
@@ -229,8 +235,16 @@ impl From<GroupResult> for pb::GroupResponse {
             Ok(GroupResponse::Assigned(Assignment { generation, partitions })) => {
                 let partitions =
                     partitions.into_iter().map(|(p, generation)| (p.0, generation.0)).collect();
-                Response::Assigned(pb::Assignment { generation: generation.0, partitions })
+                Response::Assigned(pb::Assignment {
+                    generation: generation.0,
+                    partitions,
+                    ..Default::default()
+                })
             }
+            Ok(GroupResponse::InstanceHeld(holder)) => Response::Assigned(pb::Assignment {
+                instance_holder: holder.into(),
+                ..Default::default()
+            }),
             Ok(GroupResponse::Offsets(mut offsets)) => {
                 offsets.retain(|(_, committed)| committed.valid_offset().is_some());
                 Response::Offsets(offsets.into())
@@ -264,7 +278,10 @@ impl TryFrom<pb::GroupResponse> for GroupResult {
             Response::Crashes(pb::Crashes { is_suspect, count }) => {
                 GroupResponse::Crashes(Crashes { is_suspect, count })
             }
-            Response::Assigned(pb::Assignment { generation, partitions }) => {
+            Response::Assigned(it) if !it.instance_holder.is_empty() => {
+                GroupResponse::InstanceHeld(it.instance_holder.into())
+            }
+            Response::Assigned(pb::Assignment { generation, partitions, .. }) => {
                 let assigned = |(p, generation)| (StreamPartition(p), Generation(generation));
                 let partitions = partitions.into_iter().map(assigned).collect();
                 GroupResponse::Assigned(Assignment {
@@ -360,7 +377,9 @@ impl TryFrom<pb::GroupSummary> for GroupSummary {
 
 /// Kafka's encoded subscriptions and assignments are left out.
 impl From<GroupDescription> for pb::GroupDescription {
-    fn from(GroupDescription { summary, generation, protocol, members }: GroupDescription) -> Self {
+    fn from(
+        GroupDescription { summary, generation, protocol, members, streams }: GroupDescription,
+    ) -> Self {
         let member = |member: MemberDescription| group_description::Member {
             member: member.member.into(),
             instance: member.instance.map(Into::into),
@@ -372,6 +391,7 @@ impl From<GroupDescription> for pb::GroupDescription {
             generation: generation.0,
             protocol: protocol.into(),
             members: members.into_iter().map(member).collect(),
+            streams: streams.into_iter().map(|(name, count)| (name.into(), count)).collect(),
         }
     }
 }
@@ -392,6 +412,11 @@ impl TryFrom<pb::GroupDescription> for GroupDescription {
             generation: Generation(description.generation),
             protocol: description.protocol.into(),
             members: description.members.into_iter().map(member).collect(),
+            streams: description
+                .streams
+                .into_iter()
+                .map(|(name, count)| (name.into(), count))
+                .collect(),
         })
     }
 }

@@ -286,6 +286,9 @@ fn group_requests_and_responses_survive_the_wire() {
     let offsets =
         vec![(partition_ref.clone(), CommittedOffset { offset: Offset(2), metadata: "n".into() })];
     let heartbeat = GroupHeartbeat {
+        replaces: Some("old".into()),
+        is_rejoin: true,
+        idle: Duration::from_millis(7),
         member: "m".into(),
         client: client.clone(),
         subscription: GroupSubscription {
@@ -342,6 +345,7 @@ fn group_requests_and_responses_survive_the_wire() {
         Ok(GroupResponse::Assigned(Assignment { generation, partitions })),
         Ok(GroupResponse::Offsets(offsets)),
         Ok(GroupResponse::Described(GroupDescription {
+            streams: [("payments".into(), 3)].into(),
             summary,
             generation,
             protocol: "p".into(),

@@ -3,6 +3,7 @@
 //! - It may add fields, and word its errors differently.
 //! - It may list other sizes for tables and streams, which include what was written after the report.
 //! - It may report a cancelled ID of the caller's own as too old.
+//! - It may list a group's partitions that have neither an offset nor a member, and add their lag.
 //! - It may end a TTL later, by up to the time since the report, but never sooner.
 
 use std::collections::BTreeMap;
@@ -91,7 +92,17 @@ fn essence(command: &str, mut printed: Printed) -> Printed {
     if command.starts_with("table export") && printed.code == 0 {
         printed.lines.sort_by_key(|row| (row["key"].to_string(), row["routing_key"].to_string()));
     }
+    if command.starts_with("group describe") && printed.code == 0 {
+        printed.lines.iter_mut().for_each(leave_out_unread_partitions);
+    }
     printed
+}
+
+fn leave_out_unread_partitions(group: &mut Value) {
+    let Some(partitions) = group["partitions"].as_array_mut() else { return };
+    let unread = partitions.extract_if(.., |it| it["position"].is_null() && it["member"].is_null());
+    let their_lag: i64 = unread.filter_map(|it| it["lag"].as_i64()).sum();
+    group["lag"] = group["lag"].as_i64().map(|lag| lag - their_lag).into();
 }
 
 fn agrees(old: &Value, new: &Value, late_max: Duration) -> bool {

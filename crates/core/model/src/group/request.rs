@@ -86,6 +86,14 @@ pub struct GroupHeartbeat {
     /// The name of a static member, which stays the same when its process restarts. A member that
     /// joins with it replaces the member that had it, and takes over its partitions.
     pub instance: Option<Name>,
+    /// For a static member that joins: the only member whose instance it may take, or an empty name.
+    /// If any other has it, the response is [`super::GroupResponse::InstanceHeld`]. `None` stands
+    /// for any member.
+    pub replaces: Option<Name>,
+    /// The member was removed, and joins again. It may take no other member's instance.
+    pub is_rejoin: bool,
+    /// For how long its application has been outside a poll.
+    pub idle: Duration,
 }
 
 impl GroupHeartbeat {

@@ -1,13 +1,13 @@
 //! The responses of a consumer group's coordinator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use super::{ClientInfo, HeartbeatResult, IncrementalDetails, StreamPartitionRef, StreamPattern};
-use crate::{CommittedOffset, Generation, Invalid, Name, NotAttempted, StreamPartition};
+use crate::{Catalog, CommittedOffset, Generation, Invalid, Name, NotAttempted, StreamPartition};
 
 /// The result of a [`super::GroupRequest`].
 pub type GroupResult = Result<GroupResponse, GroupError>;
@@ -18,6 +18,9 @@ pub enum GroupResponse {
     Done,
     /// The response to a native member's heartbeat.
     Assigned(Assignment),
+    /// A static member has not joined, because this one has its instance. To take that over, it must
+    /// ask again, which the sender of a late join never does.
+    InstanceHeld(Name),
     /// The response to an incremental member's heartbeat, unless it leaves.
     Reconciled(HeartbeatResult),
     Joined(JoinGroupResult),
@@ -154,6 +157,26 @@ pub struct GroupDescription {
     /// The name of the assignment strategy.
     pub protocol: Name,
     pub members: Vec<MemberDescription>,
+    /// The streams that it has read, and for each how many partitions it knows of.
+    pub streams: BTreeMap<Name, u32>,
+}
+
+impl GroupDescription {
+    /// Every partition of each stream that the group has read, and that no member reads now.
+    pub fn unread_partitions(&self, catalog: &Catalog) -> Vec<StreamPartitionRef> {
+        let owned = self.members.iter().flat_map(|it| &it.partitions);
+        let read = BTreeSet::from_iter(owned.map(|it| &it.stream));
+        let unread = self.streams.iter().filter(|(stream, _)| !read.contains(stream));
+        let partitions = unread.flat_map(|(stream, &known)| {
+            // The stream may have gained partitions since the group last had a member.
+            let count = catalog.stream(stream).map_or(known, |it| it.partitions.max(known));
+            (0..count).map(|it| StreamPartitionRef {
+                stream: stream.clone(),
+                partition: StreamPartition(it),
+            })
+        });
+        partitions.collect()
+    }
 }
 
 /// One member and the partitions that it owns.

@@ -21,6 +21,7 @@ use kore_wire::{
     AlterCluster, Call, CallOptions, CallResponse, GroupCall, GroupList, NativeGroupRequest,
 };
 
+use super::offset_bounds::HighestOffsets;
 use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
 use crate::os::clock;
@@ -144,6 +145,12 @@ impl Api {
                     .map_err(|_| NotAttempted::Unavailable { partition: None })?,
             }
         };
+        let planned = match planned {
+            Ok(job) if !direct => {
+                self.check_ends(HighestOffsets::of(request), look_up_timeout()).await.map(|()| job)
+            }
+            planned => planned,
+        };
         let job = match planned {
             Err(NotAttempted::Invalid(invalid)) if generated_id.is_none() => {
                 match Box::pin(self.replay_or_refuse(request, given_id, invalid, look_up_timeout()))
@@ -255,7 +262,7 @@ impl Api {
         from: Option<SocketAddr>,
     ) -> GroupResult {
         let CallOptions { timeout, direct, .. } = call.options;
-        let mut named = BTreeSet::new();
+        let (mut named, mut highest) = (BTreeSet::new(), HighestOffsets::default());
         match &mut call.request {
             NativeGroupRequest::Heartbeat(beat) => {
                 if let Some(from) = from.filter(|_| beat.client.host.is_empty()) {
@@ -268,6 +275,7 @@ impl Api {
                 named.insert((&call.stream, Default::default()));
             }
             NativeGroupRequest::ResetOffsets(offsets) => {
+                offsets.iter().for_each(|(of, it)| highest.add(of.clone(), it.offset));
                 named.extend(offsets.iter().map(|(it, _)| (&it.stream, it.partition)))
             }
             _ => {}
@@ -280,8 +288,14 @@ impl Api {
             })
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;
+        self.check_ends(highest, timeout / 2).await?;
         if let NativeGroupRequest::Heartbeat(beat) = &call.request {
-            self.check_stream_id(&call.group, &beat.subscription, timeout / 2).await?;
+            match self.check_stream_id(&call.group, &beat.subscription, timeout / 2).await {
+                Err(GroupError::StreamReplaced) if beat.is_rejoin => {
+                    return Err(Invalid::UnknownStream(beat.subscription.stream.clone()).into());
+                }
+                checked => checked?,
+            }
         }
         match self.groups.request(principal, call.group.clone(), call.request.clone().into()).await
         {

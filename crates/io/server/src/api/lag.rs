@@ -86,7 +86,7 @@ impl Api {
         (lags, reads)
     }
 
-    /// Returns the group's committed offsets. An assigned partition that has none counts from
+    /// Returns the group's committed offsets. An assigned or unread partition that has none counts from
     /// offset 0.
     async fn committed_offsets(
         &self,
@@ -101,9 +101,10 @@ impl Api {
         else {
             return None;
         };
+        let unread = description.unread_partitions(&self.node.view.map().catalog);
         let assigned = description.members.into_iter().flat_map(|member| member.partitions);
         let mut offsets: BTreeMap<_, _> =
-            assigned.map(|partition| (partition, Offset(0))).collect();
+            assigned.chain(unread).map(|partition| (partition, Offset(0))).collect();
         offsets.extend(
             committed.into_iter().map(|(partition, committed)| (partition, committed.offset)),
         );

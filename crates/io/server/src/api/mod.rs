@@ -33,6 +33,7 @@ mod long_polls;
 mod merged_scans;
 mod named_queues;
 mod offset_allowance;
+mod offset_bounds;
 mod offset_fetches;
 mod pattern_matcher;
 mod pipeline;

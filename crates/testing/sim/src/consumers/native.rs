@@ -111,6 +111,9 @@ impl NativeMember {
         let heartbeat = GroupHeartbeat {
             member: member.clone(),
             instance: self.instance.clone(),
+            replaces: None,
+            is_rejoin: false,
+            idle: Duration::ZERO,
             client: ClientInfo::default(),
             subscription: GroupSubscription {
                 stream: STREAM.into(),
@@ -129,7 +132,7 @@ impl NativeMember {
         let (member, assignment) = &self.heard;
         self.owned.rewind();
         if self.obeyed.0 != *member {
-            self.owned.assign(&Assignment::default());
+            self.owned.end_membership();
         }
         self.owned.assign(assignment);
         self.obeyed = (member.clone(), assignment.generation);

@@ -14,6 +14,8 @@ use kore_model::{
 };
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
 
+mod membership;
+
 const GROUP: &str = "g";
 const FIRST: StreamPartition = StreamPartition(0);
 const SESSION: Duration = Duration::from_secs(5);
@@ -175,6 +177,9 @@ fn heartbeat_as(
         known_generation,
         acked_generation: Generation(0),
         instance: instance.map(Into::into),
+        replaces: None,
+        is_rejoin: false,
+        idle: Duration::ZERO,
     })
 }
 

@@ -67,7 +67,7 @@ class Crashes(_message.Message):
     def __init__(self, is_suspect: bool = ..., count: _Optional[int] = ...) -> None: ...
 
 class GroupHeartbeat(_message.Message):
-    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id")
+    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id", "replaces", "is_rejoin", "idle_ms")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
@@ -78,6 +78,9 @@ class GroupHeartbeat(_message.Message):
     ACKED_GENERATION_FIELD_NUMBER: _ClassVar[int]
     INSTANCE_FIELD_NUMBER: _ClassVar[int]
     STREAM_ID_FIELD_NUMBER: _ClassVar[int]
+    REPLACES_FIELD_NUMBER: _ClassVar[int]
+    IS_REJOIN_FIELD_NUMBER: _ClassVar[int]
+    IDLE_MS_FIELD_NUMBER: _ClassVar[int]
     member: str
     client: ClientInfo
     stream: str
@@ -88,7 +91,10 @@ class GroupHeartbeat(_message.Message):
     acked_generation: int
     instance: str
     stream_id: int
-    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ...) -> None: ...
+    replaces: str
+    is_rejoin: bool
+    idle_ms: int
+    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ..., replaces: _Optional[str] = ..., is_rejoin: bool = ..., idle_ms: _Optional[int] = ...) -> None: ...
 
 class ClientInfo(_message.Message):
     __slots__ = ("id", "host")
@@ -130,7 +136,7 @@ class GroupResponse(_message.Message):
     def __init__(self, done: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., assigned: _Optional[_Union[Assignment, _Mapping]] = ..., offsets: _Optional[_Union[CommittedOffsets, _Mapping]] = ..., description: _Optional[_Union[GroupDescription, _Mapping]] = ..., error: _Optional[_Union[GroupError, _Mapping]] = ..., crashes: _Optional[_Union[Crashes, _Mapping]] = ...) -> None: ...
 
 class Assignment(_message.Message):
-    __slots__ = ("generation", "partitions")
+    __slots__ = ("generation", "partitions", "instance_holder")
     class PartitionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -140,9 +146,11 @@ class Assignment(_message.Message):
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    INSTANCE_HOLDER_FIELD_NUMBER: _ClassVar[int]
     generation: int
     partitions: _containers.ScalarMap[int, int]
-    def __init__(self, generation: _Optional[int] = ..., partitions: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    instance_holder: str
+    def __init__(self, generation: _Optional[int] = ..., partitions: _Optional[_Mapping[int, int]] = ..., instance_holder: _Optional[str] = ...) -> None: ...
 
 class GroupError(_message.Message):
     __slots__ = ("not_attempted", "unknown_outcome", "invalid_name", "unknown_group", "unknown_member", "incompatible", "invalid_timeout", "not_empty", "instance_replaced", "stream_replaced")
@@ -191,7 +199,7 @@ class GroupSummary(_message.Message):
     def __init__(self, group: _Optional[str] = ..., state: _Optional[_Union[GroupSummary.State, str]] = ..., protocol_type: _Optional[str] = ..., members: _Optional[int] = ...) -> None: ...
 
 class GroupDescription(_message.Message):
-    __slots__ = ("summary", "generation", "protocol", "members")
+    __slots__ = ("summary", "generation", "protocol", "members", "streams")
     class Member(_message.Message):
         __slots__ = ("member", "instance", "client", "partitions")
         MEMBER_FIELD_NUMBER: _ClassVar[int]
@@ -203,15 +211,24 @@ class GroupDescription(_message.Message):
         client: ClientInfo
         partitions: _containers.RepeatedCompositeFieldContainer[_stream_pb2.StreamPartitionRef]
         def __init__(self, member: _Optional[str] = ..., instance: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[_stream_pb2.StreamPartitionRef, _Mapping]]] = ...) -> None: ...
+    class StreamsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     SUMMARY_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    STREAMS_FIELD_NUMBER: _ClassVar[int]
     summary: GroupSummary
     generation: int
     protocol: str
     members: _containers.RepeatedCompositeFieldContainer[GroupDescription.Member]
-    def __init__(self, summary: _Optional[_Union[GroupSummary, _Mapping]] = ..., generation: _Optional[int] = ..., protocol: _Optional[str] = ..., members: _Optional[_Iterable[_Union[GroupDescription.Member, _Mapping]]] = ...) -> None: ...
+    streams: _containers.ScalarMap[str, int]
+    def __init__(self, summary: _Optional[_Union[GroupSummary, _Mapping]] = ..., generation: _Optional[int] = ..., protocol: _Optional[str] = ..., members: _Optional[_Iterable[_Union[GroupDescription.Member, _Mapping]]] = ..., streams: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class ListGroupsRequest(_message.Message):
     __slots__ = ("options",)
