@@ -9,10 +9,12 @@ use crate::{Client, CommitError, CommitFailure, Committed, Error};
 impl Client {
     /// Reads `keys` at one instant, and commits the batch that `decide` makes of their rows, on the
     /// condition that none of them has changed. If one has, it starts again, until the client's
-    /// timeout has passed. So `decide` may be called several times, and at most one of its batches
+    /// timeout, which covers the whole call, has passed.
+    /// So `decide` may be called several times, and at most one of its batches
     /// commits.
     ///
-    /// The batch may have conditions of its own, whose failure is returned. It must not have a
+    /// The batch may have conditions of its own, whose failure is returned if the rows are
+    /// still current. It must not have a
     /// request ID, because each try needs a new one. An unknown outcome is returned too: resend
     /// [`CommitError::batch`] to resolve it, and do not call this again before then.
     ///
@@ -32,8 +34,22 @@ impl Client {
         mut decide: impl FnMut([Option<&Row>; N]) -> Result<Batch, E>,
     ) -> Result<Committed, E> {
         let (deadline, mut conflicts) = (Instant::now() + self.timeout, 0);
+        let in_time = || {
+            let left = deadline - Instant::now();
+            (!left.is_zero()).then(|| self.with_timeout(left))
+        };
+        let too_late = |batch| {
+            CommitError::not_attempted(NotAttempted::Unavailable { partition: None }, batch)
+        };
+        // A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
+        let mut last_abort: Option<(CommitError, _)> = None;
         loop {
-            let rows = self.read_for_update(&keys).await?;
+            let rows =
+                in_time().ok_or_else(|| too_late(Batch::new()))?.read_for_update(&keys).await?;
+            let versions = rows.each_ref().map(|row| row.as_ref().map(|it| it.version));
+            if let Some((error, _)) = last_abort.take().filter(|(_, read)| *read == versions) {
+                return Err(error.into());
+            }
             let batch = decide(rows.each_ref().map(Option::as_ref))?;
             if batch.id.is_some() {
                 let why = Invalid::Malformed("an update's batch must not have a request ID".into());
@@ -45,7 +61,8 @@ impl Client {
                     row.as_ref().map_or(Expect::Absent, |row| Expect::Version(row.version));
                 batch.expect(key.clone(), expect)
             };
-            let error = match self.commit(keys.iter().zip(&rows).fold(batch, unchanged)).await {
+            let Some(client) = in_time() else { return Err(too_late(batch).into()) };
+            let error = match client.commit(keys.iter().zip(&rows).fold(batch, unchanged)).await {
                 Ok(committed) => return Ok(committed),
                 Err(error) => error,
             };
@@ -54,8 +71,13 @@ impl Client {
                 CommitFailure::Aborted(AbortReason::ConditionFailed { condition, .. })
                     if condition as usize >= own_conditions
             );
+            if !is_conflict && matches!(error.failure, CommitFailure::Aborted(_)) {
+                last_abort = Some((error, versions));
+                continue;
+            }
             let pause = backoff(conflicts, &mut rand::rng());
-            if !is_conflict || Instant::now() + pause >= deadline {
+            // An attempt in the last eighth of the timeout could turn a sure abort into an unknown outcome.
+            if !is_conflict || Instant::now() + pause >= deadline - self.timeout / 8 {
                 return Err(error.into());
             }
             sleep(pause).await;

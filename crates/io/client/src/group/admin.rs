@@ -18,7 +18,8 @@ const LOOKUPS_IN_FLIGHT: usize = 256;
 #[derive(Clone, Debug)]
 pub struct GroupStatus {
     pub description: GroupDescription,
-    /// The partitions that have a committed offset or an owner.
+    /// The partitions that have a committed offset or an owner, and all those of a stream that the
+    /// group has read and that no member reads now.
     pub partitions: BTreeMap<StreamPartitionRef, GroupPartitionStatus>,
 }
 
@@ -28,14 +29,16 @@ pub struct GroupPartitionStatus {
     pub committed: Option<Offset>,
     /// The end offset, read after the committed offset. `None` if the partition did not respond.
     pub end: Option<Offset>,
+    /// The offset of the oldest event. It is looked up only if there is no committed offset.
+    pub oldest: Option<Offset>,
     /// The member that owns the partition.
     pub member: Option<Name>,
 }
 
 impl GroupPartitionStatus {
-    /// Returns the number of events past the committed offset, or past offset 0 if there is none.
+    /// Returns the number of events past the committed offset, or of all that are kept if there is none.
     pub fn lag(&self) -> Option<u64> {
-        Some(self.end?.0.saturating_sub(self.committed.unwrap_or_default().0))
+        Some(self.end?.0.saturating_sub(self.committed.or(self.oldest).unwrap_or_default().0))
     }
 }
 
@@ -75,10 +78,22 @@ impl Client {
                     Some(member.member.clone());
             }
         }
+        for partition_ref in description.unread_partitions(&self.map().catalog) {
+            partitions.entry(partition_ref).or_default();
+        }
         let ends = stream::iter(partitions).map(async |(partition_ref, status)| {
             let end =
                 self.end_offset(partition_ref.stream.clone(), partition_ref.partition).await.ok();
-            (partition_ref, GroupPartitionStatus { end, ..status })
+            let mut oldest = None;
+            if status.committed.is_none() && end > Some(Offset(0)) {
+                let fetch = Fetch::new(
+                    partition_ref.stream.clone(),
+                    partition_ref.partition,
+                    Start::OLDEST,
+                );
+                oldest = self.fetch(Fetch { max_bytes: 1, ..fetch }).await.ok().map(|it| it.first);
+            }
+            (partition_ref, GroupPartitionStatus { end, oldest, ..status })
         });
         Ok(GroupStatus {
             description,

@@ -73,7 +73,8 @@ impl ConsumerBuilder {
     }
 
     /// Sets where to start in a partition that has no committed offset, like Kafka's
-    /// `auto.offset.reset`. The default is the oldest event.
+    /// `auto.offset.reset`. The default is the oldest event. Any other is turned into offsets before
+    /// [`Self::join`] returns.
     pub fn start(self, start: Start) -> Self {
         Self { start, ..self }
     }
@@ -85,7 +86,7 @@ impl ConsumerBuilder {
     }
 
     /// Sets how long a rebalance waits for the member's next poll before removing it. The default
-    /// is 30 seconds.
+    /// is 30 seconds. Without a rebalance, the other members wait ten times as long.
     pub fn release_timeout(self, release_timeout: Duration) -> Self {
         Self { release_timeout, ..self }
     }
@@ -112,11 +113,11 @@ impl ConsumerBuilder {
         let name = self.subscription.stream.clone();
         let config = Arc::new(self);
         let stream = config.client.stream_with(&name, StreamPartition(0)).await?;
-        match Consumer::join(config.clone(), stream.id).await {
+        match Consumer::join(config.clone(), stream).await {
             // The control group did not answer, and the map that served instead was stale.
             Err(Error::Group(GroupError::StreamReplaced)) => {
                 let stream = config.client.stream(&name).await?;
-                Consumer::join(config, stream.id).await
+                Consumer::join(config, stream).await
             }
             joined => joined,
         }

@@ -11,21 +11,22 @@ use std::time::Duration;
 use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
+use kore_model::group::{Assignment, GroupError};
 use kore_model::{
-    AbortReason, Batch, Generation, Name, Offset, OffsetCommit, PartitionCommit, StreamId,
+    AbortReason, Batch, Name, NotAttempted, Offset, OffsetCommit, StreamId, StreamInfo,
     StreamPartition,
 };
 use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::ConsumerBuilder;
 use super::committer::OffsetCommitter;
 use super::coordinator::RETRY_DELAY;
 use super::read_ahead::ReadAhead;
 use super::rebalance::Notices;
-use super::session::{GroupSession, MemberState};
+use super::session::{GroupSession, IdleClock, MemberState};
+use super::start::{FixedStarts, StartOffsets};
 use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;
 use crate::{CommitError, CommitFailure, Committed, ConsumerRecord, Error};
@@ -34,9 +35,6 @@ use crate::{CommitError, CommitFailure, Committed, ConsumerRecord, Error};
 const PAGES_MAX: usize = 1024;
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
-
-/// The committed offset of each newly assigned partition, if it has one.
-type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 
 /// Reads its assigned partitions of a stream, from its group's committed offsets.
 ///
@@ -64,6 +62,8 @@ pub struct Consumer {
     pub(super) owned: OwnedPartitions,
     /// Fetches the committed offsets of the partitions that are not yet initialized.
     start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
+    fixed_starts: Arc<FixedStarts>,
+    idle: IdleClock,
     /// The tail of the partitions that are initialized.
     pages: BoxStream<'static, Result<Page, Error>>,
     /// The partitions that `pages` has. Some may have been paused since.
@@ -76,6 +76,8 @@ pub struct Consumer {
     applied: watch::Sender<MemberState>,
     pub(super) committer: Arc<OffsetCommitter>,
     pub(super) notices: Notices,
+    /// [`Self::partitions`] has changed outside a poll, so the next poll returns no events.
+    has_unreported_change: bool,
     /// How many times in a row the application has failed to process what it polled.
     pub(super) failures: u32,
     /// No event is delivered before this time.
@@ -87,9 +89,10 @@ pub struct Consumer {
 impl Consumer {
     pub(super) async fn join(
         config: Arc<ConsumerBuilder>,
-        stream: StreamId,
+        stream: StreamInfo,
     ) -> Result<Self, Error> {
-        let session = GroupSession::begin(config.clone(), stream).await?;
+        let fixed_starts = config.fix_starts(&stream).await?.into();
+        let session = GroupSession::begin(config.clone(), stream.id).await?;
         let (first, committer) =
             (session.state.clone(), Arc::new(OffsetCommitter::new(config.clone())));
         let (publish, assignments) = watch::channel(Ok(first.clone()));
@@ -97,7 +100,9 @@ impl Consumer {
         let (ack, acked) = watch::channel(first.clone());
         let mut consumer = Self {
             config,
-            stream,
+            stream: stream.id,
+            fixed_starts,
+            idle: session.idle.clone(),
             member: Name::default(),
             owned: OwnedPartitions::default(),
             start_offsets: pending().boxed(),
@@ -107,6 +112,7 @@ impl Consumer {
             assignments,
             applied,
             notices: Notices::default(),
+            has_unreported_change: false,
             failures: 0,
             backoff_until: None,
             heartbeats: AbortOnDrop::spawn(session.run(acked, publish)),
@@ -114,6 +120,9 @@ impl Consumer {
             committer,
         };
         consumer.apply(first);
+        if consumer.config.start != Start::OLDEST && consumer.owned.uninitialized().count() > 0 {
+            consumer.await_start_offsets().await?;
+        }
         Ok(consumer)
     }
 
@@ -242,10 +251,14 @@ impl Consumer {
 
     /// Returns the next page that has events, or `None` once the partitions have changed.
     async fn wait(&mut self) -> Result<Option<Page>, Error> {
+        let _polling = self.idle.begin_poll();
         self.finish_polled();
         self.read_ahead.forget_delivered();
         if let Some(error) = self.committer.take_permanent_error() {
             return Err(error);
+        }
+        if std::mem::take(&mut self.has_unreported_change) {
+            return Ok(None);
         }
         if let Some(state) = self.notices.take_announced() {
             self.apply(state);
@@ -291,12 +304,7 @@ impl Consumer {
                     }
                 }
                 start_offsets = &mut self.start_offsets => {
-                    for (&partition, &committed) in start_offsets.iter().flatten() {
-                        self.owned.initialize(partition, committed);
-                        self.notices.note_initialized(partition);
-                    }
-                    self.restart_reading();
-                    return start_offsets.map(|_| None);
+                    return self.initialize(start_offsets).map(|()| None);
                 }
                 page = page => match page {
                     Ok(Some(page)) => return Ok(Some(page)),
@@ -312,6 +320,22 @@ impl Consumer {
                 },
             }
         }
+    }
+
+    fn initialize(&mut self, fetched: Result<StartOffsets, Error>) -> Result<(), Error> {
+        for (&partition, &committed) in fetched.iter().flatten() {
+            self.owned.initialize(partition, committed);
+            self.notices.note_initialized(partition);
+        }
+        self.restart_reading();
+        fetched.map(drop)
+    }
+
+    /// Initializes the partitions that are not yet, of which there must be one.
+    pub(super) async fn await_start_offsets(&mut self) -> Result<(), Error> {
+        let fetched = timeout(self.config.client.timeout, &mut self.start_offsets).await;
+        self.has_unreported_change = true;
+        self.initialize(fetched.or(Err(NotAttempted::Unavailable { partition: None }))?)
     }
 
     /// Returns the next page that has events, if it has already arrived.
@@ -339,7 +363,7 @@ impl Consumer {
         if self.member != state.member {
             self.member = state.member.clone();
             self.notices.note_lost(self.owned.lost_in(&Assignment::default()));
-            self.owned.assign(&Assignment::default());
+            self.owned.end_membership();
         }
         self.notices.note_lost(self.owned.lost_in(&state.assignment));
         self.owned.assign(&state.assignment);
@@ -369,14 +393,15 @@ impl Consumer {
             };
             tail.try_flatten_stream().boxed()
         };
-        let (config, member) = (self.config.clone(), self.member.clone());
+        let (config, member, fixed) =
+            (self.config.clone(), self.member.clone(), self.fixed_starts.clone());
         let uninitialized: BTreeMap<_, _> = self.owned.uninitialized().collect();
         self.start_offsets = Box::pin(async move {
             if uninitialized.is_empty() {
                 return pending().await;
             }
             loop {
-                match config.fetch_start_offsets(&member, &uninitialized).await {
+                match config.fetch_start_offsets(&member, &uninitialized, &fixed).await {
                     Err(error) if error.is_retryable() || matches!(error, Error::Aborted(_)) => {
                         sleep(RETRY_DELAY).await
                     }
@@ -396,49 +421,5 @@ pub(super) fn is_transient(failure: &CommitFailure) -> bool {
         }
         CommitFailure::NotAttempted(why) => why.is_retryable(),
         CommitFailure::Unknown(_) => true,
-    }
-}
-
-impl ConsumerBuilder {
-    /// Fetches the committed offsets of these partitions. Where there is none, it commits the
-    /// configured start. Otherwise the partition's next owner could resolve that start to a later
-    /// offset, and skip events.
-    async fn fetch_start_offsets(
-        &self,
-        member: &Name,
-        partitions: &BTreeMap<StreamPartition, Generation>,
-    ) -> Result<StartOffsets, Error> {
-        let stream = &self.subscription.stream;
-        let partition_ref =
-            |&partition: &_| StreamPartitionRef { stream: stream.clone(), partition };
-        let committed = self
-            .client
-            .committed_offsets_of(&self.group, partitions.keys().map(partition_ref).collect())
-            .await?;
-        let mut start_offsets: StartOffsets =
-            partitions.keys().map(|p| (*p, committed.get(&partition_ref(p)).copied())).collect();
-        if self.start == Start::OLDEST {
-            return Ok(start_offsets);
-        }
-        let fresh = start_offsets.iter().filter(|(_, committed)| committed.is_none());
-        let starts =
-            fresh.map(|(&partition, _)| ReadPosition { partition, start: self.start }).collect();
-        let commit = |(partition, offset)| PartitionCommit {
-            partition,
-            generation: partitions[&partition],
-            expected: Some(Offset(0)),
-            offset,
-        };
-        let commits: Vec<_> =
-            self.client.resolve_offsets(stream, starts).await?.into_iter().map(commit).collect();
-        for chunk in commits.chunks(kore_model::limits::BATCH_PARTS) {
-            self.client
-                .commit_for_receipt(
-                    Batch::new().commit_offsets(self.offset_commit(member, chunk.to_vec())),
-                )
-                .await?;
-        }
-        start_offsets.extend(commits.iter().map(|it| (it.partition, Some(it.offset))));
-        Ok(start_offsets)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::str::FromStr;
 
-use kore_model::{Event, Header, Name, Offset, StreamPartition, limits};
+use kore_model::{Event, Header, Name, Offset, StreamPartition, Timestamp, limits};
 
 const STREAM: &str = "kore.dead.stream";
 const PARTITION: &str = "kore.dead.partition";
@@ -14,6 +14,8 @@ const ATTEMPTS: &str = "kore.dead.attempts";
 const ERROR: &str = "kore.dead.error";
 /// Its presence says that the original event is left out.
 const OMITTED: &str = "kore.dead.omitted";
+/// When an omitted original committed. That tells it from a later event with its stream's name and its offset.
+const TIME: &str = "kore.dead.time";
 const ERROR_CHARS_MAX: usize = 1000;
 
 /// An event that a group has given up on.
@@ -55,6 +57,22 @@ impl DeadLetter {
         }
         headers.push(header((OMITTED, String::new())));
         Event { headers, ..Event::default() }
+    }
+
+    /// Like [`Self::encode`], for an original that committed at this time.
+    pub(super) fn encode_at(&self, time: Timestamp) -> Event {
+        let mut letter = self.encode();
+        if letter.headers.last().is_some_and(|it| it.name == OMITTED) {
+            letter
+                .headers
+                .push(Header { name: TIME.into(), value: Some(time.0.to_string().into()) });
+        }
+        letter
+    }
+
+    /// Returns when the original that a letter omits committed, if the letter says.
+    pub(super) fn time_of_omitted(letter: &Event) -> Option<Timestamp> {
+        parse(&letter.headers, TIME).map(Timestamp)
     }
 
     /// Returns `None` if the event is not a dead letter.

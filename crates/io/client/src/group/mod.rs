@@ -13,6 +13,7 @@ mod read_ahead;
 mod rebalance;
 mod replay;
 mod session;
+mod start;
 mod turns;
 
 pub use admin::{GroupPartitionStatus, GroupStatus};

@@ -44,6 +44,9 @@ impl Consumer {
         let (client, stream) = (&self.config.client, &self.config.subscription.stream);
         let offsets =
             client.resolve_offsets(stream, vec![ReadPosition { partition, start }]).await?;
+        if self.owned.uninitialized().any(|(it, _)| it == partition) {
+            self.await_start_offsets().await?;
+        }
         if !self.owned.seek(partition, offsets[&partition]) {
             let why = format!("this member does not own partition {partition}");
             return Err(Invalid::Malformed(why).into());

@@ -11,13 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::{AbortReason, Batch, Invalid, Name, NotAttempted, Offset, StreamPartition};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 
 use super::consumer::is_transient;
 use super::crashes::{Announcer, Verdict};
 use super::{Consumer, ConsumerBuilder, DeadLetter};
 use crate::{CommitError, CommitFailure, ConsumerRecord, Error};
+
+const JOIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// What a [`Processor`] does with an event that fails.
 #[derive(Clone, Debug)]
@@ -88,15 +90,26 @@ impl RetryPolicy {
 
 impl ConsumerBuilder {
     /// Joins the group as a [`Processor`], which never commits offsets automatically. The policy's
-    /// dead-letter stream must exist.
+    /// dead-letter stream must exist. It waits through any outage.
     pub async fn join_processor(self, policy: RetryPolicy) -> Result<Processor, Error> {
         if policy.dead_letters == self.subscription.stream {
             let why = "a stream cannot be its own dead-letter stream";
             return Err(Invalid::Malformed(why.into()).into());
         }
-        self.client.describe().await?;
-        self.client.stream_with(&policy.dead_letters, StreamPartition(0)).await?;
-        let consumer = Self { auto_commit_interval: None, ..self }.join().await?;
+        let join = || async {
+            self.client.describe().await?;
+            self.client.stream_with(&policy.dead_letters, StreamPartition(0)).await?;
+            Self { auto_commit_interval: None, ..self.clone() }.join().await
+        };
+        let consumer = loop {
+            match join().await {
+                Err(error) if error.is_retryable() => {
+                    warn!(group = %self.group, %error, "a processor could not yet join");
+                }
+                joined => break joined?,
+            }
+            sleep(JOIN_RETRY_DELAY).await;
+        };
         Ok(Processor {
             consumer,
             policy,
@@ -116,7 +129,7 @@ impl Processor {
     /// it puts in the batch happens exactly once.
     ///
     /// It returns an error only for a mistake that every event would meet, such as a missing table
-    /// or a missing right.
+    /// or a missing right, or a batch that has a request ID.
     pub async fn process(
         &mut self,
         mut handler: impl AsyncFnMut(&[ConsumerRecord]) -> Result<Batch, EventError>,
@@ -234,16 +247,17 @@ impl Processor {
     }
 
     async fn commit(&mut self, events: &[ConsumerRecord], batch: Batch) -> Result<(), EventError> {
+        // A fenced attempt would use the ID up, and fail every later one.
+        if batch.id.is_some() {
+            let why = Invalid::Malformed("a handler's batch must have no request ID".into());
+            return Err(EventError::Stop(why.into()));
+        }
         self.consumer.commit_events(events, batch).await.map_err(|error| match &error.failure {
             failure if is_transient(failure) => EventError::Unavailable(error.to_string()),
-            CommitFailure::Aborted(AbortReason::Dropped) => EventError::Stop(error.into()),
-            CommitFailure::Aborted(why) => EventError::Retry(why.describe(error.key())),
-            CommitFailure::NotAttempted(NotAttempted::Invalid(
-                why @ (Invalid::TooLarge { .. }
-                | Invalid::Malformed(_)
-                | Invalid::UnknownPartition { .. }),
-            )) => EventError::Retry(why.to_string()),
-            _ => EventError::Stop(error.into()),
+            CommitFailure::Aborted(why) if *why != AbortReason::Dropped => {
+                EventError::Retry(why.describe(error.key()))
+            }
+            _ => Error::from(error).into(),
         })
     }
 
@@ -275,7 +289,7 @@ impl Processor {
             error: failure.error.clone(),
             event: Some(event.record.event.clone()),
         };
-        Batch::new().append(self.policy.dead_letters.clone(), letter.encode())
+        Batch::new().append(self.policy.dead_letters.clone(), letter.encode_at(event.record.time))
     }
 
     fn schedule_retry(&mut self, failure: &EventFailure) {
@@ -293,10 +307,18 @@ impl Processor {
     }
 }
 
-/// A failed read in a handler is not the events' fault.
+/// Only an error that one event's contents can cause counts against the event.
 impl From<Error> for EventError {
     fn from(error: Error) -> Self {
-        if error.is_retryable() { Self::Unavailable(error.to_string()) } else { Self::Stop(error) }
+        match error {
+            Error::NotAttempted(NotAttempted::Invalid(
+                why @ (Invalid::TooLarge { .. }
+                | Invalid::Malformed(_)
+                | Invalid::UnknownPartition { .. }),
+            )) => Self::Retry(why.to_string()),
+            _ if error.is_retryable() => Self::Unavailable(error.to_string()),
+            _ => Self::Stop(error),
+        }
     }
 }
 

@@ -3,12 +3,16 @@
 //! The replay is itself a consumer group, which appends each original in the same commit as its
 //! offset. So each dead letter is replayed exactly once, however often a replay is killed or rerun.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_model::{Append, Batch, Invalid, Name, Offset, StreamPartition, limits};
+use kore_model::{
+    Append, Batch, Event, Invalid, Name, NotAttempted, Offset, StreamPartition, limits,
+};
+use kore_records::Record;
 use kore_wire::{Fetch, ReadPosition, Start};
 use tokio::time::timeout;
+use tracing::warn;
 
 use super::consumer::is_transient;
 use super::{Consumer, DeadLetter};
@@ -17,7 +21,13 @@ use crate::{Client, ConsumerRecord, Error};
 /// How long to wait for events before checking again whether any are left.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How far the commit times of two partitions may disagree.
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
+
 type Offsets = BTreeMap<StreamPartition, Offset>;
+
+/// The letters whose originals are lost.
+type Passed = BTreeSet<(StreamPartition, Offset)>;
 
 impl Client {
     /// Appends to `target` the original of each dead letter that `group` has not replayed yet, and
@@ -26,6 +36,8 @@ impl Client {
     ///
     /// Every group that reads `target` gets the events. If it is their original stream, groups that
     /// processed them the first time get them twice.
+    ///
+    /// A letter whose original is lost holds up no other. The replay passes it, and fails at the end.
     pub async fn replay_dead_letters(
         &self,
         group: Name,
@@ -53,11 +65,17 @@ impl Client {
                     ends.iter().map(|(p, end)| end.0.saturating_sub(starts[p].0)).sum(),
                 )
             };
-            let total = left().await?;
+            let (total, mut passed) = (left().await?, Passed::new());
             while left().await? > 0 {
-                self.replay_some(&mut consumer, &ends, &target).await?;
+                self.replay_some(&mut consumer, &ends, &target, &mut passed).await?;
             }
-            Ok(total)
+            let Some((partition, offset)) = passed.first() else { return Ok(total) };
+            let why = format!(
+                "{} of {total} letters could not be replayed, and were passed: the original of \
+                 offset {offset} of partition {partition} is not in its stream",
+                passed.len()
+            );
+            Err(Invalid::Malformed(why).into())
         };
         let replayed = replaying.await;
         // If this fails, the member's session times out.
@@ -70,6 +88,7 @@ impl Client {
         consumer: &mut Consumer,
         ends: &Offsets,
         target: &Name,
+        passed: &mut Passed,
     ) -> Result<(), Error> {
         let Ok(polled) = timeout(POLL_TIMEOUT, consumer.poll_events()).await else { return Ok(()) };
         // A partition that was added meanwhile has no end.
@@ -80,14 +99,27 @@ impl Client {
         let mut rest = &letters[..];
         while !rest.is_empty() {
             // One more event of the largest size still leaves room for the offsets.
-            let (mut batch, mut bytes) = (Batch::new(), 0);
-            while bytes < limits::BATCH_BYTES / 2 && batch.events.len() < rest.len() {
-                let append = self.original(&rest[batch.events.len()], target).await?;
-                bytes += append.event.size();
-                batch.events.push(append);
+            let (mut batch, mut count, mut bytes, mut headers) = (Batch::new(), 0, 0, 0);
+            while bytes < limits::BATCH_BYTES / 2
+                && headers + limits::EVENT_HEADERS <= limits::BATCH_HEADERS
+                && let Some(letter) = rest.get(count)
+            {
+                match self.original(letter, target).await? {
+                    Some(append) => {
+                        bytes += append.event.size();
+                        headers += append.event.headers.len();
+                        batch.events.push(append);
+                    }
+                    None => {
+                        let (partition, offset) = (letter.partition, letter.record.offset);
+                        warn!(%partition, %offset, "a dead letter's original is not in its stream");
+                        passed.insert((partition, offset));
+                    }
+                }
+                count += 1;
             }
             let taken;
-            (taken, rest) = rest.split_at(batch.events.len());
+            (taken, rest) = rest.split_at(count);
             match consumer.commit_events(taken, batch).await {
                 Ok(()) => {}
                 Err(error) if is_transient(&error.failure) => {
@@ -105,28 +137,59 @@ impl Client {
         consumer.finish_events().await
     }
 
-    async fn original(&self, delivered: &ConsumerRecord, target: &Name) -> Result<Append, Error> {
+    /// Returns `None` if the letter omits its original, and its stream no longer has that.
+    async fn original(
+        &self,
+        delivered: &ConsumerRecord,
+        target: &Name,
+    ) -> Result<Option<Append>, Error> {
         let ConsumerRecord { partition, record } = delivered;
         let at = format!("offset {} of partition {partition}", record.offset);
         let letter = DeadLetter::decode(record.event.clone())
             .ok_or_else(|| Invalid::Malformed(format!("{at} is not a dead letter")))?;
-        let event = match letter.event {
-            Some(event) => event,
-            None => {
-                let fetch = Fetch::new(
-                    letter.stream.clone(),
-                    letter.partition,
-                    Start::Offset(letter.offset),
-                );
-                let page = self.fetch(Fetch { max_bytes: 1, wait: POLL_TIMEOUT, ..fetch }).await?;
-                let gone =
-                    || Invalid::Malformed(format!("the original of {at} is not in its stream"));
-                // Compaction may have removed it.
-                let first = page.records().next().transpose()?;
-                first.filter(|it| it.offset == letter.offset).ok_or_else(gone)?.event
+        let event = match &letter.event {
+            Some(event) => Some(event.clone()),
+            None => self.fetch_omitted(&letter, record).await?,
+        };
+        // The stream may have been created again, with fewer partitions.
+        let is_there = letter.partition.0 < self.map().catalog.stream(target)?.partitions;
+        let partition = (letter.stream == *target && is_there).then_some(letter.partition);
+        Ok(event.map(|event| Append { stream: target.clone(), partition, event }))
+    }
+
+    async fn fetch_omitted(
+        &self,
+        letter: &DeadLetter,
+        record: &Record,
+    ) -> Result<Option<Event>, Error> {
+        let DeadLetter { stream, partition, offset, .. } = letter;
+        let fetching = async {
+            if self.end_offset(stream.clone(), *partition).await? <= *offset {
+                return Ok(None);
+            }
+            let fetch = Fetch::new(stream.clone(), *partition, Start::Offset(*offset));
+            loop {
+                let page =
+                    self.fetch(Fetch { max_bytes: 1, wait: POLL_TIMEOUT, ..fetch.clone() }).await?;
+                if !page.is_empty() {
+                    return Ok(page.records().next().transpose()?);
+                }
             }
         };
-        let partition = (letter.stream == *target).then_some(letter.partition);
-        Ok(Append { stream: target.clone(), partition, event })
+        let first = match fetching.await {
+            Err(Error::NotAttempted(NotAttempted::Invalid(
+                Invalid::UnknownStream(_)
+                | Invalid::UnknownPartition { .. }
+                | Invalid::OffsetDropped { .. },
+            ))) => None,
+            fetched => fetched?,
+        };
+        // Compaction may have removed it, or another event may have got its offset.
+        let time = DeadLetter::time_of_omitted(&record.event);
+        let is_original = |it: &Record| {
+            it.offset == *offset
+                && time.map_or(it.time <= record.time + CLOCK_SKEW_MAX, |time| it.time == time)
+        };
+        Ok(first.filter(is_original).map(|it| it.event))
     }
 }

@@ -1,17 +1,19 @@
 //! The heartbeats that keep a consumer in its group, and that return its assignments.
 //!
-//! They continue while the application is busy. A member that has been removed joins again with a
-//! new ID, so that its earlier requests are fenced.
+//! They continue while the application is busy. A member that has been removed joins again only at
+//! its next poll, so that a hung one gets no partitions. It has a new ID, so that its earlier requests are fenced.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_model::group::{
     Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse, GroupSubscription,
 };
 use kore_model::{Generation, Name, StreamId};
 use kore_wire::NativeGroupRequest;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::ConsumerBuilder;
 use super::coordinator::RETRY_DELAY;
@@ -27,6 +29,35 @@ pub struct MemberState {
 pub struct GroupSession {
     config: Arc<ConsumerBuilder>,
     pub state: MemberState,
+    pub idle: IdleClock,
+    stream: StreamId,
+    /// The only member whose instance this one may take.
+    replaces: Name,
+    was_removed: bool,
+}
+
+/// When the consumer's last poll ended. It has `None` during a poll.
+#[derive(Clone, Default)]
+pub struct IdleClock(Arc<Mutex<Option<Instant>>>);
+
+/// A poll, which ends when this is dropped.
+pub struct Polling(IdleClock);
+
+impl IdleClock {
+    pub fn begin_poll(&self) -> Polling {
+        *self.0.lock() = None;
+        Polling(self.clone())
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.0.lock().map(|since| since.elapsed()).unwrap_or_default()
+    }
+}
+
+impl Drop for Polling {
+    fn drop(&mut self) {
+        *self.0.0.lock() = Some(Instant::now());
+    }
 }
 
 impl MemberState {
@@ -38,8 +69,13 @@ impl MemberState {
 
 impl GroupSession {
     pub async fn begin(config: Arc<ConsumerBuilder>, stream: StreamId) -> Result<Self, GroupError> {
-        let mut session = Self { config, state: MemberState::new_member() };
-        session.state.assignment = session.heartbeat(Generation(0), Some(stream)).await?;
+        let (state, idle) = (MemberState::new_member(), IdleClock::default());
+        let _joining = idle.begin_poll();
+        let mut session =
+            Self { config, state, idle, stream, replaces: Name::default(), was_removed: false };
+        while session.known_generation() == Generation(0) {
+            session.state.assignment = session.heartbeat(Generation(0)).await?;
+        }
         Ok(session)
     }
 
@@ -51,11 +87,12 @@ impl GroupSession {
         assignments: watch::Sender<Result<MemberState, GroupError>>,
     ) {
         loop {
-            let MemberState { member, assignment } = acked.borrow_and_update().clone();
-            let generation =
-                if member == self.state.member { assignment.generation } else { Generation(0) };
+            let has_polled = acked.wait_for(|it| it.member == self.state.member);
+            let Ok(generation) = has_polled.await.map(|it| it.assignment.generation) else {
+                return;
+            };
             let result = tokio::select! {
-                result = self.heartbeat(generation, None) => result,
+                result = self.heartbeat(generation) => result,
                 Ok(()) = acked.changed() => continue,
             };
             match result {
@@ -63,7 +100,11 @@ impl GroupSession {
                 Ok(assignment) if assignment.generation > self.known_generation() => {
                     self.state.assignment = assignment;
                 }
-                Err(GroupError::UnknownMember) => self.state = MemberState::new_member(),
+                Err(GroupError::UnknownMember) => {
+                    self.replaces =
+                        std::mem::replace(&mut self.state, MemberState::new_member()).member;
+                    self.was_removed = true;
+                }
                 Err(error) if !error.is_retryable() => {
                     return drop(assignments.send_replace(Err(error)));
                 }
@@ -81,11 +122,8 @@ impl GroupSession {
         self.state.assignment.generation
     }
 
-    async fn heartbeat(
-        &self,
-        acked_generation: Generation,
-        stream_id: Option<StreamId>,
-    ) -> Result<Assignment, GroupError> {
+    async fn heartbeat(&mut self, acked_generation: Generation) -> Result<Assignment, GroupError> {
+        let stream_id = (self.known_generation() == Generation(0)).then_some(self.stream);
         let ConsumerBuilder { client, group, .. } = &*self.config;
         let heartbeat = GroupHeartbeat {
             member: self.state.member.clone(),
@@ -96,9 +134,16 @@ impl GroupSession {
             known_generation: self.known_generation(),
             acked_generation,
             instance: self.config.instance.clone(),
+            replaces: Some(self.replaces.clone()),
+            is_rejoin: self.was_removed,
+            idle: self.idle.elapsed(),
         };
         match client.call_group(group, NativeGroupRequest::Heartbeat(heartbeat)).await? {
             GroupResponse::Assigned(assignment) => Ok(assignment),
+            GroupResponse::InstanceHeld(holder) => {
+                self.replaces = holder;
+                Ok(Assignment::default())
+            }
             _ => Err(GroupError::UnknownOutcome),
         }
     }

@@ -11,6 +11,9 @@ use kore_model::group::Assignment;
 use kore_model::{Generation, Offset, PartitionCommit, StreamPartition};
 use kore_wire::{ReadPosition, Start};
 
+/// No partition is assigned in it, so a commit that has it is fenced.
+const NO_GENERATION: Generation = Generation(0);
+
 /// One consumer's assigned partitions and uncommitted offsets.
 #[derive(Debug, Default)]
 pub struct OwnedPartitions {
@@ -26,8 +29,8 @@ struct OwnedPartition {
     /// `None` until the group's committed offset has been fetched.
     cursor: Option<Cursor>,
     is_paused: bool,
-    /// A seek that takes effect once the partition has been initialized.
-    deferred_seek: Option<Offset>,
+    /// A seek since a commit failed. The rewind goes here, and not to the committed offset.
+    sought: Option<Offset>,
     /// A processor has committed events here, past all that were in a crash.
     is_past_crashes: bool,
 }
@@ -49,11 +52,17 @@ impl OwnedPartitions {
                 generation,
                 cursor: None,
                 is_paused: false,
-                deferred_seek: None,
+                sought: None,
                 is_past_crashes: false,
             };
             self.partitions.entry(partition).or_insert(new);
         }
+    }
+
+    /// The member has been removed. No later membership may commit what this one was given.
+    pub fn end_membership(&mut self) {
+        self.partitions.clear();
+        self.uncommitted.values_mut().for_each(|it| it.generation = NO_GENERATION);
     }
 
     /// Returns the partitions whose committed offsets must be fetched before they can be read.
@@ -71,8 +80,9 @@ impl OwnedPartitions {
         let cursor = Cursor { committed: committed.unwrap_or_default(), next };
         let Some(owned) = self.partitions.get_mut(&partition) else { return };
         owned.cursor = Some(cursor);
-        if let Some(offset) = owned.deferred_seek.take() {
-            self.seek(partition, offset);
+        if let Some(offset) = owned.sought.take() {
+            self.uncommitted.remove(&partition);
+            self.deliver(partition, offset);
         }
     }
 
@@ -101,14 +111,12 @@ impl OwnedPartitions {
     }
 
     /// Moves the position, and with it the offset that the next commit has. That is never less than
-    /// the committed offset. Returns false if the partition is not owned.
+    /// the committed offset. Returns false if the partition is not owned. If it is, it must have been
+    /// initialized.
     pub fn seek(&mut self, partition: StreamPartition, offset: Offset) -> bool {
         let Some(owned) = self.partitions.get_mut(&partition) else { return false };
         let uncommitted = self.uncommitted.get(&partition);
-        if owned.cursor.is_none() || (self.is_commit_pending && uncommitted.is_some()) {
-            (owned.cursor, owned.deferred_seek) = (None, Some(offset));
-            return true;
-        }
+        owned.sought = self.is_commit_pending.then_some(offset);
         // An offset from an earlier generation stays, so that its events' batch is fenced.
         if uncommitted.is_some_and(|it| it.generation == owned.generation) {
             self.uncommitted.remove(&partition);
@@ -146,9 +154,13 @@ impl OwnedPartitions {
         self.uncommitted.values().copied()
     }
 
-    /// Records that a batch is about to be sent with the [`Self::uncommitted`] offsets.
+    /// Records that a batch is about to be sent with the [`Self::uncommitted`] offsets. Unless
+    /// [`Self::mark_committed`] follows, the next rewind undoes every uncommitted delivery and seek.
     pub fn begin_commit(&mut self) {
         self.is_commit_pending = true;
+        for &partition in self.uncommitted.keys() {
+            self.partitions.entry(partition).and_modify(|owned| owned.sought = None);
+        }
     }
 
     /// Marks the uncommitted offsets as committed. Returns those of partitions that this member
@@ -211,9 +223,11 @@ impl OwnedPartitions {
     pub fn rewind(&mut self) -> bool {
         let is_lost = take(&mut self.is_commit_pending);
         if is_lost {
-            for partition in take(&mut self.uncommitted).into_keys() {
-                self.partitions.entry(partition).and_modify(|owned| owned.cursor = None);
-            }
+            self.uncommitted.retain(|partition, _| {
+                let Some(owned) = self.partitions.get_mut(partition) else { return false };
+                owned.cursor = None;
+                owned.sought.is_some()
+            });
         }
         is_lost
     }

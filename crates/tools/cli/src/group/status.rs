@@ -88,7 +88,8 @@ impl From<GroupStatus> for Described {
         };
         let partition =
             |(StreamPartitionRef { stream, partition }, status): (_, GroupPartitionStatus)| {
-                let (lag, GroupPartitionStatus { committed, end, member }) = (status.lag(), status);
+                let (lag, GroupPartitionStatus { committed, end, member, .. }) =
+                    (status.lag(), status);
                 Partition { stream, partition, committed, end, lag, member }
             };
         let members = description.members.into_iter().map(member).collect();

@@ -40,6 +40,7 @@ mod full_disks;
 mod generators;
 mod greed;
 mod group_memory;
+mod group_offsets;
 mod groups;
 mod grpc_errors;
 mod health;

@@ -433,6 +433,7 @@ async fn throwaway_groups_neither_lock_out_a_new_group_nor_cost_an_old_one_its_o
     let first = StreamPartitionRef { stream: STREAM.into(), partition: StreamPartition(0) };
     let offsets = |n| BTreeMap::from([(first.clone(), Offset(n))]);
     for (n, group) in (0..).zip(&groups) {
+        kore.client.append(STREAM, kore.event_on(0, "event")).await.unwrap();
         kore.client
             .set_committed_offsets(group, STREAM.into(), &[(first.partition, Offset(n))].into())
             .await

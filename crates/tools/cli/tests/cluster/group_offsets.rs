@@ -1,0 +1,68 @@
+//! The bounds of a group's offsets, its lag, and replays of unusual dead letters.
+
+use kore_client::DeadLetter;
+use kore_model::{Batch, Event, Header, Offset, StreamPartition};
+use kore_wire::{CallOptions, pb};
+
+use crate::groups::{GROUP, take};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT};
+
+#[tokio::test]
+async fn an_offset_past_the_end_is_refused() {
+    let kore = Kore::start(1).await;
+    kore.append_to_each(1).await;
+    let reset = async |offset| {
+        let offsets = [(StreamPartition(0), Offset(offset))].into();
+        kore.client.set_committed_offsets(GROUP, STREAM.into(), &offsets).await
+    };
+    assert!(reset(2).await.unwrap_err().to_string().contains("past the end"));
+    reset(1).await.unwrap();
+
+    let mut member = kore.member().join().await.unwrap();
+    take(&mut member, 1).await;
+    let mut node = kore.plain(0).await;
+    let mut commit_by_grpc = async |offset| {
+        let mut commit = member.offset_commit().unwrap();
+        commit.partitions[0].offset = Offset(offset);
+        let batch = Some(Batch::new().commit_offsets(commit).into());
+        node.batch(pb::BatchRequest { batch, options: Some(CallOptions::new(TEST_TIMEOUT).into()) })
+            .await
+    };
+    assert!(commit_by_grpc(2).await.unwrap_err().message().contains("past the end"));
+    commit_by_grpc(1).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_group_lags_by_the_events_of_partitions_that_have_no_offset() {
+    let kore = Kore::start(1).await;
+    kore.append_to_each(2).await;
+    kore.member().join().await.unwrap().leave().await.unwrap();
+    let lag = kore.client.describe_group(GROUP).await.unwrap().lag();
+    assert_eq!(lag, Some(2 * u64::from(Kore::PARTITIONS)));
+}
+
+#[tokio::test]
+async fn neither_many_headers_nor_a_lost_original_stop_a_replay() {
+    const LETTERS: u64 = 100;
+    let kore = Kore::start(1).await;
+    kore.client.create_stream("dead", Some(1), Default::default()).await.unwrap();
+    let headers = vec![Header { name: "h".into(), value: None }; 2000];
+    let event = Some(Event { headers, ..Event::new("key", "value") });
+    for event in [None].into_iter().chain((0..LETTERS).map(|_| event.clone())) {
+        let letter = DeadLetter {
+            stream: STREAM.into(),
+            partition: StreamPartition(0),
+            offset: Offset(1000),
+            group: GROUP.into(),
+            attempts: 1,
+            error: String::new(),
+            event,
+        };
+        kore.client.append("dead", letter.encode()).await.unwrap();
+    }
+    let replay = || kore.client.replay_dead_letters("replay".into(), "dead".into(), STREAM.into());
+    let error = replay().await.unwrap_err().to_string();
+    assert!(error.contains("1 of 101 letters could not be replayed"), "{error}");
+    assert_eq!(replay().await, Ok(0));
+    assert_eq!(kore.client.end_offset(STREAM, StreamPartition(0)).await, Ok(Offset(LETTERS)));
+}
