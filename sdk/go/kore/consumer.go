@@ -67,6 +67,9 @@ type Consumer struct {
 	// starts gets the committed offsets of the other partitions.
 	starts      chan startOffsets
 	cancelFetch context.CancelFunc
+	// fixedStarts has what the configured start stood for at the join, in each partition that had no
+	// committed offset. It never changes afterwards.
+	fixedStarts map[uint32]uint64
 }
 
 type startOffsets struct {
@@ -87,11 +90,11 @@ func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error
 		return nil, err
 	}
 	consumer := &Consumer{client: c, config: config, stream: stream, owned: newOwnedPartitions(), ends: map[uint32]uint64{}, cancelFetch: func() {}}
-	consumer.session, err = beginSession(ctx, c, &consumer.config, stream.Id)
+	err = consumer.enter(ctx)
 	if errors.Is(err, streamReplaced) {
 		// The control group did not answer, and the map that served instead was stale.
 		if consumer.stream, _, err = c.streamWith(ctx, config.Stream, everyPartition); err == nil {
-			consumer.session, err = beginSession(ctx, c, &consumer.config, consumer.stream.Id)
+			err = consumer.enter(ctx)
 		}
 	}
 	if err != nil {
@@ -102,12 +105,42 @@ func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error
 	consumer.apply(consumer.session.latest)
 	go consumer.session.run(consumer.ctx)
 	go consumer.committer.run(consumer.ctx, consumer.session)
+	if config.Start != Oldest() {
+		if err := consumer.awaitStartOffsets(ctx); err != nil {
+			consumer.Close()
+			return nil, err
+		}
+	}
 	return consumer, nil
+}
+
+// enter fixes the start, and then begins the session.
+func (c *Consumer) enter(ctx context.Context) (err error) {
+	if c.config.Start != Oldest() {
+		committed, err := c.client.CommittedOffsets(ctx, c.config.Group, c.config.Stream)
+		if err != nil {
+			return err
+		}
+		fresh := map[uint32]Start{}
+		for partition := range c.stream.Partitions {
+			isWanted := len(c.config.Partitions) == 0 || slices.Contains(c.config.Partitions, partition)
+			if _, hasOffset := committed[partition]; isWanted && !hasOffset {
+				fresh[partition] = c.config.Start
+			}
+		}
+		if c.fixedStarts, err = c.client.resolveOffsets(ctx, c.stream, fresh); err != nil {
+			return err
+		}
+	}
+	c.session, err = beginSession(ctx, c.client, &c.config, c.stream.Id)
+	return err
 }
 
 // Poll waits for events through any outage, and returns those of each partition in order. If the
 // context ends first, it returns the context's error, and no event is lost.
 func (c *Consumer) Poll(ctx context.Context) ([]Record, error) {
+	c.session.idleSince.Store(0)
+	defer c.session.noteIdle()
 	c.finishPolled()
 	for {
 		if c.ctx.Err() != nil {
@@ -143,7 +176,7 @@ func (c *Consumer) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
 	} else if whole.isReadOnly() && len(whole.reads)+len(whole.conditions) == 0 {
 		return &Receipt{}, nil
 	}
-	c.owned.isCommitPending = true
+	c.owned.beginCommit()
 	receipt, err := c.client.Commit(ctx, &whole)
 	if err == nil {
 		c.owned.markCommitted()
@@ -163,12 +196,13 @@ func (c *Consumer) CommitOffsets(ctx context.Context) error {
 
 // Rewind goes back to the committed offsets, so that all uncommitted events are delivered again.
 func (c *Consumer) Rewind() {
-	c.owned.isCommitPending = true
+	c.owned.beginCommit()
 	c.finishPolled()
 }
 
 // Leave leaves the group, so that the other members get its partitions at once. With automatic
-// commits, it first commits everything that has been polled.
+// commits, it first commits everything that has been polled. So call it only once the last poll has been
+// handled, or after [Consumer.Rewind], and defer [Consumer.Close] instead.
 func (c *Consumer) Leave(ctx context.Context) error {
 	c.finishPolled()
 	committed := c.committer.flush(ctx)
@@ -205,8 +239,8 @@ func (c *Consumer) setPaused(partitions []uint32, isPaused bool) {
 	c.restartReading()
 }
 
-// Seek makes the next poll read an owned partition from start, and returns that offset. The events
-// before it count as processed at the next commit.
+// Seek makes the next poll read an owned partition from start, and returns that offset, or the end if
+// that is lower. The events before it count as processed at the next commit.
 //
 // A member cannot move its group's committed offset back. So a seek to an earlier offset lasts only
 // until a commit fails or the partition moves.
@@ -214,9 +248,10 @@ func (c *Consumer) Seek(ctx context.Context, partition uint32, start Start) (uin
 	if c.owned.partitions[partition] == nil {
 		return 0, invalid(Malformed, "this member does not own partition %d", partition)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
-	defer cancel()
 	offsets, err := c.client.resolveOffsets(ctx, c.stream, map[uint32]Start{partition: start})
+	if err == nil && !c.owned.partitions[partition].isInitialized {
+		err = c.awaitStartOffsets(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -245,11 +280,7 @@ func (c *Consumer) wait(ctx context.Context) error {
 	case <-c.session.changed:
 		return c.applyLatest()
 	case starts := <-c.starts:
-		if starts.err == nil {
-			c.owned.initialize(starts.committed)
-		}
-		c.restartReading()
-		return starts.err
+		return c.takeStartOffsets(starts)
 	case <-hasPages:
 		pages, err := c.tail.queue.take()
 		if err != nil {
@@ -272,6 +303,30 @@ func (c *Consumer) wait(ctx context.Context) error {
 		return ErrClosed
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func (c *Consumer) takeStartOffsets(starts startOffsets) error {
+	if starts.err == nil {
+		c.owned.initialize(starts.committed)
+	}
+	c.restartReading()
+	return starts.err
+}
+
+func (c *Consumer) awaitStartOffsets(ctx context.Context) error {
+	if len(c.owned.uninitialized()) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
+	defer cancel()
+	select {
+	case starts := <-c.starts:
+		return c.takeStartOffsets(starts)
+	case <-c.ctx.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return &NotAttemptedError{Reason: Unavailable, Detail: "the group's offsets did not come in time", Cause: ctx.Err()}
 	}
 }
 
@@ -321,7 +376,7 @@ func (c *Consumer) applyLatest() error {
 func (c *Consumer) apply(m *membership) {
 	if c.member != m.member {
 		c.member = m.member
-		c.owned.assign(nil)
+		c.owned.endMembership()
 	}
 	c.owned.assign(m.partitions)
 	c.restartReading()
@@ -370,16 +425,22 @@ func (c *Consumer) fetchStartOffsets(ctx context.Context, member string, generat
 	if err != nil || c.config.Start == Oldest() {
 		return committed, err
 	}
-	fresh := map[uint32]Start{}
+	offsets, unfixed := map[uint32]uint64{}, map[uint32]Start{}
 	for partition := range generations {
-		if _, hasOffset := committed[partition]; !hasOffset {
-			fresh[partition] = c.config.Start
+		if _, hasOffset := committed[partition]; hasOffset {
+			continue
+		}
+		if offset, isFixed := c.fixedStarts[partition]; isFixed {
+			offsets[partition] = offset
+		} else {
+			unfixed[partition] = c.config.Start
 		}
 	}
-	offsets, err := c.client.resolveOffsets(ctx, c.stream, fresh)
+	later, err := c.client.resolveOffsets(ctx, c.stream, unfixed)
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(offsets, later)
 	var commits []partitionCommit
 	for partition, offset := range offsets {
 		commits = append(commits, partitionCommit{partition: partition, generation: generations[partition], offset: offset})

@@ -150,5 +150,6 @@ func (r *router) refreshRound(now time.Duration) {
 		r.refresh(n)
 	}
 	clear(m.requested)
+	r.askSeedsIfLost()
 	r.broadcast()
 }

@@ -68,19 +68,35 @@ func (c *Client) lookUp(ctx context.Context, id RequestID, firstSent time.Time, 
 
 // Update is a read-modify-write. It reads the keys at one instant, and commits the batch that decide
 // makes of their rows, on the condition that none of them has changed. If one has, it starts again,
-// until the client's timeout. An error from decide is returned as it is.
+// until the client's timeout, which covers the whole call. Any other abort is returned only if the rows
+// are still current. An error from decide is returned as it is.
 //
 // The batch must have no request ID, because each attempt is another batch.
 func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row) (*Batch, error)) (*Receipt, error) {
-	deadline := monotonic() + c.config.Timeout
+	// An attempt in the last eighth of the timeout could turn a sure abort into an unknown outcome.
+	cutoff := monotonic() + c.config.Timeout - c.config.Timeout/8
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	commit := func(batch *Batch) (*Receipt, error) {
+		if ctx.Err() != nil {
+			return nil, &NotAttemptedError{Reason: Unavailable, Cause: ctx.Err()}
+		}
+		return c.Commit(ctx, batch)
+	}
+	// A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
+	var lastAbort error
+	var lastRows []*Row
 	for conflicts := 0; ; conflicts++ {
-		read, err := c.Commit(ctx, &Batch{reads: keys})
+		read, err := commit(&Batch{reads: keys})
 		if unknown := (*UnknownOutcomeError)(nil); errors.As(err, &unknown) {
 			// Only the read is in doubt, and nothing has been written.
 			err = &NotAttemptedError{Reason: Unavailable, Cause: unknown.Cause}
 		}
 		if err != nil {
 			return nil, err
+		}
+		if lastAbort != nil && slices.EqualFunc(read.Reads, lastRows, isSameVersion) {
+			return nil, lastAbort
 		}
 		decided, err := decide(read.Reads)
 		if err != nil {
@@ -94,13 +110,23 @@ func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row
 		for i, key := range keys {
 			batch.ExpectUnchanged(key, read.Reads[i])
 		}
-		receipt, err := c.Commit(ctx, &batch)
+		receipt, err := commit(&batch)
 		var abort *AbortedError
-		isConflict := errors.As(err, &abort) && abort.Reason == ConditionFailed && abort.Index >= len(decided.conditions)
-		pause := backoff(conflicts)
-		if !isConflict || monotonic()+pause >= deadline {
+		if !errors.As(err, &abort) {
 			return receipt, err
 		}
-		sleep(ctx, pause)
+		lastAbort, lastRows = err, read.Reads
+		if abort.Reason == ConditionFailed && abort.Index >= len(decided.conditions) {
+			pause := backoff(conflicts)
+			if monotonic()+pause >= cutoff {
+				return nil, err
+			}
+			lastAbort = nil
+			sleep(ctx, pause)
+		}
 	}
+}
+
+func isSameVersion(a, b *Row) bool {
+	return a == b || a != nil && b != nil && a.Version == b.Version
 }

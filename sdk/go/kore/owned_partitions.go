@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// No partition is assigned in noGeneration, so a commit that has it is fenced.
+const noGeneration = 0
+
 // ownedPartitions has one member's partitions, and its position in each.
 //
 // A delivered event stays uncommitted until its offset is known to have committed, even if the member
@@ -26,8 +29,8 @@ type ownedPartition struct {
 	committed     uint64
 	next          Start
 	isPaused      bool
-	// deferredSeek takes effect once the partition has been initialized.
-	deferredSeek *uint64
+	// sought is a seek since a commit failed. The rewind goes here, and not to the committed offset.
+	sought *uint64
 	// isPastCrashes is set once a processor has committed events here, past all that were in a crash.
 	isPastCrashes bool
 }
@@ -47,6 +50,16 @@ func (o *ownedPartitions) assign(generations map[uint32]uint32) {
 		if o.partitions[partition] == nil {
 			o.partitions[partition] = &ownedPartition{generation: generation}
 		}
+	}
+}
+
+// endMembership records that the member has been removed. No later membership may commit what this one
+// was given.
+func (o *ownedPartitions) endMembership() {
+	clear(o.partitions)
+	for partition, commit := range o.uncommitted {
+		commit.generation = noGeneration
+		o.uncommitted[partition] = commit
 	}
 }
 
@@ -70,9 +83,10 @@ func (o *ownedPartitions) initialize(committed map[uint32]uint64) {
 			if hasOffset {
 				owned.next = AtOffset(offset)
 			}
-			if offset := owned.deferredSeek; offset != nil {
-				owned.deferredSeek = nil
-				o.seek(partition, *offset)
+			if offset := owned.sought; offset != nil {
+				owned.sought = nil
+				delete(o.uncommitted, partition)
+				o.deliver(partition, *offset)
 			}
 		}
 	}
@@ -101,19 +115,27 @@ func (o *ownedPartitions) deliver(partition uint32, offset uint64) {
 	o.uncommitted[partition] = commit
 }
 
-// seek moves the position in an owned partition, and with it the offset that the next commit has.
+// seek moves the position in an initialized partition, and with it the offset that the next commit has.
 func (o *ownedPartitions) seek(partition uint32, offset uint64) {
 	owned := o.partitions[partition]
-	commit, isUncommitted := o.uncommitted[partition]
-	if !owned.isInitialized || o.isCommitPending && isUncommitted {
-		owned.isInitialized, owned.deferredSeek = false, &offset
-		return
+	if o.isCommitPending {
+		owned.sought = &offset
 	}
 	// An offset from an earlier generation stays, so that its events' batch is fenced.
-	if commit.generation == owned.generation {
+	if o.uncommitted[partition].generation == owned.generation {
 		delete(o.uncommitted, partition)
 	}
 	o.deliver(partition, offset)
+}
+
+// beginCommit makes the next poll undo every uncommitted delivery and seek, unless markCommitted follows.
+func (o *ownedPartitions) beginCommit() {
+	o.isCommitPending = true
+	for partition := range o.uncommitted {
+		if owned := o.partitions[partition]; owned != nil {
+			owned.sought = nil
+		}
+	}
 }
 
 // commitsFor returns the commits for only these records, which must be the next uncommitted ones of
@@ -177,8 +199,11 @@ func (o *ownedPartitions) rewind() bool {
 
 // rewindPartition goes back to the group's committed offset in one partition.
 func (o *ownedPartitions) rewindPartition(partition uint32) {
-	delete(o.uncommitted, partition)
-	if owned := o.partitions[partition]; owned != nil {
+	owned := o.partitions[partition]
+	if owned != nil {
 		owned.isInitialized = false
+	}
+	if owned == nil || owned.sought == nil {
+		delete(o.uncommitted, partition)
 	}
 }

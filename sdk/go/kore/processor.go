@@ -15,7 +15,11 @@ const (
 	eventBytesMax      = 1 << 20
 	eventHeadersMax    = 4096
 	deadLetterRunesMax = 1000
+	joinRetryDelay     = 200 * time.Millisecond
 )
+
+// errBatchHasID stops a processor. A fenced attempt would use the ID up, and fail every later one.
+var errBatchHasID error = invalid(Malformed, "a handler's batch must have no request ID")
 
 // A [Handler] wraps one of these in its error to say how it should be treated.
 var (
@@ -27,7 +31,7 @@ var (
 )
 
 // Handler turns events into the batch of their effects, which may be nil. It may see an event many
-// times, and only what it puts in the batch happens exactly once.
+// times, and only what it puts in the batch happens exactly once. The batch must have no request ID.
 type Handler func(ctx context.Context, records []Record) (*Batch, error)
 
 // RetryPolicy says what [Client.Process] does with an event that fails.
@@ -74,10 +78,7 @@ func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPo
 	}
 	policy.Attempts = cmp.Or(policy.Attempts, 5)
 	policy.Backoff, policy.BackoffMax = cmp.Or(policy.Backoff, 100*time.Millisecond), cmp.Or(policy.BackoffMax, 30*time.Second)
-	if _, err := c.stream(ctx, policy.DeadLetters); err != nil {
-		return err
-	}
-	consumer, err := c.Join(ctx, config)
+	consumer, err := c.joinThroughOutage(ctx, config, policy)
 	if err != nil {
 		return err
 	}
@@ -112,6 +113,19 @@ func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPo
 			return err
 		}
 	}
+}
+
+func (c *Client) joinThroughOutage(ctx context.Context, config GroupConfig, policy RetryPolicy) (consumer *Consumer, err error) {
+	for ; ctx.Err() == nil; sleep(ctx, joinRetryDelay) {
+		if _, err = c.stream(ctx, policy.DeadLetters); err == nil {
+			consumer, err = c.Join(ctx, config)
+		}
+		if !isTransient(err) {
+			return consumer, err
+		}
+		slog.Warn("kore: a processor could not yet join", "group", config.Group, "error", err)
+	}
+	return nil, ctx.Err()
 }
 
 // poll resumes the partitions that are due for a retry. It returns no events when the next is due.
@@ -185,6 +199,9 @@ func (p *processor) process(ctx context.Context, records []Record) error {
 
 func (p *processor) commit(ctx context.Context, records []Record, batch *Batch) error {
 	c, whole := p.consumer, *cmp.Or(batch, &Batch{})
+	if !whole.id.IsZero() {
+		return errBatchHasID
+	}
 	commits := c.owned.commitsFor(records)
 	whole.offsets = c.config.offsetCommit(c.member, commits, true)
 	_, err := c.client.Commit(ctx, &whole)
@@ -230,7 +247,7 @@ func isTransient(err error) bool {
 // isFatal reports whether every event would meet the error.
 func isFatal(err error) bool {
 	isOfEvent := errors.Is(err, TooLarge) || errors.Is(err, Malformed) || errors.Is(err, UnknownPartition) || errors.Is(err, IDReused)
-	return errors.Is(err, ErrNotAttempted) && !isOfEvent || errors.Is(err, Dropped) || errors.Is(err, ErrClosed)
+	return errors.Is(err, ErrNotAttempted) && !isOfEvent || errors.Is(err, Dropped) || errors.Is(err, ErrClosed) || err == errBatchHasID
 }
 
 // deadLetter has the format that `kore stream replay` reads.
@@ -250,7 +267,8 @@ func deadLetter(config *GroupConfig, r Record, attempts int, cause error) Event 
 		size += len(header.Name) + len(header.Value)
 	}
 	if size > eventBytesMax || len(letter.Headers) > eventHeadersMax {
-		return Event{Headers: append(headers, Header{"kore.dead.omitted", []byte{}})}
+		committed := strconv.AppendInt(nil, r.Time.UnixMilli(), 10)
+		return Event{Headers: append(headers, Header{"kore.dead.omitted", []byte{}}, Header{"kore.dead.time", committed})}
 	}
 	return letter
 }

@@ -10,6 +10,9 @@ import (
 	"example.com/kore/sdk/go/korepb"
 )
 
+// seedsPeriod is the least time between two rounds of asking the seeds.
+const seedsPeriod = time.Second
+
 // router caches the map and each Raft group's leader, and owns the pipelines. Any of its beliefs may
 // be stale. A wrong one costs a refusal or a wait, but never a wrong result.
 //
@@ -32,7 +35,8 @@ type router struct {
 	// refusedBy has the nodes that have refused the token since any node last accepted it.
 	refusedBy map[uint32]bool
 	// lastFailure is why a node last could not be reached. It only explains errors.
-	lastFailure error
+	lastFailure   error
+	isAskingSeeds bool
 }
 
 type route struct {
@@ -202,6 +206,29 @@ func (r *router) refresh(n *node) {
 		n.pipeline.describe(r.clusterMap.Load().version)
 		r.monitor.activate()
 	}
+}
+
+// askSeedsIfLost asks the seeds if every node of the map is suspected. A seed's name may lead to
+// wherever they have gone.
+func (r *router) askSeedsIfLost() {
+	for _, n := range r.nodes {
+		if r.isAskingSeeds || !n.isSuspect.Load() {
+			return
+		}
+	}
+	r.isAskingSeeds = true
+	go func() {
+		if description, err := describeAnySeed(r.ctx, r.config); err == nil {
+			r.mu.Lock()
+			r.applyDescription(description, 0)
+			r.broadcast()
+			r.mu.Unlock()
+		}
+		sleep(r.ctx, seedsPeriod)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.isAskingSeeds = false
+	}()
 }
 
 func (r *router) heard(n *node) {

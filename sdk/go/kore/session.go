@@ -1,15 +1,18 @@
 package kore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -29,13 +32,21 @@ type membership struct {
 func newMembership() *membership { return &membership{member: fmt.Sprintf("%016x", rand.Uint64())} }
 
 // session sends the heartbeats that keep a consumer in its group, whatever the application is doing.
-// A member that has been removed joins again with a new ID, so that its earlier requests are fenced.
+// A member that has been removed joins again at its next poll, with a new ID that fences its requests.
 type session struct {
 	client *Client
 	config *GroupConfig
 	host   string
 	// changed has a signal when latest or err is new.
 	changed chan struct{}
+	// idleSince is when the last poll ended, or 0 during a poll.
+	idleSince atomic.Int64
+
+	// Only the goroutine that sends the heartbeats uses these.
+	streamID uint32
+	// replaces is the only member whose instance this one may take.
+	replaces   string
+	wasRemoved bool
 
 	mu     sync.Mutex
 	latest *membership
@@ -50,24 +61,33 @@ func beginSession(ctx context.Context, c *Client, config *GroupConfig, streamID 
 	s := &session{client: c, config: config, changed: make(chan struct{}, 1), interrupt: func() {}}
 	s.host, _ = os.Hostname()
 	s.acked = newMembership()
-	var err error
-	s.latest, err = s.heartbeat(ctx, s.acked, 0, &streamID)
-	return s, err
+	s.latest, s.streamID = s.acked, streamID
+	for s.latest.generation == 0 {
+		var err error
+		if s.latest, err = s.heartbeat(ctx, s.acked, 0); err != nil {
+			return nil, err
+		}
+	}
+	s.noteIdle()
+	return s, nil
 }
+
+func (s *session) noteIdle() { s.idleSince.Store(int64(monotonic())) }
 
 // run ends with the context, or after an error that a retry cannot fix.
 func (s *session) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		beat, cancel := context.WithCancel(ctx)
 		s.mu.Lock()
-		known, acked := s.latest, uint32(0)
-		if s.acked.member == known.member {
-			acked = s.acked.generation
-		}
+		known, acked := s.latest, s.acked
 		s.interrupt = cancel
 		s.mu.Unlock()
+		if acked.member != known.member {
+			<-beat.Done()
+			continue
+		}
 
-		next, err := s.heartbeat(beat, known, acked, nil)
+		next, err := s.heartbeat(beat, known, acked.generation)
 		isInterrupted := beat.Err() != nil
 		cancel()
 		switch {
@@ -75,6 +95,7 @@ func (s *session) run(ctx context.Context) {
 			s.publish(next, nil)
 		case err == nil && next.generation == known.generation, isInterrupted:
 		case errors.Is(err, unknownMember):
+			s.replaces, s.wasRemoved = known.member, true
 			s.publish(newMembership(), nil)
 		case err != nil && !IsRetryable(err):
 			s.publish(known, err)
@@ -107,17 +128,24 @@ func (s *session) acknowledge(m *membership) {
 	s.interrupt()
 }
 
-func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32, streamID *uint32) (*membership, error) {
+func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32) (*membership, error) {
 	heartbeat := &korepb.GroupHeartbeat{
 		Member:           known.member,
 		Client:           &korepb.ClientInfo{Id: s.config.Name, Host: s.host},
 		Stream:           s.config.Stream,
-		StreamId:         streamID,
+		Replaces:         proto.String(s.replaces),
+		IsRejoin:         s.wasRemoved,
 		Partitions:       s.config.Partitions,
 		SessionTimeoutMs: uint32(min(millis(s.config.SessionTimeout), 1<<31)),
 		ReleaseTimeoutMs: uint32(min(millis(s.config.ReleaseTimeout), 1<<31)),
 		KnownGeneration:  known.generation,
 		AckedGeneration:  acked,
+	}
+	if known.generation == 0 {
+		heartbeat.StreamId = &s.streamID
+	}
+	if since := s.idleSince.Load(); since != 0 {
+		heartbeat.IdleMs = uint32(min(millis(monotonic()-time.Duration(since)), 1<<31))
 	}
 	if s.config.Instance != "" {
 		heartbeat.Instance = &s.config.Instance
@@ -131,6 +159,7 @@ func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32
 	if assigned == nil {
 		return nil, unexpectedResponse(RequestID{})
 	}
+	s.replaces = cmp.Or(assigned.InstanceHolder, s.replaces)
 	return &membership{known.member, assigned.Generation, assigned.Partitions}, nil
 }
 

@@ -210,16 +210,24 @@ func decodePages(records []Record, pages []*korepb.Page) ([]Record, error) {
 
 // resolveOffsets turns starts into offsets. A time is resolved by its partition's first page.
 func (c *Client) resolveOffsets(ctx context.Context, stream *korepb.StreamInfo, from map[uint32]Start) (map[uint32]uint64, error) {
-	from, err := c.resolveEnds(ctx, stream.Name, from)
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	offsets, times, ends := map[uint32]uint64{}, map[uint32]Start{}, map[uint32]Start{}
+	for partition, start := range from {
+		if start.kind == startAtOffset || start == End() {
+			ends[partition] = End()
+		} else {
+			times[partition] = start
+		}
+	}
+	ends, err := c.resolveEnds(ctx, stream.Name, ends)
 	if err != nil {
 		return nil, err
 	}
-	offsets, times := map[uint32]uint64{}, map[uint32]Start{}
-	for partition, start := range from {
-		if start.kind == startAtOffset {
-			offsets[partition] = start.value
-		} else {
-			times[partition] = start
+	// No offset is past its end.
+	for partition, end := range ends {
+		if offsets[partition] = end.value; from[partition] != End() {
+			offsets[partition] = min(from[partition].value, end.value)
 		}
 	}
 	tail := c.startTail(stream, times, tailOptions{})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"os"
@@ -30,6 +31,11 @@ type request struct {
 	Stream           string
 	Group            string
 	Partition        uint32
+	Offset           uint64
+	Paused           bool
+	Instance         string
+	ReleaseTimeoutMs int64  `json:"release_timeout_ms"`
+	AutoCommitMs     int64  `json:"auto_commit_ms"`
 	SessionTimeoutMs int64  `json:"session_timeout_ms"`
 	FromEnd          bool   `json:"from_end"`
 	WaitMs           int64  `json:"wait_ms"`
@@ -139,12 +145,35 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 		return object{}, err
 	case "join":
 		config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, SessionTimeout: contract.Millis(r.SessionTimeoutMs)}
+		config.Instance = r.Instance
+		config.ReleaseTimeout, config.AutoCommitInterval = contract.Millis(r.ReleaseTimeoutMs), contract.Millis(r.AutoCommitMs)
 		if r.FromEnd {
 			config.Start = kore.End()
 		}
 		consumer, err := d.client.Join(ctx, config)
 		d.readers.Store(r.Reader, consumer)
 		return object{}, err
+	case "seek":
+		offset, err := open.(*kore.Consumer).Seek(ctx, r.Partition, kore.AtOffset(r.Offset))
+		return object{"offset": offset}, err
+	case "pause":
+		if r.Paused {
+			open.(*kore.Consumer).Pause(r.Partition)
+		} else {
+			open.(*kore.Consumer).Resume(r.Partition)
+		}
+		return object{}, nil
+	case "exit_block":
+		d.readers.Delete(r.Reader)
+		return object{}, open.(*kore.Consumer).Close()
+	case "update":
+		return contract.ReceiptObject(d.client.Update(ctx, []kore.Key{r.Key.Build()}, func(rows []*kore.Row) (*kore.Batch, error) {
+			time.Sleep(contract.Millis(r.WaitMs))
+			if rows[0] != nil {
+				return kore.NewBatch(), nil
+			}
+			return r.Batch.Build(), nil
+		}))
 	case "poll":
 		ctx, cancel := context.WithTimeout(ctx, contract.Millis(r.WaitMs))
 		defer cancel()
@@ -200,6 +229,15 @@ func (d *driver) process(ctx context.Context, r request) error {
 		for _, record := range records {
 			if string(record.Value) == "crash" {
 				panic("a crash")
+			}
+			if string(record.Value) == "named" {
+				batch.WithID(kore.ChosenID("named", 10*time.Minute))
+			}
+			if string(record.Value) == "wrapped" {
+				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
+				if _, err := d.client.Get(ctx, kore.Key{Table: r.Table, Name: "unreachable"}); err != nil {
+					return nil, fmt.Errorf("the lookup failed: %w", err)
+				}
 			}
 			if pause, ok := pauses[string(record.Value)]; ok {
 				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
