@@ -52,9 +52,36 @@ class Driver:
                 readers[it["reader"]] = await result(client.tail(it["stream"]))
             case "join":
                 start = kore.Start.END if it.get("from_end") else kore.Start.OLDEST
-                session_timeout = it["session_timeout_ms"] / 1000
-                config = kore.GroupConfig(it["group"], it["stream"], start=start, session_timeout=session_timeout)
+                config = kore.GroupConfig(
+                    it["group"],
+                    it["stream"],
+                    start=start,
+                    instance=it.get("instance"),
+                    session_timeout=it["session_timeout_ms"] / 1000,
+                    release_timeout=it.get("release_timeout_ms", 30_000) / 1000,
+                    auto_commit=it.get("auto_commit_ms", 0) / 1000 or None,
+                )
                 readers[it["reader"]] = await result(client.join(config))
+            case "seek":
+                start = kore.Start.at_offset(it["offset"])
+                return {"offset": await result(readers[it["reader"]].seek(it["partition"], start))}
+            case "pause":
+                reader = readers[it["reader"]]
+                (reader.pause if it["paused"] else reader.resume)(it["partition"])
+            case "exit_block":
+                reader = readers.pop(it["reader"])
+                if isinstance(reader, kore.AsyncConsumer):
+                    await reader.__aexit__(None, None, None)
+                else:
+                    reader.__exit__(None, None, None)
+            case "update":
+
+                async def decide(rows: list[kore.Row | None]) -> kore.Batch:
+                    await self.mode.sleep(it["wait_ms"] / 1000)
+                    return batch_from(it["batch"]) if rows[0] is None else kore.Batch()
+
+                updated = client.update([key_from(it["key"])], lambda rows: self.mode.adapt(decide(rows)))
+                return receipt_json(await result(updated))
             case "poll":
                 records = await result(readers[it["reader"]].poll(it["wait_ms"] / 1000))
                 return {"records": [record_json(record) for record in records]}
@@ -108,9 +135,15 @@ class Driver:
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
-                if record.value in (b"slow", b"hang"):
+                if record.value in (b"slow", b"hang", b"wrapped"):
                     with suppress(kore.KoreError):
                         await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))
+                if record.value == b"wrapped":
+                    try:
+                        await result(self.client.get(kore.Key(it["table"], "unreachable")))
+                    except kore.KoreError as error:
+                        raise RuntimeError("the lookup failed") from ExceptionGroup("a task failed", [error])
+                if record.value in (b"slow", b"hang"):
                     await self.mode.sleep(3600 if record.value == b"hang" else 2)
                 batch.add(kore.Key(it["table"], record.value or b""), 1)
             return batch

@@ -185,6 +185,10 @@ def test_auto_commit_skips_a_poll_that_an_exception_cut_short(client: Client, na
     assert client.committed_offsets(name, name) == {0: 1}
     with client.join(config) as consumer:
         assert values(consumer, 1) == [b"b"]
+    assert client.committed_offsets(name, name) == {0: 1}
+    with client.join(config) as consumer:
+        assert values(consumer, 1) == [b"b"]
+        consumer.leave()
     assert client.committed_offsets(name, name) == {0: 2}
 
 
@@ -305,3 +309,22 @@ def test_an_update_does_not_retry_a_condition_of_its_own(client: Client, name: s
     batches = [Batch().expect_present(key).put(key, "v")]
     with pytest.raises(kore.AbortedError):
         client.update([key], lambda _: batches.pop())
+
+
+def test_a_second_loop_over_a_tail_goes_on_from_the_next_event(client: Client) -> None:
+    client.create_stream("looped", partitions=1)
+    client.commit(Batch().append("looped", "a").append("looped", "b").append("looped", "c"))
+    with client.tail("looped") as tail:
+        assert next(iter(tail)).value == b"a"
+        client.append("looped", "d")
+        assert next(iter(tail)).value == b"b"
+        assert values(tail, 2) == [b"c", b"d"]
+
+    async def twice() -> list[bytes | None]:
+        config = kore.Config.from_env(timeout=TIMEOUT)
+        async with await kore.AsyncClient.connect(config) as other, await other.tail("looped") as tail:
+            first = await anext(aiter(tail))
+            await other.append("looped", "e")
+            return [first.value, (await anext(aiter(tail))).value]
+
+    assert asyncio.run(twice()) == [b"a", b"b"]

@@ -281,9 +281,12 @@ class Tail:
         _close(self._loop, self._tail)
 
     def __iter__(self) -> Iterator[Record]:
-        """Leaving the loop discards the rest of the last poll."""
+        """After a `break`, the next loop or poll goes on from the next event."""
+        rest = self._tail._rest
         while True:
-            yield from self.poll()
+            rest.extend(self.poll())
+            while rest:
+                yield rest.popleft()
 
     def __enter__(self) -> Self:
         return self

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from datetime import datetime
@@ -12,12 +13,13 @@ from ._batch import Batch, Headers, set_key
 from ._codec import read_of, row_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
-from ._errors import NotAttemptedError, Reason, unexpected_response
+from ._errors import KoreError, NotAttemptedError, Reason, is_outage, unexpected_response
 from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
 from ._requests import Requests
 from ._router import Router
 from ._seeds import describe_any
+from ._session import log
 from ._tail import AsyncTail, resolve_ends
 from ._update import Update
 from ._values import (
@@ -43,6 +45,7 @@ from .v1.cluster_pb2 import AlterClusterRequest, Retention
 from .v1.scan_pb2 import Scan, ScanPage
 
 DEFAULT_RETENTION = 7 * 24 * 3600.0
+_JOIN_RETRY_DELAY = 0.2
 
 
 class AsyncClient:
@@ -84,7 +87,8 @@ class AsyncClient:
     ) -> Receipt:
         """A read-modify-write. It reads the keys at one instant, and commits the batch that `decide` makes of them.
 
-        If one of them has changed, it starts again, until the client's timeout. What `decide` raises is raised.
+        If one of them has changed, it starts again, until the client's timeout, which covers the whole call. Any other
+        abort is raised only if the rows are still current. What `decide` raises is raised.
         """
         update = Update(self._requests, keys)
         while True:
@@ -247,9 +251,19 @@ class AsyncClient:
         """
         if policy.dead_letters == config.stream or config.auto_commit is not None:
             raise ValueError("a processor needs another stream for its dead letters, and no auto_commit")
-        await self._requests.stream(policy.dead_letters)
-        async with await self.join(config) as consumer:
+        async with await self._join_through_outage(config, policy) as consumer:
             await Processor(consumer, policy, handler).run()
+
+    async def _join_through_outage(self, config: GroupConfig, policy: RetryPolicy) -> AsyncConsumer:
+        while True:
+            try:
+                await self._requests.stream(policy.dead_letters)
+                return await self.join(config)
+            except KoreError as error:
+                if not is_outage(error):
+                    raise
+                log.warning("a processor could not yet join group %s: %s", config.group, error)
+            await asyncio.sleep(_JOIN_RETRY_DELAY)
 
     async def committed_offsets(self, group: str, stream: str) -> dict[int, int]:
         """A group's committed offset in each partition of the stream that has one."""

@@ -9,7 +9,7 @@ from typing import Any, Self
 
 from ._batch import Batch
 from ._config import GroupConfig
-from ._errors import AbortedError, KoreError, NotAttemptedError, Reason, is_outage
+from ._errors import AbortedError, KoreError, NotAttemptedError, Reason, is_outage, unavailable
 from ._owned import COMMITS_MAX, Commit, OwnedPartitions, offset_commit
 from ._requests import Requests
 from ._session import RETRY_DELAY, Committer, Session, log
@@ -25,6 +25,7 @@ class AsyncConsumer:
 
     Its partitions change only inside `poll`. So between polls the application can commit what it was given,
     and no other member gets the same events. At the end of `async with` it leaves, unless it is static.
+    That does not commit the last poll, which the block may not have finished.
     """
 
     def __init__(self, requests: Requests, config: GroupConfig, stream: StreamInfo) -> None:
@@ -40,21 +41,37 @@ class AsyncConsumer:
         self._tail: AsyncTail | None = None
         self._fetch: asyncio.Task[dict[int, int] | KoreError] | None = None
         self._buffered: list[Record] = []
+        # What the configured start stood for at the join, in each partition that had no committed offset.
+        self._starts: dict[int, int] = {}
 
     @classmethod
     async def _join(cls, requests: Requests, config: GroupConfig) -> Self:
         self = cls(requests, config, await requests.stream(config.stream))
         try:
-            await self._session.join(self._stream.id)
+            await self._enter()
         except NotAttemptedError as error:
             if error.reason is not Reason.STREAM_REPLACED:
                 raise
             # The control group did not answer, and the map that served instead was stale.
             self._stream = (await requests.latest_map(requests.timeout)).stream(config.stream)
-            await self._session.join(self._stream.id)
+            await self._enter()
         self._apply_latest()
         self._background = [requests.router.spawn(it.run()) for it in (self._session, self._committer)]
+        if config.start != Start.OLDEST:
+            try:
+                await self._await_start_offsets()
+            except BaseException:
+                self.close()
+                raise
         return self
+
+    async def _enter(self) -> None:
+        config = self._config
+        if config.start != Start.OLDEST:
+            committed = await self._requests.committed_offsets(config.group, config.stream)
+            fresh = {*(config.partitions or range(self._stream.partitions))} - {*committed}
+            self._starts = await resolve_offsets(self._requests, self._stream, dict.fromkeys(fresh, config.start))
+        await self._session.join(self._stream.id)
 
     @property
     def member(self) -> str:
@@ -71,6 +88,13 @@ class AsyncConsumer:
 
         Cancelling it loses no event.
         """
+        self._session.idle_since = None
+        try:
+            return await self._poll(timeout)
+        finally:
+            self._session.idle_since = monotonic()
+
+    async def _poll(self, timeout: Duration | None) -> list[Record]:
         self._check_open()
         self._finish_polled()
         deadline = None if timeout is None else monotonic() + to_seconds(timeout)
@@ -96,7 +120,7 @@ class AsyncConsumer:
         """
         # Set before the coroutine starts, because it may be cancelled first. The next commit would then have
         # these events' offsets without their effects.
-        self._owned.is_commit_pending = True
+        self._owned.begin_commit()
         return self._commit(batch or Batch(), list(self._owned.uncommitted.values()), id)
 
     async def commit_offsets(self) -> None:
@@ -106,12 +130,16 @@ class AsyncConsumer:
         """
         self._check_open()
         if self._owned.is_commit_pending:
-            self.rewind()
+            self._go_back()
         self._enqueue_polled()
         await self._committer.flush()
 
     def rewind(self) -> None:
         """Goes back to the committed offsets, so that all uncommitted events come again."""
+        self._owned.begin_commit()
+        self._go_back()
+
+    def _go_back(self) -> None:
         self._owned.is_commit_pending = False
         self._owned.rewind(self._owned.uncommitted)
         self._restart_reading()
@@ -125,7 +153,7 @@ class AsyncConsumer:
         self._set_paused(partitions, False)
 
     async def seek(self, partition: int, start: Start) -> int:
-        """Makes the next poll read an owned partition from `start`, and returns that offset.
+        """Makes the next poll read an owned partition from `start`, and returns that offset, or the end if lower.
 
         The events before it count as processed at the next commit. A member cannot move its group's offset
         back, so a seek to an earlier one lasts only until a commit fails or the partition moves.
@@ -134,12 +162,14 @@ class AsyncConsumer:
         if partition not in self._owned.partitions:
             raise ValueError(f"this member does not own partition {partition}")
         offset = (await resolve_offsets(self._requests, self._stream, {partition: start}))[partition]
+        if not self._owned.partitions[partition].is_initialized:
+            await self._await_start_offsets()
         self._owned.seek(partition, offset)
         self._restart_reading()
         return offset
 
     async def leave(self) -> None:
-        """Gives the partitions to the other members at once. With `auto_commit`, it commits first."""
+        """Gives the partitions to the other members at once. With `auto_commit`, it first commits every poll."""
         try:
             await self._commit_and_close()
         finally:
@@ -162,9 +192,8 @@ class AsyncConsumer:
         return self
 
     async def __aexit__(self, failure: type[BaseException] | None, *_: object) -> None:
-        if failure is not None:
-            # The last poll may not have been processed, so it must not be committed.
-            self._owned.is_commit_pending = True
+        # An exception, a `return` or a `break` may have cut the last poll short, so it must not be committed.
+        self._owned.begin_commit()
         try:
             await (self.leave() if self._config.instance is None else self._commit_and_close())
         except KoreError as error:
@@ -202,7 +231,7 @@ class AsyncConsumer:
 
     def _finish_polled(self) -> None:
         if self._owned.is_commit_pending:
-            self.rewind()
+            self._go_back()
         elif self._config.auto_commit is not None:
             self._enqueue_polled()
 
@@ -217,14 +246,7 @@ class AsyncConsumer:
         # A new assignment comes before any event, or a busy member would never release a partition.
         if self._session.latest is not self._applied:
             self._apply_latest()
-        if self._fetch and self._fetch.done():
-            self._requests.router.check_open()
-            committed = self._fetch.result()
-            if not isinstance(committed, KoreError):
-                self._owned.initialize(committed)
-            self._restart_reading()
-            if isinstance(committed, KoreError):
-                raise committed
+        self._take_start_offsets()
         if not self._buffered and self._tail:
             try:
                 self._buffered = self._tail._take()
@@ -235,6 +257,26 @@ class AsyncConsumer:
             if self._pass_removed() and self._config.auto_commit is not None:
                 self._enqueue_polled()
         return bool(self._buffered)
+
+    def _take_start_offsets(self) -> None:
+        if self._fetch and self._fetch.done():
+            self._requests.router.check_open()
+            committed = self._fetch.result()
+            if not isinstance(committed, KoreError):
+                self._owned.initialize(committed)
+            self._restart_reading()
+            if isinstance(committed, KoreError):
+                raise committed
+
+    async def _await_start_offsets(self) -> None:
+        deadline = monotonic() + self._requests.timeout
+        self._take_start_offsets()
+        while self._fetch:
+            if monotonic() >= deadline:
+                raise unavailable("the group's offsets did not come in time")
+            await self._ready.wait(deadline - monotonic())
+            self._take_start_offsets()
+        self._check_open()
 
     def _pass_removed(self) -> bool:
         """Once every record has been delivered, moves on to the ends of their pages. Returns whether it did."""
@@ -248,7 +290,7 @@ class AsyncConsumer:
     def _apply_latest(self) -> None:
         latest = self._session.latest
         if latest.member != self._applied.member:
-            self._owned.assign({})
+            self._owned.end_membership()
         self._applied = latest
         self._owned.assign(latest.partitions)
         self._restart_reading()
@@ -285,10 +327,11 @@ class AsyncConsumer:
         """
         config, requests = self._config, self._requests
         committed = await requests.committed_offsets(config.group, config.stream, generations)
-        fresh = {it: config.start for it in generations if it not in committed}
-        if config.start == Start.OLDEST or not fresh:
+        if config.start == Start.OLDEST:
             return committed
-        offsets = await resolve_offsets(requests, self._stream, fresh)
+        fresh = {*generations} - {*committed}
+        offsets = {it: self._starts[it] for it in fresh & {*self._starts}}
+        offsets |= await resolve_offsets(requests, self._stream, dict.fromkeys(fresh - {*offsets}, config.start))
         commits = [Commit(partition, generations[partition], 0, it) for partition, it in offsets.items()]
         for at in range(0, len(commits), COMMITS_MAX):
             chunk = offset_commit(config, self.member, commits[at : at + COMMITS_MAX], exact=True)

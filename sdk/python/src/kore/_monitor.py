@@ -97,4 +97,5 @@ class Monitor:
         idle.sort(key=lambda node: (-node.last_asked, random.random()))
         for stalest in {node.suspected_at is None: node for node in idle}.values():
             router.refresh(stalest)
+        router.ask_seeds_if_lost()
         router.changed.notify()

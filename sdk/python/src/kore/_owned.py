@@ -17,6 +17,8 @@ from .v1.batch_pb2 import OffsetCommit
 
 # The most offsets that one batch can commit.
 COMMITS_MAX = 4096
+# No partition is assigned in it, so a commit that has it is fenced.
+_NO_GENERATION = 0
 
 
 class Commit(NamedTuple):
@@ -46,7 +48,8 @@ class Owned:
     next: int | None = None
     """None for the oldest event."""
     is_paused: bool = False
-    deferred_seek: int | None = None
+    sought: int | None = None
+    """A seek since a commit failed. The rewind goes here, and not to the committed offset."""
     is_past_crashes: bool = False
     """Whether a processor has committed events here, past all that were in a crash."""
 
@@ -63,6 +66,11 @@ class OwnedPartitions:
         kept = {p: it for p, it in self.partitions.items() if generations.get(p) == it.generation}
         self.partitions = {p: kept.get(p) or Owned(generation) for p, generation in generations.items()}
 
+    def end_membership(self) -> None:
+        """The member has been removed. No later membership may commit what this one was given."""
+        self.partitions = {}
+        self.uncommitted = {p: it._replace(generation=_NO_GENERATION) for p, it in self.uncommitted.items()}
+
     def uninitialized(self) -> dict[int, int]:
         return {p: it.generation for p, it in self.partitions.items() if not it.is_initialized}
 
@@ -72,9 +80,10 @@ class OwnedPartitions:
             if not owned.is_initialized:
                 owned.is_initialized, owned.next = True, committed.get(partition)
                 owned.committed = owned.next or 0
-                if (offset := owned.deferred_seek) is not None:
-                    owned.deferred_seek = None
-                    self.seek(partition, offset)
+                if (offset := owned.sought) is not None:
+                    owned.sought = None
+                    self.uncommitted.pop(partition, None)
+                    self.deliver(partition, offset)
 
     def positions(self) -> dict[int, Start]:
         return {
@@ -93,14 +102,20 @@ class OwnedPartitions:
         self.uncommitted[partition] = Commit(partition, old.generation, old.expected, offset)
 
     def seek(self, partition: int, offset: int) -> None:
+        """Moves the position in an initialized partition, and with it the offset that the next commit has."""
         owned, commit = self.partitions[partition], self.uncommitted.get(partition)
-        if not owned.is_initialized or self.is_commit_pending and commit:
-            owned.is_initialized, owned.deferred_seek = False, offset
-            return
+        owned.sought = offset if self.is_commit_pending else None
         # An offset from an earlier generation stays, so that its events' batch is fenced.
         if commit and commit.generation == owned.generation:
             del self.uncommitted[partition]
         self.deliver(partition, offset)
+
+    def begin_commit(self) -> None:
+        """Unless `mark_committed` follows, the next poll undoes every uncommitted delivery and seek."""
+        self.is_commit_pending = True
+        for partition in self.uncommitted:
+            if owned := self.partitions.get(partition):
+                owned.sought = None
 
     def commits_for(self, records: Iterable[Record]) -> list[Commit]:
         """The commits for only these records, which must be the next uncommitted ones of their partitions."""
@@ -125,6 +140,7 @@ class OwnedPartitions:
     def rewind(self, partitions: Iterable[int]) -> None:
         """Goes back to the group's committed offsets."""
         for partition in list(partitions):
-            self.uncommitted.pop(partition, None)
             if owned := self.partitions.get(partition):
                 owned.is_initialized = False
+            if not owned or owned.sought is None:
+                self.uncommitted.pop(partition, None)

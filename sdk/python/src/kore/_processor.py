@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import inspect
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from time import monotonic
 from typing import NoReturn, TypeAlias
@@ -145,13 +145,29 @@ class Processor:
         return True
 
 
+def _causes(error: BaseException) -> Iterator[BaseException]:
+    """The error and all that it wraps, except what the handler has declared a dead letter."""
+    found = [error]
+    for it in found:
+        yield it
+        if not isinstance(it, DeadLetter):
+            inner = [it.__cause__ or it.__context__, *(it.exceptions if isinstance(it, BaseExceptionGroup) else ())]
+            found += [cause for cause in inner if cause is not None and cause not in found]
+
+
 def _is_transient(error: Exception) -> bool:
-    is_rebalance = isinstance(error, KoreError) and error.reason in _SIGNS_OF_A_REBALANCE
-    return is_rebalance or is_outage(error) or isinstance(error, TemporaryFailure)
+    return any(
+        is_outage(it)
+        or isinstance(it, TemporaryFailure)
+        or (isinstance(it, KoreError) and it.reason in _SIGNS_OF_A_REBALANCE)
+        for it in _causes(error)
+    )
 
 
 def _is_fatal(error: Exception) -> bool:
     """Whether every event would meet the error."""
+    if isinstance(error, ExceptionGroup):
+        return any(map(_is_fatal, error.exceptions))
     if isinstance(error, NotAttemptedError):
         return error.reason not in _FAULTS_OF_AN_EVENT
     return isinstance(error, KoreError) and error.reason is Reason.DROPPED
@@ -172,7 +188,8 @@ def _dead_letter(config: GroupConfig, policy: RetryPolicy, record: Record, attem
     size = len(record.key or b"") + len(record.value or b"")
     size += sum(len(name.encode()) + len(value or b"") for name, value in headers)
     if size > _EVENT_BYTES_MAX or len(headers) > _EVENT_HEADERS_MAX:
-        return Batch().append(policy.dead_letters, None, headers=[*added, ("kore.dead.omitted", b"")])
+        added += [("kore.dead.omitted", b""), ("kore.dead.time", b"%d" % record.time_ms)]
+        return Batch().append(policy.dead_letters, None, headers=added)
     return Batch().append(
-        policy.dead_letters, record.value, key=record.key, headers=headers, created_ms=record.created_ms
+        policy.dead_letters, record.value, key=record.key, headers=headers, created_ms=record.created_ms % 2**64
     )

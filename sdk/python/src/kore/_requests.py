@@ -35,7 +35,11 @@ class Requests(Caller):
         return GeneratedId.of(self.router.clock.now_ms(), home, secrets.randbits(64))
 
     async def commit(
-        self, batch: Batch, id: RequestId | None = None, offsets: batch_pb2.OffsetCommit | None = None
+        self,
+        batch: Batch,
+        id: RequestId | None = None,
+        offsets: batch_pb2.OffsetCommit | None = None,
+        timeout: float | None = None,
     ) -> Receipt:
         call = batch_call(batch._message, id)
         message = call.batch
@@ -47,15 +51,15 @@ class Requests(Caller):
         if elements + changes > _ELEMENTS_MAX:
             raise NotAttemptedError(Reason.TOO_LARGE, f"the batch has {elements + changes} parts and headers")
         if id is not None or not changes and offsets is None:
-            return await self._commit(call, id, None)
+            return await self._commit(call, id, timeout)
         began = monotonic()
         try:
-            return await self._commit(call, self._give_id(message), None)
+            return await self._commit(call, self._give_id(message), timeout)
         except NotAttemptedError as refusal:
             if refusal.reason is not Reason.ID_FROM_FUTURE:
                 raise
         # No copy has run and the application has not seen the ID, so the batch can take another.
-        refused, deadline = monotonic(), began + self.timeout
+        refused, deadline = monotonic(), began + (timeout or self.timeout)
         await self.router.refresh_until(lambda: self.router.clock.read_at >= refused, deadline)
         return await self._commit(call, self._give_id(message), deadline - monotonic())
 

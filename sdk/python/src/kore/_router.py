@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any, TypeVar
@@ -17,12 +18,15 @@ from ._config import Config
 from ._connection import DIAL_ERRORS, Connection, destination, dial
 from ._errors import KoreError, NotAttemptedError, Reason, unavailable
 from ._pipeline import Pipeline, describe_frame
+from ._seeds import describe_any
 from ._waiting import Signal
 from .v1.call_pb2 import CallResponse
 from .v1.cluster_pb2 import ClusterDescription, Leadership
 from .v1.outcome_pb2 import NotAttempted
 
 T = TypeVar("T")
+
+_SEEDS_PERIOD = 1.0
 
 
 @dataclass(slots=True, eq=False)
@@ -59,6 +63,7 @@ class Router:
         # The nodes that have refused the token since any node last accepted it.
         self._refused_by: set[int] = set()
         self._last_failure: Exception | None = None
+        self._asking_seeds: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[Any]] = set()
         self._set_map(ClusterMap(description.map))
         self._apply_description(description, asked_at)
@@ -158,6 +163,17 @@ class Router:
             node.refreshing_since = node.last_asked
             node.pipeline.write(describe_frame(self.map.version))
             self.has_work.notify()
+
+    def ask_seeds_if_lost(self) -> None:
+        """If every node of the map is suspected, a seed's name may lead to wherever they have gone."""
+        if (not self._asking_seeds or self._asking_seeds.done()) and not any(map(self._is_healthy, self.nodes)):
+            self._asking_seeds = self.spawn(self._ask_seeds())
+
+    async def _ask_seeds(self) -> None:
+        with suppress(KoreError):
+            self._apply_description(*await describe_any(self.config))
+            self.changed.notify()
+        await asyncio.sleep(_SEEDS_PERIOD)
 
     def connect(self, node: Node) -> None:
         if node.pipeline is None and node.dialing_since is None and not self.is_closed:

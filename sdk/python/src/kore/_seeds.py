@@ -1,4 +1,4 @@
-"""Gets the first map from any one of the servers."""
+"""Gets a map from any one of the servers."""
 
 from __future__ import annotations
 

@@ -7,6 +7,7 @@ import logging
 import secrets
 import socket
 from collections.abc import Iterable, Mapping
+from time import monotonic
 from typing import NamedTuple
 
 from ._batch import Batch
@@ -36,20 +37,32 @@ def _new_membership() -> Membership:
 
 
 class Session:
-    """A member that has been removed joins again with a new ID, so that its earlier requests are fenced."""
+    """A member that has been removed joins again at its next poll, with a new ID that fences its earlier requests."""
 
     def __init__(self, requests: Requests, config: GroupConfig, changed: Signal) -> None:
         self.latest = self._acked = _new_membership()
         self.error: KoreError | None = None
         self._requests, self._config, self._changed = requests, config, changed
         self._beat: asyncio.Task[Membership] | None = None
+        self._has_acked = Signal()
+        self._stream_id = 0
+        # The only member whose instance this one may take.
+        self._replaces = ""
+        self._was_removed = False
+        self.idle_since: float | None = None
+        """When the last poll ended. None during a poll."""
 
     async def join(self, stream_id: int) -> None:
-        self.latest = await self._heartbeat(stream_id)
+        self._stream_id = stream_id
+        while not self.latest.generation:
+            self.latest = await self._heartbeat()
+        self.idle_since = monotonic()
 
     async def run(self) -> None:
         try:
             while self.error is None:
+                while self._acked.member != self.latest.member:
+                    await self._has_acked.wait(None)
                 self._beat = beat = self._requests.router.spawn(self._heartbeat())
                 await asyncio.wait([beat])
                 if not beat.cancelled() and not self._handle(beat):
@@ -69,6 +82,7 @@ class Session:
             if is_outage(error):
                 return False
             if error.reason is Reason.UNKNOWN_MEMBER:
+                self._replaces, self._was_removed = self.latest.member, True
                 self.latest = _new_membership()
             else:
                 self.error = error
@@ -83,25 +97,30 @@ class Session:
     def acknowledge(self, applied: Membership) -> None:
         """Lets the coordinator give away the partitions that are not in the membership."""
         self._acked = applied
+        self._has_acked.notify()
         if self._beat:
             self._beat.cancel()
 
-    async def _heartbeat(self, stream_id: int | None = None) -> Membership:
+    async def _heartbeat(self) -> Membership:
         config, known = self._config, self.latest
         heartbeat = GroupHeartbeat(
             member=known.member,
             client=ClientInfo(id=config.name, host=socket.gethostname()),
             stream=config.stream,
-            stream_id=stream_id,
+            stream_id=None if known.generation else self._stream_id,
             partitions=config.partitions,
             session_timeout_ms=min(to_millis(config.session_timeout), 1 << 31),
             release_timeout_ms=min(to_millis(config.release_timeout), 1 << 31),
             known_generation=known.generation,
             acked_generation=self._acked.generation if self._acked.member == known.member else 0,
             instance=config.instance,
+            replaces=self._replaces,
+            is_rejoin=self._was_removed,
+            idle_ms=0 if self.idle_since is None else min(to_millis(monotonic() - self.idle_since), 1 << 31),
         )
         hold = min(to_seconds(config.session_timeout) / 4, _HEARTBEAT_HOLD_MAX)
         response = await self._requests.group(GroupRequest(group=config.group, heartbeat=heartbeat), "assigned", hold)
+        self._replaces = response.assigned.instance_holder or self._replaces
         return Membership(known.member, response.assigned.generation, dict(response.assigned.partitions))
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import AsyncIterator, Mapping
 from time import monotonic
 from typing import Self
@@ -35,6 +36,8 @@ class AsyncTail:
         self._damage: DamagedPageError | None = None
         # Where each partition's pages have ended. That is past its last record if compaction has removed the rest.
         self._ends: dict[int, int] = {}
+        # What a loop has polled and not yet yielded. The next loop or poll begins with it.
+        self._rest: deque[Record] = deque()
 
     async def poll(self, timeout: Duration | None = None) -> list[Record]:
         """Waits for events through any outage, and returns those that have arrived, or none at the timeout.
@@ -52,7 +55,8 @@ class AsyncTail:
         return records
 
     def _take(self) -> list[Record]:
-        records: list[Record] = []
+        records = list(self._rest)
+        self._rest.clear()
         if self._damage is None:
             try:
                 # Pages without events must not hide an error, because nothing would wake the poll again.
@@ -72,10 +76,11 @@ class AsyncTail:
         self._subscriptions.close()
 
     async def __aiter__(self) -> AsyncIterator[Record]:
-        """Leaving the loop discards the rest of the last poll."""
+        """After a `break`, the next loop or poll goes on from the next event."""
         while True:
-            for record in await self.poll():
-                yield record
+            self._rest.extend(await self.poll())
+            while self._rest:
+                yield self._rest.popleft()
 
     async def __aenter__(self) -> Self:
         return self
@@ -92,10 +97,11 @@ async def resolve_ends(requests: Requests, stream: str, starts: Mapping[int, Sta
 
 
 async def resolve_offsets(requests: Requests, stream: StreamInfo, starts: Mapping[int, Start]) -> dict[int, int]:
-    """Turns starts into offsets. A time is resolved by its partition's first page."""
+    """Turns starts into offsets, of which none is past its end. A time is resolved by its partition's first page."""
     deadline = monotonic() + requests.timeout
-    starts = await resolve_ends(requests, stream.name, starts)
-    offsets = {partition: it.value for partition, it in starts.items() if it.kind == "offset"}
+    timeless = {p: it for p, it in starts.items() if it.kind in ("offset", "end")}
+    ends = await resolve_ends(requests, stream.name, dict.fromkeys(timeless, Start.END))
+    offsets = {p: ends[p].value if it.kind == "end" else min(it.value, ends[p].value) for p, it in timeless.items()}
     ready = Signal()
     times = Subscriptions(requests, stream, {p: it for p, it in starts.items() if p not in offsets}, ready)
     try:

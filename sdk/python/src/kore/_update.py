@@ -19,17 +19,31 @@ class Update:
         self._deadline = monotonic() + requests.timeout
         self._rows: list[Row | None] = []
         self._conflicts = 0
+        # A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
+        self._abort: AbortedError | None = None
 
     async def read(self) -> list[Row | None]:
+        """Raises the last batch's abort if the rows from which it was made are still current."""
+        rows = await self._read()
+        if self._abort and _versions(rows) == _versions(self._rows):
+            raise self._abort
+        self._rows = rows
+        return list(rows)
+
+    def _time_left(self) -> float:
+        if (left := self._deadline - monotonic()) <= 0:
+            raise unavailable("the update's timeout has passed")
+        return left
+
+    async def _read(self) -> list[Row | None]:
         batch = Batch()
         for key in self._keys:
             batch.read(key)
         try:
-            self._rows = (await self._requests.commit(batch)).reads
+            return (await self._requests.commit(batch, timeout=self._time_left())).reads
         except UnknownOutcomeError as error:
             # Only the read is in doubt, and nothing has been written.
             raise unavailable(f"the read ended as {error.reason}") from None
-        return list(self._rows)
 
     async def commit(self, decided: Batch) -> Receipt | None:
         """Returns None if a key has changed since the read, and there is time to start again."""
@@ -39,12 +53,18 @@ class Update:
         for key, row in zip(self._keys, self._rows, strict=True):
             batch.expect_unchanged(key, row)
         try:
-            return await self._requests.commit(batch)
+            return await self._requests.commit(batch, timeout=self._time_left())
         except AbortedError as error:
             is_ours = error.reason is Reason.CONDITION_FAILED and (error.index or 0) >= len(decided._message.conditions)
-            pause = backoff(self._conflicts)
-            if not is_ours or monotonic() + pause >= self._deadline:
+            self._abort = None if is_ours else error
+            pause = backoff(self._conflicts) if is_ours else 0
+            # An attempt in the last eighth of the timeout could turn a sure abort into an unknown outcome.
+            if is_ours and monotonic() + pause >= self._deadline - self._requests.timeout / 8:
                 raise
         self._conflicts += 1
         await asyncio.sleep(pause)
         return None
+
+
+def _versions(rows: list[Row | None]) -> list[int | None]:
+    return [None if it is None else it.version for it in rows]
