@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * One member of a consumer group. It is not safe for concurrent use. To end a poll early, interrupt
@@ -62,6 +63,9 @@ public final class GroupConsumer implements AutoCloseable {
   /** Gets the committed offsets of the other partitions. */
   private CompletableFuture<Map<Integer, Long>> starts;
 
+  /** What the configured start stood for at the join, where there was no committed offset. */
+  private Map<Integer, Long> fixedStarts = Map.of();
+
   GroupConsumer(Router router, GroupConfig config, long timeout) {
     this.router = router;
     this.config = config;
@@ -71,22 +75,76 @@ public final class GroupConsumer implements AutoCloseable {
     stream = join();
     committer.start();
     apply(session.latest);
+    if (config.start != Start.OLDEST) {
+      try {
+        awaitStartOffsets();
+      } catch (RuntimeException e) {
+        stop(false);
+        throw e;
+      }
+    }
   }
 
   /** Joins the group, and returns the stream that the member reads. */
   private StreamInfo join() {
     StreamInfo found = Metadata.stream(router, config.stream, timeout);
     try {
-      session.join(found.getId());
+      enter(found);
     } catch (NotAttemptedException e) {
       if (e.reason() != Reason.STREAM_REPLACED) {
         throw e;
       }
       // The control group did not answer, and the map that served instead was stale.
       found = Metadata.stream(router, config.stream, Metadata.EVERY_PARTITION, timeout).info();
-      session.join(found.getId());
+      enter(found);
     }
     return found;
+  }
+
+  /** Fixes the start, and then begins the session. */
+  private void enter(StreamInfo found) {
+    if (config.start != Start.OLDEST) {
+      var committed = fetchOffsets(router, config.group, config.stream, Set.of(), timeout);
+      var fresh = new HashMap<Integer, Start>();
+      IntStream.range(0, found.getPartitions())
+          .filter(it -> config.partitions.isEmpty() || config.partitions.contains(it))
+          .filter(it -> !committed.containsKey(it))
+          .forEach(it -> fresh.put(it, config.start));
+      try {
+        fixedStarts = Tail.resolveOffsets(router, found, fresh, timeout);
+      } catch (InterruptedException e) {
+        throw interrupted();
+      }
+    }
+    session.join(found.getId());
+  }
+
+  private void takeStartOffsets() {
+    if (starts != null && starts.isDone()) {
+      try {
+        owned.initialize(Call.await(starts, null));
+      } finally {
+        restartReading();
+      }
+    }
+  }
+
+  private void awaitStartOffsets() {
+    long deadline = Time.now() + timeout;
+    try {
+      for (takeStartOffsets(); starts != null; takeStartOffsets()) {
+        if (Time.now() >= deadline || !ready.await(deadline)) {
+          throw router.unavailable();
+        }
+      }
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  private static NotAttemptedException interrupted() {
+    Thread.currentThread().interrupt();
+    return NotAttemptedException.passing(Reason.UNAVAILABLE, "the thread was interrupted");
   }
 
   /**
@@ -99,7 +157,15 @@ public final class GroupConsumer implements AutoCloseable {
    */
   public List<StreamRecord> poll(Duration timeout) throws InterruptedException {
     Threads.checkInterrupt();
-    long deadline = Time.now() + Time.nanos(timeout);
+    session.idleSince = 0;
+    try {
+      return pollUntil(Time.now() + Time.nanos(timeout));
+    } finally {
+      session.idleSince = Time.now();
+    }
+  }
+
+  private List<StreamRecord> pollUntil(long deadline) throws InterruptedException {
     checkOpen();
     finishPolled();
     do {
@@ -135,7 +201,7 @@ public final class GroupConsumer implements AutoCloseable {
     if (owned.uncommitted.isEmpty() && batch.message().getSerializedSize() == 0) {
       return Receipt.from(dev.kore.proto.v1.Receipt.getDefaultInstance(), null, false);
     }
-    owned.isCommitPending = true;
+    owned.beginCommit();
     Receipt receipt = commit(batch, owned.uncommitted.values());
     owned.markCommitted();
     return receipt;
@@ -164,7 +230,7 @@ public final class GroupConsumer implements AutoCloseable {
 
   /** Goes back to the committed offsets, so that all uncommitted events are delivered again. */
   public void rewind() {
-    owned.isCommitPending = true;
+    owned.beginCommit();
     finishPolled();
   }
 
@@ -182,8 +248,8 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   /**
-   * Makes the next poll read an owned partition from {@code start}, and returns that offset. The
-   * events before it count as processed at the next commit.
+   * Makes the next poll read an owned partition from {@code start}, and returns that offset, or
+   * the end if that is lower. The events before it count as processed at the next commit.
    *
    * <p>A member cannot move its group's committed offset back. So a seek to an earlier offset lasts
    * only until a commit fails or the partition moves.
@@ -194,6 +260,9 @@ public final class GroupConsumer implements AutoCloseable {
     }
     long offset =
         Tail.resolveOffsets(router, stream, Map.of(partition, start), timeout).get(partition);
+    if (!owned.partitions.get(partition).isInitialized) {
+      awaitStartOffsets();
+    }
     owned.seek(partition, offset);
     restartReading();
     return offset;
@@ -307,10 +376,7 @@ public final class GroupConsumer implements AutoCloseable {
       if (damage != null) {
         throw damage;
       }
-      if (starts != null && starts.isDone()) {
-        owned.initialize(Call.await(starts, null));
-        restartReading();
-      }
+      takeStartOffsets();
       pages = subscriptions == null ? List.of() : subscriptions.take();
     } catch (RuntimeException e) {
       stopReading();
@@ -368,7 +434,7 @@ public final class GroupConsumer implements AutoCloseable {
 
   private void apply(Session.Membership latest) {
     if (applied != null && !member().equals(latest.member())) {
-      owned.assign(Map.of());
+      owned.endMembership();
     }
     applied = latest;
     owned.assign(latest.partitions());
@@ -459,23 +525,24 @@ public final class GroupConsumer implements AutoCloseable {
     if (config.start == Start.OLDEST) {
       return committed;
     }
-    var fresh = new HashMap<Integer, Start>();
+    var offsets = new HashMap<>(fixedStarts);
+    offsets.keySet().removeIf(it -> committed.containsKey(it) || !generations.containsKey(it));
+    var unfixed = new HashMap<Integer, Start>();
     generations.keySet().stream()
-        .filter(it -> !committed.containsKey(it))
-        .forEach(it -> fresh.put(it, config.start));
+        .filter(it -> !committed.containsKey(it) && !offsets.containsKey(it))
+        .forEach(it -> unfixed.put(it, config.start));
+    offsets.putAll(Tail.resolveOffsets(router, stream, unfixed, timeout));
+    committed.putAll(offsets);
     var commits = new ArrayList<PartitionCommit>();
-    Tail.resolveOffsets(router, stream, fresh, timeout)
-        .forEach(
-            (partition, offset) -> {
-              commits.add(
-                  PartitionCommit.newBuilder()
-                      .setPartition(partition)
-                      .setGeneration(generations.get(partition))
-                      .setExpected(0)
-                      .setOffset(offset)
-                      .build());
-              committed.put(partition, offset);
-            });
+    offsets.forEach(
+        (partition, offset) ->
+            commits.add(
+                PartitionCommit.newBuilder()
+                    .setPartition(partition)
+                    .setGeneration(generations.get(partition))
+                    .setExpected(0)
+                    .setOffset(offset)
+                    .build()));
     // A newer fetch may have started at offset 0. This commit would then skip events.
     if (!result.isCancelled()) {
       committer.commit(member, commits);

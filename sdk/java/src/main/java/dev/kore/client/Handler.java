@@ -9,8 +9,8 @@ import java.util.List;
 @FunctionalInterface
 public interface Handler {
   /**
-   * Returns the batch, which may be empty. Any exception but the two below counts as a failed
-   * attempt.
+   * Returns the batch, which may be empty, and must have no request ID. An exception counts as a
+   * failed attempt, unless it is one of the two below or is caused by an outage.
    */
   Batch handle(List<StreamRecord> records) throws Exception;
 

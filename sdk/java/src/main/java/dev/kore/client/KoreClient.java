@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * has been sent. To be able to ask about a batch whose future you may cancel, give it an ID first.
  */
 public final class KoreClient implements AutoCloseable {
+  private static final long JOIN_RETRY_DELAY_MS = 200;
+
   final Router router;
   private final long timeout;
   private final Executor executor;
@@ -56,8 +59,10 @@ public final class KoreClient implements AutoCloseable {
           "a token is never sent without TLS, so call trust() or set KORE_CA");
     }
     var credentials = new Connection.Credentials(config.tls, config.token);
-    Seeds.Reply seed = Seeds.describeAny(credentials, config.servers, config.timeout);
-    var router = new Router(credentials, seed.description(), seed.askedAt());
+    List<String> servers = List.copyOf(config.servers);
+    Duration timeout = config.timeout;
+    Supplier<Seeds.Reply> seeds = () -> Seeds.describeAny(credentials, servers, timeout);
+    var router = new Router(credentials, seeds);
     router.monitor.start();
     // This pool adds a thread while a callback waits for another call, and its idle threads end by
     // themselves.
@@ -148,21 +153,30 @@ public final class KoreClient implements AutoCloseable {
   /**
    * Does a read-modify-write. It reads the keys at one instant, and commits the batch that {@code
    * decide} makes of their rows, on the condition that none has changed. If one has, it starts
-   * again, until the timeout. The batch must have no request ID, because each attempt is another
+   * again, until the timeout, which covers the whole call. Any other abort is thrown only if the
+   * rows are still current. The batch must have no request ID, because each attempt is another
    * batch.
    */
   public Receipt update(List<Key> keys, Function<List<Optional<Row>>, Batch> decide) {
     long deadline = Time.now() + timeout;
     var reads = new Batch();
     keys.forEach(reads::read);
+    // A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
+    AbortedException abort = null;
+    List<Optional<Long>> versions = null;
     for (int conflicts = 0; ; conflicts++) {
       List<Optional<Row>> rows;
       try {
-        rows = commit(reads).reads();
+        rows = commitBy(deadline, reads.message()).reads();
       } catch (UnknownOutcomeException e) {
         // Only the read is in doubt, and nothing has been written.
         throw router.unavailable();
       }
+      List<Optional<Long>> current = rows.stream().map(it -> it.map(Row::version)).toList();
+      if (abort != null && current.equals(versions)) {
+        throw abort;
+      }
+      versions = current;
       dev.kore.proto.v1.Batch decided = decide.apply(rows).message();
       if (decided.hasId()) {
         throw new IllegalArgumentException("an update's batch must have no request ID");
@@ -172,18 +186,28 @@ public final class KoreClient implements AutoCloseable {
         unchanged.expectUnchanged(keys.get(i), rows.get(i));
       }
       try {
-        return new BatchCall(router, decided.toBuilder().mergeFrom(unchanged.message()).build())
-            .await(timeout);
+        return commitBy(deadline, decided.toBuilder().mergeFrom(unchanged.message()).build());
       } catch (AbortedException e) {
-        long pause = Time.backoff(conflicts);
-        if (e.reason() != Reason.CONDITION_FAILED
-            || e.index() < decided.getConditionsCount()
-            || Time.now() + pause >= deadline) {
-          throw e;
+        abort = e;
+        if (e.reason() == Reason.CONDITION_FAILED && e.index() >= decided.getConditionsCount()) {
+          long pause = Time.backoff(conflicts);
+          // An attempt in the last eighth could turn a sure abort into an unknown outcome.
+          if (Time.now() + pause >= deadline - timeout / 8) {
+            throw e;
+          }
+          abort = null;
+          LockSupport.parkNanos(pause);
         }
-        LockSupport.parkNanos(pause);
       }
     }
+  }
+
+  private Receipt commitBy(long deadline, dev.kore.proto.v1.Batch batch) {
+    long left = deadline - Time.now();
+    if (left <= 0) {
+      throw NotAttemptedException.passing(Reason.UNAVAILABLE, "the update's timeout has passed");
+    }
+    return new BatchCall(router, batch).await(left);
   }
 
   /**
@@ -329,9 +353,26 @@ public final class KoreClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "a processor needs another stream for its dead letters, and no automatic commits");
     }
-    Metadata.stream(router, policy.deadLetters(), timeout);
-    try (GroupConsumer consumer = join(config)) {
+    try (GroupConsumer consumer = joinThroughOutage(config, policy)) {
       new Processor(consumer, config, policy, handler).run();
+    }
+  }
+
+  private GroupConsumer joinThroughOutage(GroupConfig config, RetryPolicy policy)
+      throws InterruptedException {
+    while (true) {
+      try {
+        Metadata.stream(router, policy.deadLetters(), timeout);
+        return join(config);
+      } catch (KoreException e) {
+        if (!e.isRetryable()) {
+          throw e;
+        }
+        GroupConfig.LOG.log(
+            System.Logger.Level.WARNING,
+            "A processor could not yet join " + config.group + ": " + e.getMessage());
+      }
+      Thread.sleep(JOIN_RETRY_DELAY_MS);
     }
   }
 

@@ -161,6 +161,7 @@ final class Monitor {
       }
     }
     stalest.values().forEach(router::refresh);
+    router.askSeedsIfLost();
     router.broadcast();
   }
 }

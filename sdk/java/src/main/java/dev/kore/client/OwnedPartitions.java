@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * offset too, and the cluster aborts that batch if another member has processed the event.
  */
 final class OwnedPartitions {
+  /** No partition is assigned in it, so a commit that has it is fenced. */
+  private static final int NO_GENERATION = 0;
+
   static final class Owned {
     final int generation;
 
@@ -32,8 +35,8 @@ final class OwnedPartitions {
     /** Set while what has been read ahead continues from {@link #next}. */
     boolean isReadAheadValid;
 
-    /** Takes effect once the partition has been initialized. */
-    Long deferredSeek;
+    /** A seek since a commit failed. The rewind goes here, and not to the committed offset. */
+    Long sought;
 
     /** Set once a processor has committed events here, past all that were in a crash. */
     boolean isPastCrashes;
@@ -63,6 +66,12 @@ final class OwnedPartitions {
         (partition, generation) -> partitions.putIfAbsent(partition, new Owned(generation)));
   }
 
+  /** The member has been removed. No later membership may commit what this one was given. */
+  void endMembership() {
+    partitions.clear();
+    uncommitted.replaceAll((partition, it) -> it.toBuilder().setGeneration(NO_GENERATION).build());
+  }
+
   /** Returns the generation of each partition whose committed offset must be fetched. */
   Map<Integer, Integer> uninitialized() {
     var generations = new HashMap<Integer, Integer>();
@@ -87,10 +96,10 @@ final class OwnedPartitions {
           owned.committed = committed.getOrDefault(partition, 0L);
           owned.next =
               committed.containsKey(partition) ? Start.atOffset(owned.committed) : Start.OLDEST;
-          Long sought = owned.deferredSeek;
-          owned.deferredSeek = null;
-          if (sought != null) {
-            seek(partition, sought);
+          if (owned.sought != null) {
+            uncommitted.remove(partition);
+            deliver(partition, owned.sought);
+            owned.sought = null;
           }
         });
   }
@@ -141,21 +150,27 @@ final class OwnedPartitions {
         commit.setOffset(Math.max(commit.getOffset(), Math.max(offset, owned.committed))).build());
   }
 
-  /** Moves the position in an owned partition, and with it the offset that the next commit has. */
+  /** Moves the position in an initialized partition, and with it the next commit's offset. */
   void seek(int partition, long offset) {
     Owned owned = partitions.get(partition);
     owned.isReadAheadValid = false;
     PartitionCommit commit = uncommitted.get(partition);
-    if (!owned.isInitialized || isCommitPending && commit != null) {
-      owned.isInitialized = false;
-      owned.deferredSeek = offset;
-      return;
-    }
+    owned.sought = isCommitPending ? offset : null;
     // An offset from an earlier generation stays, so that its events' batch is fenced.
     if (commit != null && commit.getGeneration() == owned.generation) {
       uncommitted.remove(partition);
     }
     deliver(partition, offset);
+  }
+
+  /** Unless {@link #markCommitted} follows, the next poll undoes all that is uncommitted. */
+  void beginCommit() {
+    isCommitPending = true;
+    for (int partition : uncommitted.keySet()) {
+      if (partitions.containsKey(partition)) {
+        partitions.get(partition).sought = null;
+      }
+    }
   }
 
   /**
@@ -226,8 +241,10 @@ final class OwnedPartitions {
 
   /** Goes back to the group's committed offset in one partition. */
   void rewind(int partition) {
-    uncommitted.remove(partition);
     Owned owned = partitions.get(partition);
+    if (owned == null || owned.sought == null) {
+      uncommitted.remove(partition);
+    }
     if (owned != null) {
       owned.isInitialized = false;
     }

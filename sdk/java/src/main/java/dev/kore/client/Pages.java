@@ -54,7 +54,7 @@ final class Pages {
     for (int left = batch.getInt(57); left > 0 && next < page.getNextOffset(); left--) {
       long end = varint(batch) + batch.position();
       batch.get(); // The attributes.
-      Instant created = committed.plusMillis(varint(batch));
+      Instant created = Instant.ofEpochMilli(committed.toEpochMilli() + varint(batch));
       long offset = first + varint(batch);
       byte[] key = bytes(batch);
       byte[] value = bytes(batch);

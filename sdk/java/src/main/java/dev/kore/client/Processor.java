@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** Commits each event's offset together with either its effects or its dead letter. */
@@ -105,9 +108,16 @@ final class Processor {
     while (!runs.isEmpty()) {
       List<StreamRecord> run =
           runs.pop().stream().filter(it -> !held.contains(it.partition())).toList();
+      boolean hasId = false;
       try {
         if (!run.isEmpty()) {
           Announcer.Handled handled = announcer.handle(run);
+          // A fenced attempt would use the ID up, and fail every later one.
+          hasId = handled.batch().message().hasId();
+          if (hasId) {
+            throw NotAttemptedException.invalid(
+                Reason.MALFORMED, "a handler's batch must have no request ID");
+          }
           commit(run, handled.batch());
           for (StreamRecord it : run) {
             consumer.owned.partitions.get(it.partition()).isPastCrashes = !handled.isSuspect();
@@ -117,8 +127,13 @@ final class Processor {
         throw e;
       } catch (Exception e) {
         Threads.checkInterrupt();
-        if (e instanceof RuntimeException unchecked && (isTransient(e) || isFatal(e))) {
-          throw unchecked;
+        boolean isOutermost = true;
+        for (Throwable it : causes(e)) {
+          if (it instanceof RuntimeException cause
+              && (hasId || isTransient(cause) || isOutermost && isFatal(cause))) {
+            throw cause;
+          }
+          isOutermost &= it instanceof CompletionException || it instanceof ExecutionException;
         }
         if (run.size() > 1) {
           runs.push(run.subList(run.size() / 2, run.size()));
@@ -197,13 +212,24 @@ final class Processor {
       bytes += size(Bytes.of(header.name())) + size(header.value());
     }
     if (bytes > EVENT_BYTES_MAX || headers.size() > EVENT_HEADERS_MAX) {
-      return new Event(null, null, own, null).withHeader("kore.dead.omitted", "");
+      return new Event(null, null, own, null)
+          .withHeader("kore.dead.omitted", "")
+          .withHeader("kore.dead.time", Long.toString(record.time().toEpochMilli()));
     }
     return new Event(event.key(), event.value(), headers, event.created());
   }
 
   private static int size(byte[] bytes) {
     return bytes == null ? 0 : bytes.length;
+  }
+
+  /** The failure and all that it wraps, except what the handler has declared a dead letter. */
+  private static Set<Throwable> causes(Throwable failure) {
+    var found = new LinkedHashSet<Throwable>();
+    while (failure != null && found.add(failure)) {
+      failure = failure instanceof Handler.DeadLetterException ? null : failure.getCause();
+    }
+    return found;
   }
 
   private static boolean isTransient(Exception failure) {

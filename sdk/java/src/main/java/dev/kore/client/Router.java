@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Caches the map and each Raft group's leader, and owns the pipelines. Any of its beliefs may be
@@ -31,6 +32,8 @@ final class Router {
     /** The highest in which a leader is known. */
     long term;
   }
+
+  private static final long SEEDS_PERIOD = 1000 * Time.MS;
 
   private record Waiter(long deadline, Runnable wake) {}
 
@@ -62,12 +65,17 @@ final class Router {
   /** Why a node last could not be reached. It only explains errors. */
   private volatile Exception lastFailure;
 
-  Router(Connection.Credentials credentials, ClusterDescription description, long askedAt) {
+  private final Supplier<Seeds.Reply> seeds;
+  private long askSeedsAt;
+
+  Router(Connection.Credentials credentials, Supplier<Seeds.Reply> seeds) {
+    Seeds.Reply first = seeds.get();
+    this.seeds = seeds;
     this.credentials = credentials;
     background.setKeepAliveTime(10, TimeUnit.SECONDS);
     background.allowCoreThreadTimeOut(true);
-    setMap(new ClusterMap(description.getMap()));
-    apply(description, askedAt);
+    setMap(new ClusterMap(first.description().getMap()));
+    apply(first.description(), first.askedAt());
   }
 
   synchronized void close() {
@@ -241,6 +249,29 @@ final class Router {
       node.refreshingSince = node.lastAsked;
       node.pipeline.describe(map.version());
       monitor.activate();
+    }
+  }
+
+  /** If every node of the map is suspected, a seed's name may lead to wherever they have gone. */
+  synchronized void askSeedsIfLost() {
+    if (Time.now() >= askSeedsAt && nodes.values().stream().allMatch(it -> it.isSuspect)) {
+      askSeedsAt = Long.MAX_VALUE;
+      Threads.start("seeds", this::askSeeds);
+    }
+  }
+
+  private void askSeeds() {
+    try {
+      Seeds.Reply reply = seeds.get();
+      synchronized (this) {
+        apply(reply.description(), reply.askedAt());
+        broadcast();
+      }
+    } catch (KoreException ignored) {
+      // A later round of refreshes asks again.
+    }
+    synchronized (this) {
+      askSeedsAt = Time.now() + SEEDS_PERIOD;
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Gets the first description of the cluster, from whichever seed responds first. */
+/** Gets a description of the cluster, from whichever seed responds first. */
 final class Seeds {
   /** How long to wait for one seed before trying the next as well. */
   private static final long NEXT_SEED_DELAY_MS = 250;

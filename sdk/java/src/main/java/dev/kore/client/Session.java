@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends the heartbeats that keep a consumer in its group, whatever the application is doing. A
- * member that has been removed joins again with a new ID, so that its earlier requests are fenced.
+ * member that has been removed joins again at its next poll, with a new ID that fences the old.
  */
 final class Session {
   static final long RETRY_DELAY_MS = 50;
@@ -48,6 +48,16 @@ final class Session {
 
   private CompletableFuture<GroupResponse> inFlight;
 
+  /** When the last poll ended, or 0 during a poll. */
+  volatile long idleSince;
+
+  // Only the thread that sends the heartbeats uses the rest.
+  private int streamId;
+  private boolean wasRemoved;
+
+  /** The only member whose instance this one may take. */
+  private String replaces = "";
+
   Session(Router router, GroupConfig config, long timeout, Signal changed) {
     this.router = router;
     this.config = config;
@@ -56,7 +66,11 @@ final class Session {
   }
 
   void join(int streamId) {
-    latest = heartbeat(latest, streamId);
+    this.streamId = streamId;
+    while (latest.generation == 0) {
+      latest = heartbeat(latest);
+    }
+    idleSince = Time.now();
     thread.start();
   }
 
@@ -69,11 +83,20 @@ final class Session {
     acked = applied;
     // The next heartbeat carries the acknowledgement, and need not wait for this one's long poll.
     inFlight.cancel(false);
+    notifyAll();
+  }
+
+  /** After a removal, waits until the application polls. */
+  private synchronized void awaitPoll() throws InterruptedException {
+    while (!acked.member.equals(latest.member) && !router.isClosed) {
+      wait(HOLD_MAX / Time.MS);
+    }
   }
 
   private void run() {
     try {
       while (failure == null && !Thread.currentThread().isInterrupted()) {
+        awaitPoll();
         if (!beat()) {
           Thread.sleep(RETRY_DELAY_MS);
         }
@@ -87,7 +110,7 @@ final class Session {
   private boolean beat() {
     Membership known = latest;
     try {
-      Membership next = heartbeat(known, null);
+      Membership next = heartbeat(known);
       if (next.generation <= known.generation) {
         // An older assignment comes from a coordinator that has lost its leadership.
         return next.generation == known.generation;
@@ -100,6 +123,8 @@ final class Session {
         return false;
       }
       if (e.reason() == Reason.UNKNOWN_MEMBER) {
+        replaces = known.member;
+        wasRemoved = true;
         latest = Membership.fresh();
       } else {
         failure = e;
@@ -109,7 +134,7 @@ final class Session {
     return true;
   }
 
-  private Membership heartbeat(Membership known, Integer streamId) {
+  private Membership heartbeat(Membership known) {
     var heartbeat =
         GroupHeartbeat.newBuilder()
             .setMember(known.member)
@@ -121,8 +146,14 @@ final class Session {
             .addAllPartitions(config.partitions)
             .setSessionTimeoutMs(millis(config.sessionTimeout))
             .setReleaseTimeoutMs(millis(config.releaseTimeout))
-            .setKnownGeneration(known.generation);
-    if (streamId != null) {
+            .setKnownGeneration(known.generation)
+            .setReplaces(replaces)
+            .setIsRejoin(wasRemoved);
+    long since = idleSince;
+    if (since != 0) {
+      heartbeat.setIdleMs(millis(Duration.ofNanos(Time.now() - since)));
+    }
+    if (known.generation == 0) {
       heartbeat.setStreamId(streamId);
     }
     if (config.instance != null) {
@@ -140,6 +171,9 @@ final class Session {
       response = inFlight = call.start(timeout, Call.DIRECT);
     }
     var assigned = Call.await(response, null).getAssigned();
+    if (!assigned.getInstanceHolder().isEmpty()) {
+      replaces = assigned.getInstanceHolder();
+    }
     return new Membership(known.member, assigned.getGeneration(), assigned.getPartitionsMap());
   }
 

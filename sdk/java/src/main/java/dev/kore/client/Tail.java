@@ -83,22 +83,27 @@ public final class Tail implements AutoCloseable {
     return resolved;
   }
 
-  /** Turns starts into offsets. A time is resolved by its partition's first page. */
+  /** Turns starts into offsets, none past its end. A time is resolved by the first page. */
   static Map<Integer, Long> resolveOffsets(
       Router router, StreamInfo stream, Map<Integer, Start> from, long timeout)
       throws InterruptedException {
     long deadline = Time.now() + timeout;
     var offsets = new HashMap<Integer, Long>();
     var times = new HashMap<Integer, Start>();
-    resolveEnds(router, stream, from, timeout)
-        .forEach(
-            (partition, start) -> {
-              if (start.isOffset()) {
-                offsets.put(partition, start.value);
-              } else {
-                times.put(partition, start);
-              }
-            });
+    var ends = new HashMap<Integer, Start>();
+    from.forEach(
+        (partition, start) -> {
+          if (start.isOffset() || start == Start.END) {
+            ends.put(partition, Start.END);
+          } else {
+            times.put(partition, start);
+          }
+        });
+    for (var end : resolveEnds(router, stream, ends, timeout).entrySet()) {
+      Start start = from.get(end.getKey());
+      long limit = end.getValue().value;
+      offsets.put(end.getKey(), start.isOffset() ? Math.min(start.value, limit) : limit);
+    }
     try (var tail = new Tail(router, stream, times, false, false)) {
       while (offsets.size() < from.size()) {
         if (Time.now() >= deadline || !tail.ready.await(deadline)) {

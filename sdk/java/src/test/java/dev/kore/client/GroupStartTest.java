@@ -18,43 +18,38 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Checks where a new group starts, against a node whose end offsets come when the test says. */
+/** Checks where a new group starts, against a node whose end offsets are what the test says. */
 @Timeout(120)
 class GroupStartTest {
-  /** Each answers one request for the end offset. */
-  private final BlockingQueue<LongConsumer> questions = new LinkedBlockingQueue<>();
+  /** The next answers to a request for the end offset. After them it is 5. */
+  private final Queue<Long> ends = new ConcurrentLinkedQueue<>();
 
   private final List<Long> committed = new CopyOnWriteArrayList<>();
 
   @Test
-  void aStartThatIsResolvedTooLateIsNotCommitted() throws IOException, InterruptedException {
+  void aStartIsNotResolvedAgainWhenItIsTooLate() throws IOException, InterruptedException {
     try (var listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"))) {
       String address = "127.0.0.1:" + listener.getLocalPort();
       Threads.start("test-node", () -> accept(listener, address));
       var config = new ClientConfig().servers(address).timeout(Duration.ofSeconds(60));
-      try (var client = KoreClient.connect(config);
-          var consumer = client.join(new GroupConfig("g", "s").start(Start.END))) {
-        LongConsumer abandoned = questions.take();
-        consumer.rewind();
-        questions.take().accept(0);
-        while (committed.isEmpty()) {
-          Thread.sleep(10);
+      try (var client = KoreClient.connect(config)) {
+        // The end is 0 at the join, and five events come just after that.
+        ends.add(0L);
+        try (var consumer = client.join(new GroupConfig("g", "s").start(Start.END))) {
+          assertEquals(List.of(0L), committed);
+          // This node never has a committed offset, so a rewind makes the member start again.
+          consumer.seek(0, Start.atOffset(3));
+          consumer.rewind();
+          consumer.seek(0, Start.atOffset(3));
+          assertEquals(List.of(0L, 0L), committed);
         }
-        // Five events have come since, and the member has yet to process them.
-        abandoned.accept(5);
-        for (Thread thread : Thread.getAllStackTraces().keySet()) {
-          if (thread.getName().equals("kore-offsets")) {
-            thread.join();
-          }
-        }
-        assertEquals(List.of(0L), committed.stream().distinct().toList());
       }
     }
   }
@@ -93,7 +88,7 @@ class GroupStartTest {
         } else if (call.hasAlterCluster()) {
           send(socket, response.setMapVersion(1));
         } else if (call.hasEndOffset()) {
-          questions.add(end -> send(socket, response.setEndOffset(end)));
+          send(socket, response.setEndOffset(Objects.requireNonNullElse(ends.poll(), 5L)));
         } else if (call.hasBatch()) {
           committed.add(call.getBatch().getOffsetCommits(0).getPartitions(0).getOffset());
           send(socket, response.setCommitted(dev.kore.proto.v1.Receipt.getDefaultInstance()));

@@ -135,9 +135,8 @@ class VectorsTest {
 
   @Test
   void batches() throws IOException {
-    var router =
-        new Router(
-            null, response(vectors.getAsJsonObject("description")).getDescription(), Time.now());
+    var description = response(vectors.getAsJsonObject("description")).getDescription();
+    var router = new Router(null, () -> new Seeds.Reply("", description, Time.now(), null));
     for (JsonObject it : section("batches")) {
       var call = new BatchCall(router, Values.batch(it.getAsJsonObject("batch")).message());
       assertEquals(it.get("home").getAsInt(), call.route(router.map));

@@ -10,6 +10,7 @@ import dev.kore.client.GroupConsumer;
 import dev.kore.client.Handler;
 import dev.kore.client.Key;
 import dev.kore.client.KoreClient;
+import dev.kore.client.RequestId;
 import dev.kore.client.RetryPolicy;
 import dev.kore.client.Scan;
 import dev.kore.client.Start;
@@ -23,11 +24,14 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** Lets the conformance suite make calls through this library. sdk/README.md has its contract. */
 public final class Driver {
@@ -129,16 +133,32 @@ public final class Driver {
         yield Values.object("rows", rows.toList(), "cursor", page.cursor());
       }
       case "tail" -> open(name, client.tail(stream, Start.OLDEST));
-      case "join" ->
-          open(
-              name,
-              client.join(
-                  new GroupConfig(Values.text(request, "group"), stream)
-                      .start(
-                          Values.has(request, "from_end") && request.get("from_end").getAsBoolean()
-                              ? Start.END
-                              : Start.OLDEST)
-                      .sessionTimeout(Values.millis(request, "session_timeout_ms"))));
+      case "join" -> open(name, client.join(member(request)));
+      case "seek" -> {
+        int partition = (int) Values.number(request, "partition");
+        Start start = Start.atOffset(Values.number(request, "offset"));
+        yield Values.object("offset", ((GroupConsumer) reader).seek(partition, start));
+      }
+      case "pause" -> {
+        var partitions = List.of((int) Values.number(request, "partition"));
+        if (request.get("paused").getAsBoolean()) {
+          ((GroupConsumer) reader).pause(partitions);
+        } else {
+          ((GroupConsumer) reader).resume(partitions);
+        }
+        yield Map.of();
+      }
+      case "update" ->
+          Values.of(
+              client.update(
+                  List.of(Values.key(request.getAsJsonObject("key"))),
+                  rows ->
+                      new CompletableFuture<Batch>()
+                          .completeOnTimeout(
+                              rows.get(0).isEmpty() ? batch : new Batch(),
+                              Values.number(request, "wait_ms"),
+                              TimeUnit.MILLISECONDS)
+                          .join()));
       case "poll" -> {
         Duration wait = Values.millis(request, "wait_ms");
         var records =
@@ -163,13 +183,32 @@ public final class Driver {
         ((GroupConsumer) reader).commitOffsets();
         yield Map.of();
       }
-      case "close" -> {
+      case "close", "exit_block" -> {
         readers.remove(name).close();
         yield Map.of();
       }
       case "orders" -> new Orders(client, request).run();
       default -> throw new UnsupportedOperationException();
     };
+  }
+
+  private static GroupConfig member(JsonObject request) {
+    var config =
+        new GroupConfig(Values.text(request, "group"), Values.text(request, "stream"))
+            .sessionTimeout(Values.millis(request, "session_timeout_ms"));
+    if (Values.has(request, "from_end") && request.get("from_end").getAsBoolean()) {
+      config = config.start(Start.END);
+    }
+    if (Values.has(request, "instance")) {
+      config = config.instance(Values.text(request, "instance"));
+    }
+    if (Values.has(request, "release_timeout_ms")) {
+      config = config.releaseTimeout(Values.millis(request, "release_timeout_ms"));
+    }
+    if (Values.has(request, "auto_commit_ms")) {
+      config = config.autoCommit(Values.millis(request, "auto_commit_ms"));
+    }
+    return config;
   }
 
   private void process(JsonObject request) {
@@ -189,6 +228,13 @@ public final class Driver {
             if (it.event().text().equals("crash")) {
               throw new StackOverflowError();
             }
+            if (it.event().text().equals("named")) {
+              batch.withId(RequestId.chosen("named", Duration.ofMinutes(10)));
+            }
+            if (it.event().text().equals("wrapped")) {
+              client.commit(new Batch().add(Key.of(table, "calls"), 1));
+              client.getAsync(Key.of(table, "unreachable")).get();
+            }
             boolean hangs = it.event().text().equals("hang");
             if (hangs || it.event().text().equals("slow")) {
               client.commitAsync(new Batch().add(Key.of(table, "calls"), 1));
@@ -198,10 +244,9 @@ public final class Driver {
           }
           return batch;
         };
-    var config = new GroupConfig(Values.text(request, "group"), Values.text(request, "stream"));
     var policy = RetryPolicy.deadLettersTo(Values.text(request, "dead_letters"));
     int attempts = (int) Values.number(request, "attempts");
-    config = config.instance("only").sessionTimeout(Values.millis(request, "session_timeout_ms"));
+    GroupConfig config = member(request).instance("only");
     try {
       client.process(config, policy.withAttempts(attempts), handler);
     } catch (InterruptedException stopped) {
