@@ -2,7 +2,16 @@
 
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Batch, Client, type Consumer, type Handler, Key, type Tail, TemporaryFailure } from "kore-client";
+import {
+  Batch,
+  Client,
+  type Consumer,
+  type GroupConfig,
+  type Handler,
+  Key,
+  type Tail,
+  TemporaryFailure,
+} from "kore-client";
 import { stringify } from "lossless-json";
 import {
   batchFrom,
@@ -39,6 +48,17 @@ async function handle(client: Client, it: Json): Promise<Json> {
     case "join":
       readers.set(it.reader, await client.join({ ...memberFrom(it), start: it.from_end ? "end" : "oldest" }));
       return;
+    case "seek":
+      return { offset: await consumer.seek(it.partition, BigInt(it.offset)) };
+    case "pause":
+      return it.paused ? consumer.pause(it.partition) : consumer.resume(it.partition);
+    case "exit_block":
+      readers.delete(it.reader);
+      return consumer[Symbol.asyncDispose]();
+    case "update":
+      return receiptJson(
+        await client.update([keyFrom(it.key)], ([row]) => sleep(it.wait_ms, row ? new Batch() : batchFrom(it.batch))),
+      );
     case "poll":
       return { records: (await reader.poll({ timeoutMs: it.wait_ms })).map(recordJson) };
     case "abandon_commit":
@@ -80,8 +100,15 @@ async function handle(client: Client, it: Json): Promise<Json> {
   }
 }
 
-function memberFrom({ group, stream, session_timeout_ms: sessionTimeoutMs }: Json) {
-  return { group, stream, sessionTimeoutMs };
+function memberFrom(it: Json): GroupConfig {
+  return {
+    group: it.group,
+    stream: it.stream,
+    instance: it.instance,
+    sessionTimeoutMs: it.session_timeout_ms,
+    releaseTimeoutMs: it.release_timeout_ms,
+    autoCommitMs: it.auto_commit_ms,
+  };
 }
 
 function runProcessor(client: Client, it: Json): Promise<void> {
@@ -106,6 +133,12 @@ function runProcessor(client: Client, it: Json): Promise<void> {
       if (value === "slow" || value === "hang") {
         await count("calls").catch(() => {});
         await sleep(value === "hang" ? 3_600_000 : 2000);
+      }
+      if (value === "wrapped") {
+        await count("calls").catch(() => {});
+        await Promise.any([client.get(new Key(it.table, "unreachable"))]).catch((cause) => {
+          throw new Error("the lookup failed", { cause });
+        });
       }
       batch.add(new Key(it.table, value), 1);
     }

@@ -9,7 +9,7 @@ import {
   withDefaults,
 } from "./config.js";
 import { Consumer } from "./consumer.js";
-import { AbortedError, expected, hasReason, NotAttemptedError, UnknownOutcomeError, unavailable } from "./errors.js";
+import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
 import * as pb from "./messages.js";
 import { Monitor } from "./monitor.js";
 import { type Handler, Processor } from "./processor.js";
@@ -18,6 +18,7 @@ import { Router } from "./router.js";
 import { entriesOf, type Page, type RowOptions, type ScanOptions, scanMessage, scanPages } from "./scan.js";
 import { describeAny } from "./seeds.js";
 import { resolveEnds, Tail } from "./tail.js";
+import { type Decide, update } from "./update.js";
 import {
   type Data,
   type Entry,
@@ -35,8 +36,9 @@ import {
   toPartition,
   toUnsigned,
 } from "./values.js";
-import { backoff, monotonic, SILENCE_TIMEOUT, sleep } from "./waiting.js";
+import { monotonic, SILENCE_TIMEOUT, sleep } from "./waiting.js";
 
+const JOIN_RETRY_DELAY = 200;
 const WEEK_MS = 7 * 24 * 3_600_000;
 
 export interface StreamOptions {
@@ -90,28 +92,11 @@ export class Client {
 
   /**
    * A read-modify-write. It reads the keys at one instant, and commits the batch that `decide` makes of their rows,
-   * unless one of them has changed. Then it starts again, until the client's timeout.
+   * unless one of them has changed. Then it starts again, until the client's timeout, which covers the whole call.
+   * Any other abort is thrown only if the rows are still current.
    */
-  async update(keys: readonly Key[], decide: (rows: (Row | undefined)[]) => Batch | Promise<Batch>): Promise<Receipt> {
-    const deadline = monotonic() + this.#router.config.timeoutMs;
-    const read = keys.reduce((batch, key) => batch.read(key), new Batch());
-    for (let conflicts = 0; ; conflicts++) {
-      const { reads } = await this.commit(read).catch((error) => {
-        // Only the read is in doubt, and nothing has been written.
-        throw error instanceof UnknownOutcomeError ? unavailable(`the read ended as ${error.reason}`) : error;
-      });
-      const batch = (await decide([...reads])).clone();
-      const ownConditions = batch.message.conditions.length;
-      for (const [at, key] of keys.entries()) batch.expectUnchanged(key, reads[at]);
-      try {
-        return await this.commit(batch);
-      } catch (error) {
-        const failed = error instanceof AbortedError && error.reason === "condition_failed" ? error.index : undefined;
-        const pause = backoff(conflicts);
-        if (failed === undefined || failed < ownConditions || monotonic() + pause >= deadline) throw error;
-        await sleep(pause);
-      }
-    }
+  update(keys: readonly Key[], decide: Decide): Promise<Receipt> {
+    return update(this.#requests, keys, decide);
   }
 
   /** A new ID, for a caller that wants to record it before it commits. */
@@ -244,9 +229,17 @@ export class Client {
     if (typeof handler !== "function") throw new TypeError("a processor's handler must be a function");
     if (!policy.deadLetters || policy.deadLetters === options.stream)
       throw new TypeError("a processor needs another stream as its deadLetters");
-    await this.#requests.stream(policy.deadLetters);
-    await using consumer = await this.join({ ...options, autoCommitMs: undefined });
-    await new Processor(this.#requests, consumer, policy, handler, signal).run();
+    while (!signal.aborted) {
+      try {
+        await this.#requests.stream(policy.deadLetters);
+        await using consumer = await this.join({ ...options, autoCommitMs: undefined });
+        await new Processor(this.#requests, consumer, policy, handler, signal).run();
+      } catch (error) {
+        if (!isOutage(error)) throw error;
+        this.#router.config.onWarning(`a processor could not yet join group ${options.group}`, error);
+        await sleep(JOIN_RETRY_DELAY);
+      }
+    }
   }
 
   /** A group's committed offset in each partition of the stream that has one. */

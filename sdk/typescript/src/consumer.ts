@@ -1,14 +1,15 @@
 import { Batch } from "./batch.js";
 import { Committer } from "./committer.js";
 import { checkGroupConfig, type GroupConfig } from "./config.js";
-import { AbortedError, closed, expected, hasReason, isOutage } from "./errors.js";
+import { AbortedError, closed, expected, hasReason, isOutage, unavailable } from "./errors.js";
 import type { StreamInfo } from "./messages.js";
+import { Offers } from "./offers.js";
 import { type Commit, inChunks, lastOffsets, OwnedPartitions, offsetCommit } from "./owned.js";
 import type { CommitOptions, Requests } from "./requests.js";
 import { type Membership, RETRY_DELAY, Session } from "./session.js";
 import { type PollOptions, pollWith, resolveOffsets, Tail } from "./tail.js";
 import type { Receipt, Start, StreamRecord } from "./values.js";
-import { Notifier, sleep } from "./waiting.js";
+import { monotonic, Notifier, sleep } from "./waiting.js";
 
 /** A fetch of the offsets at which some partitions start. */
 interface Fetch {
@@ -28,6 +29,7 @@ export class Consumer {
   readonly config: Readonly<GroupConfig>;
   readonly #requests: Requests;
   readonly #ready = new Notifier();
+  readonly #offers = new Offers();
   readonly #session: Session;
   readonly #committer: Committer;
   readonly #stream: StreamInfo;
@@ -38,6 +40,8 @@ export class Consumer {
   #tail: Tail | undefined;
   #fetch: Fetch | undefined;
   #buffered: StreamRecord[] = [];
+  /** What the configured start stood for at the join, in each partition that had no committed offset. */
+  #starts = new Map<number, bigint>();
 
   private constructor(requests: Requests, config: GroupConfig, stream: StreamInfo) {
     this.config = config;
@@ -72,10 +76,22 @@ export class Consumer {
 
   /** Waits for events through any outage, and returns each partition's in order. */
   poll(options: PollOptions = {}): Promise<StreamRecord[]> {
-    return this.#alone(() => {
+    const overlaps = this.#isBusy;
+    const poll = this.#alone(async () => {
       this.#finishPolled();
-      return pollWith(() => this.#take(), this.#ready, options);
+      this.#session.idleSince = undefined;
+      try {
+        return await pollWith(
+          () => this.#fill(),
+          () => this.#take(),
+          this.#ready,
+          options,
+        );
+      } finally {
+        this.#session.idleSince = monotonic();
+      }
     });
+    return overlaps ? poll : this.#offers.watch(poll);
   }
 
   /**
@@ -87,7 +103,7 @@ export class Consumer {
    */
   commit(batch = new Batch(), options?: CommitOptions): Promise<Receipt> {
     // Set before anything can fail. The next commit would otherwise have these events' offsets without their effects.
-    this.owned.isCommitPending = true;
+    this.owned.beginCommit();
     return this.commitWith(batch, [...this.owned.uncommitted.values()], options);
   }
 
@@ -104,7 +120,7 @@ export class Consumer {
   /** Commits the offsets of all that has been polled, for at-least-once work. A failed `commit`'s events come again. */
   commitOffsets(): Promise<void> {
     return this.#alone(() => {
-      if (this.owned.isCommitPending) this.rewind();
+      if (this.owned.isCommitPending) this.#goBack();
       this.#enqueuePolled();
       return this.#committer.flush();
     });
@@ -112,6 +128,11 @@ export class Consumer {
 
   /** Goes back to the committed offsets, so that all uncommitted events come again. */
   rewind(): void {
+    this.owned.beginCommit();
+    this.#goBack();
+  }
+
+  #goBack(): void {
     this.owned.isCommitPending = false;
     for (const partition of this.owned.uncommitted.keys()) this.owned.rewind(partition);
     this.#restartReading();
@@ -128,7 +149,7 @@ export class Consumer {
   }
 
   /**
-   * Makes the next poll read an owned partition from `start`, and returns that offset.
+   * Makes the next poll read an owned partition from `start`, and returns that offset, or the end if that is lower.
    *
    * The events before it count as processed at the next commit. A member cannot move its group's offset back, so a
    * seek to an earlier one lasts only until a commit fails or the partition moves.
@@ -136,11 +157,8 @@ export class Consumer {
   seek(partition: number, start: Start): Promise<bigint> {
     return this.#alone(async () => {
       this.owned.get(partition);
-      const offsets = await resolveOffsets(this.#requests, {
-        info: this.#stream,
-        starts: new Map([[partition, start]]),
-      });
-      const offset = expected(offsets.get(partition));
+      const offset = expected((await this.#resolve(start, [partition])).get(partition));
+      if (!this.owned.get(partition).isInitialized) await this.#awaitStartOffsets();
       this.owned.seek(partition, offset);
       this.#restartReading();
       return offset;
@@ -182,10 +200,29 @@ export class Consumer {
   }
 
   async #start(): Promise<this> {
+    const { group, stream, partitions, start = "oldest" } = this.config;
+    if (start !== "oldest") {
+      const committed = await this.#requests.committedOffsets(group, stream);
+      const wanted = partitions?.length ? partitions : [...Array(this.#stream.partitions).keys()];
+      this.#starts = await this.#resolve(
+        start,
+        wanted.filter((it) => !committed.has(it)),
+      );
+    }
     await this.#session.join(this.#stream.id);
     this.#applyLatest();
     void this.#committer.run();
+    try {
+      if (start !== "oldest") await this.#awaitStartOffsets();
+    } catch (error) {
+      this.close();
+      throw error;
+    }
     return this;
+  }
+
+  #resolve(start: Start, partitions: number[]): Promise<Map<number, bigint>> {
+    return resolveOffsets(this.#requests, { info: this.#stream, starts: new Map(partitions.map((it) => [it, start])) });
   }
 
   async #alone<T>(work: () => Promise<T>): Promise<T> {
@@ -207,7 +244,7 @@ export class Consumer {
   }
 
   #finishPolled(): void {
-    if (this.owned.isCommitPending) this.rewind();
+    if (this.owned.isCommitPending) this.#goBack();
     else if (this.config.autoCommitMs) this.#enqueuePolled();
   }
 
@@ -215,23 +252,42 @@ export class Consumer {
     this.#committer.enqueue(this.member, this.owned.markCommitted([...this.owned.uncommitted.values()]));
   }
 
-  /** Handles whatever has happened, and delivers any events. */
-  #take(): StreamRecord[] {
+  /** Handles whatever has happened, and returns whether there are events to deliver. */
+  #fill(): boolean {
     if (this.#session.error) throw this.#session.error;
     // A commit was refused during this poll.
-    if (this.owned.isCommitPending) this.rewind();
+    if (this.owned.isCommitPending) this.#goBack();
     // A new assignment comes before any event, or a busy member would never release a partition.
     if (this.#session.latest !== this.#applied) this.#applyLatest();
+    this.#takeStartOffsets();
+    if (!this.#buffered.length) this.#refill();
+    // If this poll has no events, the application has finished with all that it was given.
+    if (this.#passRemoved() && this.config.autoCommitMs) this.#enqueuePolled();
+    return this.#buffered.length > 0;
+  }
+
+  #take(): StreamRecord[] {
+    const records = this.#buffered.slice(0, this.config.maxPollRecords ?? 1000);
+    return this.#offers.offer(records, () => {
+      this.#buffered.splice(0, records.length);
+      for (const [partition, last] of lastOffsets(records)) this.owned.deliver(partition, last + 1n);
+      this.#passRemoved();
+    });
+  }
+
+  #takeStartOffsets(): void {
     const { offsets, error } = this.#fetch ?? {};
     if (offsets) this.owned.initialize(offsets);
     if (offsets || error) this.#restartReading();
     if (error) throw error;
-    if (!this.#buffered.length) this.#refill();
-    const records = this.#buffered.splice(0, this.config.maxPollRecords ?? 1000);
-    for (const [partition, last] of lastOffsets(records)) this.owned.deliver(partition, last + 1n);
-    // If this poll has no events, the application has finished with all that it was given.
-    if (this.#passRemoved() && !records.length && this.config.autoCommitMs) this.#enqueuePolled();
-    return records;
+  }
+
+  async #awaitStartOffsets(): Promise<void> {
+    const deadline = monotonic() + this.#requests.router.config.timeoutMs;
+    for (this.#takeStartOffsets(); this.#fetch; this.#takeStartOffsets()) {
+      if (monotonic() >= deadline) throw unavailable("the group's offsets did not come in time");
+      await this.#ready.wait(deadline - monotonic());
+    }
   }
 
   #refill(): void {
@@ -253,7 +309,7 @@ export class Consumer {
 
   #applyLatest(): void {
     const { latest } = this.#session;
-    if (latest.member !== this.member) this.owned.assign(new Map());
+    if (latest.member !== this.member) this.owned.endMembership();
     this.#applied = latest;
     this.owned.assign(latest.partitions);
     this.#restartReading();
@@ -262,6 +318,7 @@ export class Consumer {
 
   /** Discards all that has not been delivered, and reads on from the positions. */
   #restartReading(): void {
+    this.#offers.withdraw();
     this.#tail?.close();
     this.#tail = this.#fetch = undefined;
     this.#buffered = [];
@@ -276,7 +333,7 @@ export class Consumer {
     this.#fetch = fetch;
     while (this.#fetch === fetch && !fetch.offsets && !fetch.error) {
       try {
-        fetch.offsets = await this.#fetchStartOffsets(this.member, generations);
+        fetch.offsets = await this.#fetchStartOffsets(fetch, generations);
       } catch (error) {
         if (isOutage(error) || error instanceof AbortedError) await sleep(RETRY_DELAY);
         else fetch.error = error;
@@ -286,13 +343,17 @@ export class Consumer {
   }
 
   /** Commits the configured start where there is no offset. The next owner could resolve it later, and skip events. */
-  async #fetchStartOffsets(member: string, generations: Map<number, number>): Promise<Map<number, bigint>> {
+  async #fetchStartOffsets(fetch: Fetch, generations: Map<number, number>): Promise<Map<number, bigint>> {
     const { group, stream, start = "oldest" } = this.config;
     const partitions = [...generations.keys()];
     const committed = await this.#requests.committedOffsets(group, stream, partitions);
-    const starts = new Map(partitions.filter((it) => !committed.has(it)).map((it) => [it, start]));
-    if (start === "oldest" || !starts.size) return committed;
-    const offsets = [...(await resolveOffsets(this.#requests, { info: this.#stream, starts }))];
+    if (start === "oldest") return committed;
+    const isFresh = (partition: number) => generations.has(partition) && !committed.has(partition);
+    const later = await this.#resolve(
+      start,
+      partitions.filter((it) => isFresh(it) && !this.#starts.has(it)),
+    );
+    const offsets = [...this.#starts, ...later].filter(([partition]) => isFresh(partition));
     const commits = offsets.map(([partition, offset]) => ({
       partition,
       generation: generations.get(partition) ?? 0,
@@ -300,7 +361,9 @@ export class Consumer {
       offset,
     }));
     for (const chunk of inChunks(commits)) {
-      await this.#requests.commit(new Batch(), {}, offsetCommit(this.config, member, chunk, "exact"));
+      // A newer fetch may have started at offset 0. This commit would then skip events.
+      if (this.#fetch !== fetch) break;
+      await this.#requests.commit(new Batch(), {}, offsetCommit(this.config, this.member, chunk, "exact"));
     }
     return new Map([...committed, ...offsets]);
   }

@@ -99,6 +99,7 @@ export class Monitor {
       const chosen = stalest[randomInt(stalest.length || 1)];
       if (chosen) router.refresh(chosen);
     }
+    void router.askSeedsIfLost();
     router.changed.notify();
   }
 }

@@ -13,6 +13,8 @@ import type { Start, StreamRecord } from "./values.js";
 
 /** The most offsets that one batch can commit. */
 const COMMITS_MAX = 4096;
+/** No partition is assigned in it, so a commit that has it is fenced. */
+const NO_GENERATION = 0;
 
 export interface Commit {
   partition: number;
@@ -54,7 +56,8 @@ interface Owned {
   /** None for the oldest event. */
   next?: bigint;
   isPaused?: boolean;
-  deferredSeek?: bigint;
+  /** A seek since a commit failed. The rewind goes here, and not to the committed offset. */
+  sought?: bigint;
   /** Whether a processor has committed events here, past all that were in a crash. */
   isPastCrashes?: boolean;
 }
@@ -81,6 +84,13 @@ export class OwnedPartitions {
     }
   }
 
+  /** The member has been removed. No later membership may commit what this one was given. */
+  endMembership(): void {
+    this.partitions.clear();
+    for (const [partition, it] of this.uncommitted)
+      this.uncommitted.set(partition, { ...it, generation: NO_GENERATION });
+  }
+
   uninitialized(): Map<number, number> {
     return new Map(
       [...this.partitions].flatMap(([partition, it]) => (it.isInitialized ? [] : [[partition, it.generation]])),
@@ -91,12 +101,13 @@ export class OwnedPartitions {
   initialize(committed: ReadonlyMap<number, bigint>): void {
     for (const [partition, owned] of this.partitions) {
       if (owned.isInitialized) continue;
-      const { deferredSeek } = owned;
       owned.isInitialized = true;
       owned.next = committed.get(partition);
       owned.committed = owned.next ?? 0n;
-      owned.deferredSeek = undefined;
-      if (deferredSeek !== undefined) this.seek(partition, deferredSeek);
+      if (owned.sought === undefined) continue;
+      this.uncommitted.delete(partition);
+      this.deliver(partition, owned.sought);
+      owned.sought = undefined;
     }
   }
 
@@ -119,16 +130,21 @@ export class OwnedPartitions {
     this.uncommitted.set(partition, { ...old, offset: max(max(old.offset, offset), owned.committed) });
   }
 
+  /** Moves the position in an initialized partition, and with it the offset that the next commit has. */
   seek(partition: number, offset: bigint): void {
     const [owned, commit] = [this.get(partition), this.uncommitted.get(partition)];
-    if (!owned.isInitialized || (this.isCommitPending && commit)) {
-      owned.isInitialized = false;
-      owned.deferredSeek = offset;
-      return;
-    }
+    owned.sought = this.isCommitPending ? offset : undefined;
     // An offset from an earlier generation stays, so that its events' batch is fenced.
     if (commit?.generation === owned.generation) this.uncommitted.delete(partition);
     this.deliver(partition, offset);
+  }
+
+  /** Unless `markCommitted` follows, the next poll undoes every uncommitted delivery and seek. */
+  beginCommit(): void {
+    this.isCommitPending = true;
+    for (const partition of this.uncommitted.keys()) {
+      if (this.partitions.has(partition)) this.get(partition).sought = undefined;
+    }
   }
 
   /** The commits for only these records, which must be the next uncommitted ones of their partitions. */
@@ -156,7 +172,7 @@ export class OwnedPartitions {
   /** Goes back to the group's committed offset. */
   rewind(partition: number): void {
     const owned = this.partitions.get(partition);
-    this.uncommitted.delete(partition);
+    if (owned?.sought === undefined) this.uncommitted.delete(partition);
     if (owned) owned.isInitialized = false;
   }
 }

@@ -5,7 +5,7 @@ import { Batch } from "./batch.js";
 import type { RetryPolicy } from "./config.js";
 import type { Consumer } from "./consumer.js";
 import { Announcer, Crashed } from "./crashes.js";
-import { hasReason, isOutage, NotAttemptedError } from "./errors.js";
+import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
 import type { Requests } from "./requests.js";
 import { copyOptionalBytes, type StreamRecord } from "./values.js";
 import { monotonic, Notifier } from "./waiting.js";
@@ -170,13 +170,14 @@ export class Processor {
     const headers = [...record.headers, ...added];
     const size = [key, value, ...headers.flat()].reduce((sum, it) => sum + Buffer.byteLength(it ?? ""), 0);
     if (size > EVENT_BYTES_MAX || headers.length > EVENT_HEADERS_MAX) {
-      return new Batch().append(this.policy.deadLetters, null, { headers: [...added, ["kore.dead.omitted", ""]] });
+      return new Batch().append(this.policy.deadLetters, null, {
+        headers: [...added, ["kore.dead.omitted", ""], ["kore.dead.time", `${record.timeMs}`]],
+      });
     }
-    return new Batch().append(this.policy.deadLetters, value, {
-      key,
-      headers,
-      createdMs: Number.isSafeInteger(createdMs) && createdMs >= 0 ? createdMs : undefined,
-    });
+    const letter = new Batch().append(this.policy.deadLetters, value, { key, headers });
+    // `append` refuses a time that other libraries can write, such as one before 1970.
+    expected(letter.message.events[0]?.event).createdMs = BigInt.asUintN(64, BigInt(createdMs));
+    return letter;
   }
 
   #warn(what: string, cause: unknown): void {
@@ -189,9 +190,19 @@ function copyOf(record: StreamRecord): StreamRecord {
   return { ...record, key: copyOptionalBytes(record.key), value: copyOptionalBytes(record.value), headers };
 }
 
+/** The error and all that it wraps, except what the handler has declared a dead letter. */
+function causesOf(error: unknown): unknown[] {
+  const found = new Set([error]);
+  for (const it of found) {
+    if (it instanceof Error && !(it instanceof DeadLetter)) found.add(it.cause);
+    if (it instanceof AggregateError) for (const inner of it.errors) found.add(inner);
+  }
+  return [...found];
+}
+
 function isTransient(error: unknown): boolean {
-  return (
-    hasReason(error, "fenced", "offset_moved", "unknown_member") || isOutage(error) || error instanceof TemporaryFailure
+  return causesOf(error).some(
+    (it) => hasReason(it, "fenced", "offset_moved", "unknown_member") || isOutage(it) || it instanceof TemporaryFailure,
   );
 }
 

@@ -28,7 +28,12 @@ export class Requests extends Caller {
     return GeneratedId.of(this.router.clock.nowMs(), home, this.random64());
   }
 
-  async commit(given: Batch, { id, signal }: CommitOptions = {}, offsets?: pb.OffsetCommit): Promise<Receipt> {
+  async commit(
+    given: Batch,
+    { id, signal }: CommitOptions = {},
+    offsets?: pb.OffsetCommit,
+    timeoutMs = this.router.config.timeoutMs,
+  ): Promise<Receipt> {
     // Every retry has the same batch, whatever the application does to its own.
     const batch = given.clone().message;
     let elements = batch.conditions.length + batch.reads.length + batch.writes.length;
@@ -36,10 +41,11 @@ export class Requests extends Caller {
     if (offsets) elements += batch.offsetCommits.push(offsets) + offsets.partitions.length;
     if (elements > ELEMENTS_MAX)
       throw new NotAttemptedError("too_large", `the batch has ${elements} parts and headers`);
-    if (id || !(batch.writes.length || batch.events.length || offsets)) return this.#commit(batch, { id, signal });
-    const deadline = monotonic() + this.router.config.timeoutMs;
+    if (id || !(batch.writes.length || batch.events.length || offsets))
+      return this.#commit(batch, { id, signal, timeoutMs });
+    const deadline = monotonic() + timeoutMs;
     try {
-      return await this.#commit(batch, { id: this.generateId(batch), signal });
+      return await this.#commit(batch, { id: this.generateId(batch), signal, timeoutMs });
     } catch (error) {
       if (!hasReason(error, "id_from_future")) throw error;
     }

@@ -13,8 +13,10 @@ import { type Connection, destination, dial } from "./connection.js";
 import { closed, hasReason, type NotAttemptedError, unauthenticated, unavailable } from "./errors.js";
 import type * as pb from "./messages.js";
 import { Pipeline } from "./pipeline.js";
-import type { FirstDescription } from "./seeds.js";
+import { describeAny, type FirstDescription } from "./seeds.js";
 import { monotonic, Notifier } from "./waiting.js";
+
+const SEEDS_PERIOD = 1000;
 
 export interface Node {
   readonly id: number;
@@ -44,6 +46,7 @@ export class Router {
   /** The nodes that have refused the token since any node last accepted it. */
   readonly #refusedBy = new Set<number>();
   #lastFailure: unknown;
+  #askSeedsAt = 0;
 
   constructor(
     readonly config: Config,
@@ -141,6 +144,16 @@ export class Router {
       node.pipeline.connection.socket.write(describeFrame(this.map.version));
       this.hasWork.notify();
     }
+  }
+
+  /** If every node of the map is suspected, a seed's name may lead to wherever they have gone. */
+  async askSeedsIfLost(): Promise<void> {
+    if (monotonic() < this.#askSeedsAt || [...this.nodes.keys()].some((it) => this.#ifHealthy(it))) return;
+    this.#askSeedsAt = Infinity;
+    const answer = await describeAny(this.config, this.closing).catch(() => undefined);
+    if (answer) this.#applyDescription(answer.description, answer.askedAt);
+    this.#askSeedsAt = monotonic() + SEEDS_PERIOD;
+    this.changed.notify();
   }
 
   connect(node: Node): void {

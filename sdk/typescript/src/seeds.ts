@@ -1,4 +1,4 @@
-/** Gets the first map from any one of the servers. */
+/** Gets a map from any one of the servers. */
 
 import { randomInt } from "node:crypto";
 import { describeFrame } from "./codec.js";
@@ -17,11 +17,11 @@ export interface FirstDescription {
 }
 
 /** It fails once every server has failed. */
-export async function describeAny(config: Config): Promise<FirstDescription> {
+export async function describeAny(config: Config, signal?: AbortSignal): Promise<FirstDescription> {
   const [untried, ended, rest] = [[...config.servers], new Notifier(), new AbortController()];
   const failures: [string, unknown][] = [];
   const answers: FirstDescription[] = [];
-  while (!answers.length && failures.length < config.servers.length) {
+  while (!answers.length && failures.length < config.servers.length && !signal?.aborted) {
     for (const address of untried.splice(randomInt(untried.length || 1), 1)) {
       describe(config, address, rest.signal)
         .then(
@@ -30,7 +30,7 @@ export async function describeAny(config: Config): Promise<FirstDescription> {
         )
         .then(() => ended.notify());
     }
-    await ended.wait(NEXT_SEED_DELAY);
+    await ended.wait(NEXT_SEED_DELAY, signal);
   }
   rest.abort();
   if (answers[0]) return answers[0];

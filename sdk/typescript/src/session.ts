@@ -3,7 +3,7 @@ import { hostname } from "node:os";
 import type { GroupConfig } from "./config.js";
 import { closed, expected, hasReason, isOutage } from "./errors.js";
 import type { Requests } from "./requests.js";
-import { type Notifier, sleep } from "./waiting.js";
+import { monotonic, Notifier, sleep } from "./waiting.js";
 
 export const RETRY_DELAY = 50;
 const HEARTBEAT_HOLD_MAX = 1000;
@@ -19,12 +19,18 @@ function newMembership(): Membership {
   return { member: randomBytes(8).toString("hex"), generation: 0, partitions: new Map() };
 }
 
-/** A member's heartbeats. One that has been removed joins again with a new ID, so its earlier requests are fenced. */
+/** A member's heartbeats. Once removed, it joins again at its next poll, with a new ID that fences its requests. */
 export class Session {
   latest = newMembership();
   error: unknown;
   #acked = this.latest;
   #beat = new AbortController();
+  /** When the last poll ended. None during a poll. */
+  idleSince: number | undefined;
+  #streamId = 0;
+  /** The only member whose instance this one may take. */
+  #replaces = "";
+  #wasRemoved = false;
 
   constructor(
     private readonly requests: Requests,
@@ -33,7 +39,9 @@ export class Session {
   ) {}
 
   async join(streamId: number): Promise<void> {
-    this.latest = await this.#heartbeat(streamId);
+    this.#streamId = streamId;
+    while (!this.latest.generation) this.latest = await this.#heartbeat();
+    this.idleSince = monotonic();
   }
 
   async run(): Promise<void> {
@@ -41,6 +49,11 @@ export class Session {
       this.#beat = new AbortController();
       const known = this.latest;
       try {
+        if (this.#acked.member !== known.member) {
+          this.requests.router.checkOpen();
+          await new Notifier().wait(HEARTBEAT_HOLD_MAX, this.#beat.signal);
+          continue;
+        }
         const assigned = await this.#heartbeat();
         if (assigned.generation > known.generation) this.latest = assigned;
         // An older assignment comes from a coordinator that has lost its leadership.
@@ -48,7 +61,7 @@ export class Session {
       } catch (error) {
         if (this.#beat.signal.aborted) continue;
         if (isOutage(error)) await sleep(RETRY_DELAY);
-        else if (hasReason(error, "unknown_member")) this.latest = newMembership();
+        else if (hasReason(error, "unknown_member")) this.#noteRemoval();
         else this.error = error;
       }
       if (this.error || this.latest !== known) this.changed.notify();
@@ -66,7 +79,13 @@ export class Session {
     this.#beat.abort();
   }
 
-  async #heartbeat(streamId?: number): Promise<Membership> {
+  #noteRemoval(): void {
+    this.#replaces = this.latest.member;
+    this.#wasRemoved = true;
+    this.latest = newMembership();
+  }
+
+  async #heartbeat(): Promise<Membership> {
     const {
       group,
       stream,
@@ -81,7 +100,10 @@ export class Session {
       member,
       client: { id: name, host: hostname() },
       stream,
-      streamId,
+      streamId: generation ? undefined : this.#streamId,
+      replaces: this.#replaces,
+      isRejoin: this.#wasRemoved,
+      idleMs: this.idleSince === undefined ? 0 : Math.min(Math.floor(monotonic() - this.idleSince), 2 ** 31),
       instance,
       partitions: [...partitions],
       sessionTimeoutMs: Math.ceil(sessionTimeoutMs),
@@ -91,6 +113,7 @@ export class Session {
     };
     const options = { holdMs: Math.min(sessionTimeoutMs / 4, HEARTBEAT_HOLD_MAX), signal: this.#beat.signal };
     const assigned = expected((await this.requests.group({ group, heartbeat }, options)).assigned);
+    this.#replaces = assigned.instanceHolder || this.#replaces;
     const owned = Object.entries(assigned.partitions).map(([partition, since]) => [Number(partition), since] as const);
     return { member, generation: assigned.generation, partitions: new Map(owned) };
   }

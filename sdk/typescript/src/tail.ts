@@ -3,6 +3,7 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { checkRange } from "./config.js";
 import { unavailable } from "./errors.js";
+import { Offers } from "./offers.js";
 import { decodePage } from "./records.js";
 import type { Requests } from "./requests.js";
 import { type Reading, Subscriptions } from "./subscriptions.js";
@@ -16,8 +17,9 @@ export interface PollOptions {
   signal?: AbortSignal;
 }
 
-/** Calls `take` whenever `ready` is notified, until it gives events. */
+/** Calls `fill` whenever `ready` is notified, until it has events or the time is up, and then `take`. */
 export async function pollWith(
+  fill: () => boolean,
   take: () => StreamRecord[],
   ready: Notifier,
   { timeoutMs, signal }: PollOptions,
@@ -28,8 +30,7 @@ export async function pollWith(
   await nextTurn();
   for (;;) {
     signal?.throwIfAborted();
-    const records = take();
-    if (records.length || monotonic() >= deadline) return records;
+    if (fill() || monotonic() >= deadline) return take();
     await ready.wait(deadline - monotonic(), signal);
   }
 }
@@ -44,6 +45,8 @@ export class Tail {
   readonly ends = new Map<number, bigint>();
   readonly #ready: Notifier;
   readonly #subscriptions: Subscriptions;
+  readonly #offers = new Offers();
+  #buffered: StreamRecord[] = [];
   #isClosed = false;
 
   /** @internal */
@@ -54,7 +57,12 @@ export class Tail {
 
   /** Waits for events through any outage. An error ends the tail. After a retryable one, open another. */
   poll(options: PollOptions = {}): Promise<StreamRecord[]> {
-    return pollWith(() => this.take(), this.#ready, options);
+    const fill = () => {
+      if (!this.#buffered.length) this.#buffered = this.take();
+      return this.#buffered.length > 0;
+    };
+    const take = () => this.#offers.offer([...this.#buffered], () => this.#buffered.splice(0));
+    return this.#offers.watch(pollWith(fill, take, this.#ready, options));
   }
 
   /** @internal */
@@ -107,12 +115,18 @@ export async function resolveEnds(requests: Requests, { info, starts }: Reading)
   return new Map(await Promise.all(resolved));
 }
 
-/** Turns starts into offsets. A time is resolved by its partition's first page. */
+/** Turns starts into offsets, of which none is past its end. A time is resolved by its partition's first page. */
 export async function resolveOffsets(requests: Requests, reading: Reading): Promise<Map<number, bigint>> {
   const deadline = monotonic() + requests.router.config.timeoutMs;
-  const [starts, offsets, ready] = [await resolveEnds(requests, reading), new Map<number, bigint>(), new Notifier()];
+  const [starts, offsets, ready] = [new Map(reading.starts), new Map<number, bigint>(), new Notifier()];
   const resolve = (partition: number, offset: bigint) => starts.delete(partition) && offsets.set(partition, offset);
-  for (const [partition, start] of starts) if (typeof start === "bigint") resolve(partition, start);
+  starts.forEach(checkStart);
+  const lookups = [...starts].map(async ([partition, start]) => {
+    if (start !== "end" && typeof start !== "bigint") return;
+    const end = await requests.endOffset(reading.info.name, partition);
+    resolve(partition, start === "end" || start > end ? end : start);
+  });
+  await Promise.all(lookups);
   const times = new Subscriptions(requests, { info: reading.info, starts }, ready);
   try {
     while (starts.size) {

@@ -176,3 +176,19 @@ test("a handler's changes to an event's bytes reach no retry and no dead letter"
   await running;
   assert.deepEqual([seen[1], `${bytesOf(letter)}`], ["k,v,h", "k,v,h"]);
 });
+
+test("a poll that loses a race delivers nothing", async () => {
+  const name = await prepare("a", "b");
+  await using consumer = await client.join({ group: name, stream: name });
+  using tail = await client.tail(name);
+  for (const reader of [tail, consumer]) {
+    const loser = reader.poll();
+    await Promise.race([loser, "stop"]);
+    await loser;
+    await consumer.commit();
+    assert.equal((await client.committedOffsets(name, name)).size, 0);
+    assert.match(text(await Promise.race([reader.poll({ timeoutMs: 30_000 })])), /^a/);
+  }
+  await consumer.commit();
+  assert.equal((await client.committedOffsets(name, name)).size, 1);
+});
