@@ -38,6 +38,26 @@ pub enum Op {
         session_timeout_ms: u64,
         #[serde(default)]
         from_end: bool,
+        #[serde(flatten)]
+        options: MemberOptions,
+    },
+    Seek {
+        reader: String,
+        partition: u32,
+        offset: u64,
+    },
+    Pause {
+        reader: String,
+        partition: u32,
+        paused: bool,
+    },
+    ExitBlock {
+        reader: String,
+    },
+    Update {
+        key: Key,
+        batch: Batch,
+        wait_ms: u64,
     },
     Poll {
         reader: String,
@@ -77,6 +97,17 @@ pub enum Op {
         limit: u32,
         cursor: String,
     },
+}
+
+/// The settings of an [`Op::Join`] that have the library's defaults if they are missing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberOptions {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub instance: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub release_timeout_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub auto_commit_ms: Option<u64>,
 }
 
 /// The answer to [`Op::PageBack`]. Its cursor is empty after the last page.
@@ -208,7 +239,7 @@ pub struct Found {
     pub row: Option<Row>,
 }
 
-/// The `ok` of an `end_offset`.
+/// The `ok` of an `end_offset` or a `seek`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct End {
     pub offset: u64,

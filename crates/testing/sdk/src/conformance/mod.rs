@@ -6,10 +6,15 @@ mod cases;
 mod fast_clock;
 mod faults;
 mod late_copy;
+mod members;
+mod moved_nodes;
 mod processors;
 mod proxy;
+mod random_members;
 mod readers;
 mod recording;
+mod relay;
+mod relayed;
 mod short_ids;
 mod slow_node;
 mod stale_tail;
@@ -63,6 +68,9 @@ pub struct Args {
     /// A pause over 5 seconds always fails
     #[arg(long)]
     strict: bool,
+    /// Chooses the random steps of each library's consumers
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
     /// Where to write the history and the nodes' logs
     #[arg(long, default_value = "target/sdk/conformance")]
     out: PathBuf,
@@ -78,6 +86,8 @@ struct Drivers {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
+        relayed::run(&self.kore, &self.libraries, self.seed).await?;
+        moved_nodes::run(&self.kore, &self.libraries).await?;
         stale_tail::run(&self.kore, &self.libraries).await?;
         fast_clock::run(&self.kore, &self.libraries).await?;
         late_copy::run(&self.kore, &self.libraries).await?;

@@ -136,7 +136,14 @@ async fn join<'a>(
 ) -> Result<Reader<'a>> {
     let name = format!("member {}", recording.label());
     let (reader, stream, session_timeout_ms) = (name.clone(), PAYMENTS.into(), SESSION_TIMEOUT_MS);
-    let op = Op::Join { reader, stream, group: group.into(), session_timeout_ms, from_end: false };
+    let op = Op::Join {
+        reader,
+        stream,
+        group: group.into(),
+        session_timeout_ms,
+        from_end: false,
+        options: Default::default(),
+    };
     let Done {} = insist(|| driver.ask(op.clone())).await?;
     Ok(Reader { driver, name, stream: PAYMENTS, group: Some(group.into()), role })
 }

@@ -90,7 +90,14 @@ async fn reads_as_member(driver: &Driver, joined: Reply<Done>) -> Result<()> {
 
 fn join(driver: &Driver) -> Op {
     let (reader, stream, group) = ("member".into(), STREAM.into(), driver.name.clone());
-    Op::Join { reader, stream, group, session_timeout_ms: 30_000, from_end: false }
+    Op::Join {
+        reader,
+        stream,
+        group,
+        session_timeout_ms: 30_000,
+        from_end: false,
+        options: Default::default(),
+    }
 }
 
 fn tail(reader: &str) -> Op {

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use kore_client::{
     Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Inspection, Start, Tail,
 };
-use kore_model::{Batch, Scan, StreamPartition, UnknownOutcome};
+use kore_model::{Batch, Offset, Scan, StreamPartition, UnknownOutcome};
 use kore_sdk_tests::messages::{
     Done, End, Failure, FailureKind, Found, Generated, Op, Paged, Polled, Receipt, Request,
     Response, Scanned,
@@ -21,6 +21,7 @@ use kore_sdk_tests::messages::{
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 enum Reader {
@@ -88,10 +89,20 @@ impl RustDriver {
             Op::Tail { reader, stream } => {
                 self.put(reader, Reader::Tail(client.tail(stream, Start::OLDEST).await?))
             }
-            Op::Join { reader, stream, group, session_timeout_ms, from_end } => {
+            Op::Join { reader, stream, group, session_timeout_ms, from_end, options } => {
                 let session_timeout = Duration::from_millis(session_timeout_ms);
                 let consumer = client.consumer(group, stream).session_timeout(session_timeout);
-                let consumer = consumer.start(if from_end { Start::End } else { Start::OLDEST });
+                let mut consumer =
+                    consumer.start(if from_end { Start::End } else { Start::OLDEST });
+                if let Some(instance) = options.instance {
+                    consumer = consumer.instance(instance);
+                }
+                if let Some(ms) = options.release_timeout_ms {
+                    consumer = consumer.release_timeout(Duration::from_millis(ms));
+                }
+                if let Some(ms) = options.auto_commit_ms {
+                    consumer = consumer.auto_commit_interval(Duration::from_millis(ms));
+                }
                 self.put(reader, Reader::Consumer(consumer.join().await?.into()))
             }
             Op::Poll { reader: name, wait_ms } => {
@@ -101,19 +112,39 @@ impl RustDriver {
                 let records = polled.unwrap_or(Ok(Vec::new()))?;
                 json!(Polled { records: records.into_iter().map(Into::into).collect() })
             }
+            Op::Seek { reader: name, partition, offset } => {
+                let mut consumer = self.take_consumer(&name)?;
+                let sought =
+                    consumer.seek(StreamPartition(partition), Start::Offset(Offset(offset))).await;
+                self.put(name, Reader::Consumer(consumer));
+                json!(End { offset: sought?.0 })
+            }
+            Op::Pause { reader: name, partition, paused } => {
+                let mut consumer = self.take_consumer(&name)?;
+                match paused {
+                    true => consumer.pause([StreamPartition(partition)]),
+                    false => consumer.resume([StreamPartition(partition)]),
+                }
+                self.put(name, Reader::Consumer(consumer))
+            }
+            Op::ExitBlock { reader } => self.take(&reader).map(|_| json!(Done {}))?,
+            Op::Update { key, batch, wait_ms } => {
+                let batch = Batch::try_from(batch)?;
+                let updated = client.update([key.into()], |[row]| {
+                    block_in_place(|| std::thread::sleep(Duration::from_millis(wait_ms)));
+                    Ok::<_, CommitError>(if row.is_none() { batch.clone() } else { Batch::new() })
+                });
+                json!(Receipt::from(updated.await?))
+            }
             Op::CommitOffsets { reader: name } => {
-                let Reader::Consumer(mut consumer) = self.take(&name)? else {
-                    anyhow::bail!("{name} is a tail")
-                };
+                let mut consumer = self.take_consumer(&name)?;
                 let committed = consumer.commit_offsets().await;
                 let done = self.put(name, Reader::Consumer(consumer));
                 committed?;
                 done
             }
             Op::AbandonCommit { reader: name, batch } => {
-                let Reader::Consumer(mut consumer) = self.take(&name)? else {
-                    anyhow::bail!("{name} is a tail")
-                };
+                let mut consumer = self.take_consumer(&name)?;
                 drop(consumer.commit(batch.try_into()?));
                 self.put(name, Reader::Consumer(consumer))
             }
@@ -172,6 +203,13 @@ impl RustDriver {
 
     fn take(&self, name: &str) -> Result<Reader> {
         self.readers.lock().remove(name).ok_or_else(|| anyhow::anyhow!("{name} is not open"))
+    }
+
+    fn take_consumer(&self, name: &str) -> Result<Box<Consumer>> {
+        let Reader::Consumer(consumer) = self.take(name)? else {
+            anyhow::bail!("{name} is a tail")
+        };
+        Ok(consumer)
     }
 
     fn put(&self, name: String, reader: Reader) -> Value {

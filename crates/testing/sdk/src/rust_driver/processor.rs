@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_client::{Client, ConsumerRecord, Error, EventError, RetryPolicy};
-use kore_model::{Add, Batch, Key};
+use kore_model::{Add, Batch, Key, RequestId};
 use kore_sdk_tests::messages::ProcessorJob;
 
 pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
@@ -30,7 +30,13 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
             tokio::time::sleep(Duration::from_secs(if value == "hang" { 3600 } else { 2 })).await;
         }
-        Ok(values.fold(Batch::new(), count))
+        if values.clone().any(|value| value == "wrapped") {
+            _ = client.commit(count(Batch::new(), "calls".into())).await;
+            client.get(Key::new(&*table, "unreachable")).await?;
+        }
+        let id = values.clone().any(|value| value == "named");
+        let id = id.then(|| RequestId::chosen("named".into(), Duration::from_secs(600)));
+        Ok(values.fold(Batch { id, ..Batch::new() }, count))
     };
     loop {
         tokio::select! {

@@ -1,0 +1,228 @@
+//! Gives each library a node of its own behind a [`Relay`], and runs the cases that need one. Those of
+//! `update` and of a processor are here.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use futures::future::join_all;
+use kore_client::{Client, Fetch, Start};
+use kore_local::{Cluster, Options};
+use kore_model::{Event, Key, Offset, RequestId, Retention, StreamPartition, Timestamp};
+use kore_sdk_tests::messages::{Done, FailureKind, Op, ProcessorJob, Receipt};
+use serde_json::{from_value, json};
+
+use super::cases::until;
+use super::processors::{Processors, counter};
+use super::relay::Relay;
+use super::{members, random_members};
+use crate::driver::{Access, Driver, Library};
+
+pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A driver's calls have 5 seconds.
+const PAST_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// One library, and its node.
+pub struct Relayed<'a> {
+    pub processors: Processors<'a>,
+    pub admin: &'a Client,
+    pub relay: &'a Relay,
+}
+
+pub async fn run(kore: &Path, libraries: &[Library], seed: u64) -> Result<()> {
+    let mut nodes = Vec::new();
+    for library in libraries {
+        let relay = Relay::start().await?;
+        let flags = vec!["--advertise".into(), relay.address.clone()];
+        let options =
+            Options { nodes: 1, partitions: 3, shards: Some(1), flags, ..Options::new(kore) };
+        let cluster = Cluster::start(Options { has_kafka: false, ..options })?;
+        *relay.node.lock() = cluster.address(0).into();
+        nodes.push((library, relay, cluster));
+    }
+    let failures = join_all(nodes.iter().map(|(library, relay, _)| failures(library, relay, seed)));
+    let failures = failures.await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    println!("every library commits exactly the events that its program has handled");
+    Ok(nodes.iter_mut().try_for_each(|(.., cluster)| cluster.check())?)
+}
+
+async fn failures(library: &Library, relay: &Relay, seed: u64) -> Result<Vec<String>> {
+    let access = &Access { servers: vec![relay.address.clone()], login: None };
+    let admin = &Client::builder().timeout(ADMIN_TIMEOUT).connect(&access.servers).await?;
+    let it = &Relayed { processors: Processors { library, access, admin }, admin, relay };
+    // These mostly wait for a timeout, so they run beside the others.
+    let slow = vec![
+        ("an update ends within its timeout", it.slow_update().boxed_local()),
+        ("a wrapped outage is no attempt", it.wrapped_outage().boxed_local()),
+        ("a processor joins through an outage", it.outage_at_join().boxed_local()),
+    ];
+    let of_members = vec![
+        ("a commit has the seek after a failed one", members::seek_after_abort(it).boxed_local()),
+        ("a failed commit undoes a seek", members::abort_after_seek(it).boxed_local()),
+        ("a commit has a seek before any poll", members::seek_before_poll(it).boxed_local()),
+        ("a seek stops at the end", members::seek_past_end(it).boxed_local()),
+        ("the end is fixed when a join returns", members::join_at_end(it).boxed_local()),
+        ("a block's end commits no unfinished poll", members::exit_block(it).boxed_local()),
+        ("an earlier membership's events are fenced", members::deleted_group(it).boxed_local()),
+        ("a hung member does not join again", members::hung(it).boxed_local()),
+        ("a hung member keeps no partition", members::hung_in_stable_group(it).boxed_local()),
+        ("a late join displaces no newer one", members::late_join(it).boxed_local()),
+        ("a removed member displaces no successor", members::late_rejoin(it).boxed_local()),
+    ];
+    let others = vec![
+        ("an update that read old rows starts again", it.stale_update().boxed_local()),
+        ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
+        ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
+    ];
+    let random =
+        vec![("random steps count each event once", random_members::run(it, seed).boxed_local())];
+    let in_turn = async |cases: Vec<(&str, futures::future::LocalBoxFuture<'_, Result<()>>)>| {
+        let mut failures = Vec::new();
+        for (case, run) in cases {
+            let failure = |error| format!("{} fails the case: {case}: {error:#}", library.name);
+            failures.extend(run.await.err().map(failure));
+        }
+        failures
+    };
+    let fixed = join_all([slow, of_members, others].map(&in_turn)).await.concat();
+    // It delays every answer of the node, so it runs alone.
+    Ok([fixed, in_turn(random).await].concat())
+}
+
+impl Relayed<'_> {
+    pub async fn driver(&self) -> Result<Driver> {
+        Driver::start(self.processors.library, self.processors.access).await
+    }
+
+    async fn slow_update(&self) -> Result<()> {
+        self.admin.create_table("slow").await?;
+        let update = update("slow", PAST_TIMEOUT)?;
+        let reply = self.driver().await?.ask::<Receipt>(update).await?;
+        ensure!(
+            reply.as_ref().is_err_and(|it| it.kind == FailureKind::NotAttempted),
+            "it got {reply:?}"
+        );
+        Ok(())
+    }
+
+    /// The key changes after the read, and the node blames the abort on the batch's own condition.
+    async fn stale_update(&self) -> Result<()> {
+        self.admin.create_table("stale").await?;
+        let (driver, commit) = (self.driver().await?, self.relay.hold("decided in stale"));
+        let meddling = async move {
+            commit.until_holding().await?;
+            Ok(self.admin.put(Key::new("stale", "order"), "refunded").await?)
+        };
+        tokio::try_join!(driver.ok::<Receipt>(update("stale", Duration::ZERO)?), meddling).map(drop)
+    }
+
+    async fn wrapped_outage(&self) -> Result<()> {
+        let job = self.job_with("wrapped").await?;
+        let outage = self.relay.cut("unreachable");
+        let work = async {
+            until("the handler has failed", async || {
+                Ok(counter(self.admin, &job.table, "calls").await? > 1
+                    || self.has_passed(&job).await?)
+            })
+            .await?;
+            drop(outage);
+            self.processors.catch_up(&job).await
+        };
+        self.processors.run(&job, work).await?.context("it crashed")?;
+        self.processors.check(&job, &["wrapped"], &[]).await
+    }
+
+    async fn outage_at_join(&self) -> Result<()> {
+        let job = ProcessorJob { group: "cut-off".into(), ..self.job_with("early").await? };
+        let outage = self.relay.cut(&job.group);
+        let driver = self.driver().await?;
+        let work = async {
+            tokio::time::sleep(PAST_TIMEOUT).await;
+            drop(outage);
+            self.processors.catch_up(&job).await
+        };
+        tokio::select! {
+            done = work => done,
+            reply = driver.ask::<Done>(Op::Process(job.clone())) => anyhow::bail!("it ended with {reply:?}"),
+        }
+    }
+
+    /// An abort has used up the ID, as a fenced batch does. A library whose batches can have an ID stops.
+    async fn batch_with_id(&self) -> Result<()> {
+        let job = self.job_with("named").await?;
+        let id = RequestId::chosen("named".into(), Duration::from_secs(600));
+        _ = self.admin.cancel_since(id, std::time::SystemTime::now()).await?;
+        let driver = self.driver().await?;
+        let done: &[&str] = tokio::select! {
+            done = self.processors.catch_up(&job) => done.map(|()| &["named"])?,
+            reply = driver.ask::<Done>(Op::Process(job.clone())) => {
+                let reply = reply?;
+                ensure!(reply.as_ref().is_err_and(|it| it.reason == "malformed"), "it got {reply:?}");
+                &[]
+            }
+        };
+        self.processors.check(&job, done, &[]).await
+    }
+
+    /// Each value is too long for a key, so the handler's batch is refused. The last leaves no room for
+    /// a letter's headers.
+    async fn odd_events(&self) -> Result<()> {
+        let (job, admin) = (self.processors.prepare("odd").await?, self.admin);
+        let events =
+            [(5000, -1000), (5000, i64::MIN), ((1 << 20) - 10, 1)].map(|(bytes, ms)| Event {
+                created: Some(Timestamp(ms.cast_unsigned())),
+                ..Event::new("key", "x".repeat(bytes))
+            });
+        for stream in [&*job.stream, "retries"] {
+            admin.create_stream(stream, Some(1), Retention::default()).await?;
+        }
+        for event in &events {
+            admin.append(&*job.stream, event.clone()).await?;
+        }
+        self.processors.run(&job, self.processors.catch_up(&job)).await?.context("it crashed")?;
+        let replay = |group: &str| {
+            admin.replay_dead_letters(
+                group.into(),
+                job.dead_letters.as_str().into(),
+                "retries".into(),
+            )
+        };
+        ensure!(replay("first").await? == 3, "not every event was a dead letter");
+        let page = admin.fetch(Fetch::new("retries", StreamPartition(0), Start::OLDEST)).await?;
+        let first = page.records().next().context("the page is empty")??.event;
+        ensure!(first == events[0], "an event came back as created at {:?}", first.created);
+
+        admin.drop_stream(&*job.stream).await?;
+        admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        self.processors.append(&job, &[(0, "another"); 3]).await?;
+        let replayed = replay("second").await;
+        let end = admin.end_offset("retries", StreamPartition(0)).await?;
+        ensure!(replayed.is_err() && end == Offset(5), "another event was replayed: {replayed:?}");
+        Ok(())
+    }
+
+    /// Prepares a stream that has one event.
+    async fn job_with(&self, value: &'static str) -> Result<ProcessorJob> {
+        let job = self.processors.prepare(value).await?;
+        self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        self.processors.append(&job, &[(0, value)]).await?;
+        Ok(job)
+    }
+
+    async fn has_passed(&self, job: &ProcessorJob) -> Result<bool> {
+        Ok(!self.admin.committed_offsets(&*job.group).await?.is_empty())
+    }
+}
+
+fn update(table: &str, wait: Duration) -> Result<Op> {
+    let key = json!({"table": table, "key": "order"});
+    let put = json!({"kind": "put", "key": key, "value": format!("decided in {table}")});
+    let batch = json!({"conditions": [{"kind": "absent", "key": key}], "writes": [put]});
+    Ok(Op::Update {
+        key: from_value(key)?,
+        batch: from_value(batch)?,
+        wait_ms: wait.as_millis() as u64,
+    })
+}
