@@ -75,7 +75,8 @@ func (c *committer) noteApplied(m *membership) {
 	c.applied <- m
 }
 
-func (c *committer) flush(ctx context.Context) error {
+// flush also commits more, which are offsets of the last member to enqueue. They are not queued if it fails.
+func (c *committer) flush(ctx context.Context, more ...partitionCommit) error {
 	select {
 	case c.flushing <- struct{}{}:
 		defer func() { <-c.flushing }()
@@ -83,9 +84,12 @@ func (c *committer) flush(ctx context.Context) error {
 		return &NotAttemptedError{Reason: Unavailable, Cause: ctx.Err()}
 	}
 	c.mu.Lock()
-	member, commits := c.member, slices.Collect(maps.Values(c.pending))
+	member, commits := c.member, maps.Clone(c.pending)
 	c.mu.Unlock()
-	for chunk := range slices.Chunk(commits, batchPartsMax) {
+	for _, commit := range more {
+		commits[commit.partition] = commit
+	}
+	for chunk := range slices.Chunk(slices.Collect(maps.Values(commits)), batchPartsMax) {
 		_, err := c.client.Commit(ctx, &Batch{offsets: c.config.offsetCommit(member, chunk, false)})
 		// Only a member that has been removed is fenced here, and it owns no partitions.
 		if err == nil || errors.Is(err, Fenced) {

@@ -186,12 +186,17 @@ func (c *Consumer) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
 
 // CommitOffsets commits the offsets of everything that has been polled, for at-least-once processing.
 // It leaves out the events of a [Consumer.Commit] that has failed, which are delivered again.
+// If it fails, the offsets stay uncommitted, so the application can try again or rewind.
 func (c *Consumer) CommitOffsets(ctx context.Context) error {
 	if c.owned.rewind() {
 		c.restartReading()
 	}
-	c.committer.enqueue(c.member, c.owned.markCommitted())
-	return c.committer.flush(ctx)
+	c.committer.enqueue(c.member, nil)
+	err := c.committer.flush(ctx, c.owned.stillOwned()...)
+	if err == nil {
+		c.owned.markCommitted()
+	}
+	return err
 }
 
 // Rewind goes back to the committed offsets, so that all uncommitted events are delivered again.
@@ -205,6 +210,8 @@ func (c *Consumer) Rewind() {
 // handled, or after [Consumer.Rewind], and defer [Consumer.Close] instead.
 func (c *Consumer) Leave(ctx context.Context) error {
 	c.finishPolled()
+	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
+	defer cancel()
 	committed := c.committer.flush(ctx)
 	c.Close()
 	latest, _ := c.session.state()

@@ -32,13 +32,17 @@ func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.T
 	return c.lookUp(ctx, id, firstSent, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
 }
 
+// A first send that is over clockSkewMax in the future is from a wrong clock, so the batch may have any age.
+const clockSkewMax = 10 * time.Second
+
 // mayHideACommit says whether the batch may have committed and been forgotten before this error was
 // stored. With no time of the first send, any cancellation may have come too late.
 func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
 	if firstSent.IsZero() {
 		return id.isChosen && errors.Is(err, Cancelled)
 	}
-	return id.isChosen && errors.Is(err, ErrAborted) && time.Since(firstSent) >= id.keep
+	age := time.Since(firstSent)
+	return id.isChosen && errors.Is(err, ErrAborted) && (age >= id.keep || age < -clockSkewMax)
 }
 
 // lookUp never fails as not attempted, which a caller could take for the fate of the batch.

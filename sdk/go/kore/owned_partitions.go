@@ -170,6 +170,14 @@ func (o *ownedPartitions) commits() []partitionCommit {
 	return slices.SortedFunc(maps.Values(o.uncommitted), func(a, b partitionCommit) int { return cmp.Compare(a.partition, b.partition) })
 }
 
+// stillOwned returns those of the uncommitted offsets whose partitions the member still owns.
+func (o *ownedPartitions) stillOwned() []partitionCommit {
+	return slices.DeleteFunc(o.commits(), func(commit partitionCommit) bool {
+		owned := o.partitions[commit.partition]
+		return owned == nil || owned.generation != commit.generation
+	})
+}
+
 // markCommitted returns those of the uncommitted offsets whose partitions the member still owns.
 func (o *ownedPartitions) markCommitted() []partitionCommit {
 	o.isCommitPending = false

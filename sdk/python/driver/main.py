@@ -68,6 +68,8 @@ class Driver:
             case "pause":
                 reader = readers[it["reader"]]
                 (reader.pause if it["paused"] else reader.resume)(it["partition"])
+            case "rewind":
+                readers[it["reader"]].rewind()
             case "exit_block":
                 reader = readers.pop(it["reader"])
                 if isinstance(reader, kore.AsyncConsumer):

@@ -52,6 +52,8 @@ async function handle(client: Client, it: Json): Promise<Json> {
       return { offset: await consumer.seek(it.partition, BigInt(it.offset)) };
     case "pause":
       return it.paused ? consumer.pause(it.partition) : consumer.resume(it.partition);
+    case "rewind":
+      return consumer.rewind();
     case "exit_block":
       readers.delete(it.reader);
       return consumer[Symbol.asyncDispose]();

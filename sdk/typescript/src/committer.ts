@@ -32,10 +32,12 @@ export class Committer {
     this.#wake.notify();
   }
 
-  flush(): Promise<void> {
+  /** `more` are offsets of the last member to enqueue. They are not queued if it fails. */
+  flush(more: Commit[] = []): Promise<void> {
     return this.#inTurn(async () => {
       const member = this.#member;
-      for (const chunk of inChunks([...this.#pending.values()])) {
+      const commits = new Map([...this.#pending, ...more.map((it) => [it.partition, it] as const)]);
+      for (const chunk of inChunks([...commits.values()])) {
         try {
           await this.requests.commit(new Batch(), {}, offsetCommit(this.config, member, chunk, "forward"));
         } catch (error) {

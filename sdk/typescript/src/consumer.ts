@@ -117,12 +117,18 @@ export class Consumer {
     });
   }
 
-  /** Commits the offsets of all that has been polled, for at-least-once work. A failed `commit`'s events come again. */
+  /**
+   * Commits the offsets of all that has been polled, for at-least-once work. A failed `commit`'s events come again.
+   * If it fails, the offsets stay uncommitted, so the application can try again or rewind.
+   */
   commitOffsets(): Promise<void> {
-    return this.#alone(() => {
+    return this.#alone(async () => {
       if (this.owned.isCommitPending) this.#goBack();
-      this.#enqueuePolled();
-      return this.#committer.flush();
+      const commits = [...this.owned.uncommitted.values()];
+      this.#committer.enqueue(this.member, []);
+      await this.#committer.flush(this.owned.stillOwned(commits));
+      // A commit that was refused meanwhile must still make the next poll go back.
+      if (!this.owned.isCommitPending) this.owned.markCommitted(commits);
     });
   }
 
@@ -167,6 +173,7 @@ export class Consumer {
 
   /** Gives the partitions to the other members at once. With `autoCommitMs`, it first commits all that was polled. */
   async leave(): Promise<void> {
+    const deadline = monotonic() + this.#requests.router.config.timeoutMs;
     try {
       if (!this.#isClosed) {
         this.#finishPolled();
@@ -174,9 +181,12 @@ export class Consumer {
         await this.#committer.flush();
       }
     } finally {
-      await this.#requests.group({ group: this.config.group, leave: this.#session.latest.member }).catch((error) => {
-        if (!hasReason(error, "unknown_member", "unknown_group")) throw error;
-      });
+      const timeoutMs = deadline - monotonic();
+      const request = { group: this.config.group, leave: this.#session.latest.member };
+      if (timeoutMs > 0)
+        await this.#requests.group(request, { timeoutMs }).catch((error) => {
+          if (!hasReason(error, "unknown_member", "unknown_group")) throw error;
+        });
     }
   }
 

@@ -156,6 +156,10 @@ export class OwnedPartitions {
     });
   }
 
+  stillOwned(commits: Commit[]): Commit[] {
+    return commits.filter((it) => this.partitions.get(it.partition)?.generation === it.generation);
+  }
+
   /** Returns those of the commits whose partitions the member still owns. */
   markCommitted(commits: Commit[]): Commit[] {
     this.isCommitPending = false;
@@ -164,7 +168,7 @@ export class OwnedPartitions {
       if (rest && rest.offset > offset) this.uncommitted.set(partition, { ...rest, expected: offset });
       else this.uncommitted.delete(partition);
     }
-    const stillOwned = commits.filter((it) => this.partitions.get(it.partition)?.generation === it.generation);
+    const stillOwned = this.stillOwned(commits);
     for (const it of stillOwned) this.get(it.partition).committed = it.offset;
     return stillOwned;
   }

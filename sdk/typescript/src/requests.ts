@@ -8,6 +8,8 @@ import { monotonic, SILENCE_TIMEOUT } from "./waiting.js";
 
 /** The most parts and headers that a node decodes. More would close the connection. */
 const ELEMENTS_MAX = 270_336;
+/** A first send that is further in the future is from a wrong clock, so the batch may have any age. */
+const CLOCK_SKEW_MAX = 10_000;
 
 export interface CommitOptions {
   /** Without one, each call generates its own. */
@@ -71,7 +73,8 @@ export class Requests extends Caller {
       throw new UnknownOutcomeError(reason, `the lookup failed as ${error.reason}`, id);
     });
     if (response.aborted && id instanceof ChosenId) {
-      const isRemembered = sentMs === undefined ? !response.aborted.cancelled : Date.now() - sentMs < id.keepMs;
+      const age = ifGiven(sentMs, (it) => Date.now() - it);
+      const isRemembered = age === undefined ? !response.aborted.cancelled : -CLOCK_SKEW_MAX <= age && age < id.keepMs;
       if (!isRemembered) throw new UnknownOutcomeError("too_old", "", id);
     }
     return receiptOf(response, id);

@@ -162,6 +162,15 @@ impl Client {
         self.driver.with(|dispatcher| dispatcher.stats())
     }
 
+    /// Gives all the steps of a call that changes no data one timeout.
+    pub(crate) async fn in_time<T>(
+        &self,
+        steps: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let too_late = kore_model::NotAttempted::Unavailable { partition: None };
+        tokio::time::timeout(self.timeout, steps).await.unwrap_or(Err(too_late.into()))
+    }
+
     pub(crate) async fn commit_for_receipt(&self, batch: Batch) -> Result<Receipt, Error> {
         Ok(self.commit(batch).await?.receipt)
     }

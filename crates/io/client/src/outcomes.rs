@@ -37,6 +37,9 @@ pub struct CommitReport {
     pub is_replay: bool,
 }
 
+/// How far the clock that gave a time of the first send may be ahead of this machine's.
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(10);
+
 impl Client {
     /// Like [`Self::commit_outcome`], but also returns the request ID, and whether the outcome is a replay.
     pub async fn commit_with_report(&self, mut batch: Batch) -> CommitReport {
@@ -81,7 +84,12 @@ impl Client {
         id: RequestId,
         first_sent: SystemTime,
     ) -> Result<FinalOutcome, Error> {
-        self.cancel_aged(id, || Some(first_sent.elapsed().unwrap_or_default())).await
+        // A time in the future is from a clock that is wrong, so the batch may have any age.
+        let age = || match first_sent.elapsed() {
+            Err(ahead) if ahead.duration() > CLOCK_SKEW_MAX => Duration::MAX,
+            age => age.unwrap_or_default(),
+        };
+        self.cancel_aged(id, || Some(age())).await
     }
 
     /// The ID may be forgotten while the call is on its way, so its age is taken afterwards.

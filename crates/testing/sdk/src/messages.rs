@@ -51,6 +51,9 @@ pub enum Op {
         partition: u32,
         paused: bool,
     },
+    Rewind {
+        reader: String,
+    },
     ExitBlock {
         reader: String,
     },

@@ -163,6 +163,9 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 			open.(*kore.Consumer).Resume(r.Partition)
 		}
 		return object{}, nil
+	case "rewind":
+		open.(*kore.Consumer).Rewind()
+		return object{}, nil
 	case "exit_block":
 		d.readers.Delete(r.Reader)
 		return object{}, open.(*kore.Consumer).Close()

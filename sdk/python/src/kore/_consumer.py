@@ -127,12 +127,14 @@ class AsyncConsumer:
         """Commits the offsets of all that has been polled, for at-least-once processing.
 
         It leaves out the events of a `commit` that has failed, which come again.
+        If it fails, the offsets stay uncommitted, so the application can try again or rewind.
         """
         self._check_open()
         if self._owned.is_commit_pending:
             self._go_back()
-        self._enqueue_polled()
-        await self._committer.flush()
+        self._committer.enqueue(self.member, [])
+        await self._committer.flush(self._owned.still_owned())
+        self._owned.mark_committed(self._owned.uncommitted.values())
 
     def rewind(self) -> None:
         """Goes back to the committed offsets, so that all uncommitted events come again."""
@@ -170,12 +172,14 @@ class AsyncConsumer:
 
     async def leave(self) -> None:
         """Gives the partitions to the other members at once. With `auto_commit`, it first commits every poll."""
+        deadline = monotonic() + self._requests.timeout
         try:
             await self._commit_and_close()
         finally:
             request = GroupRequest(group=self._config.group, leave=self._session.latest.member)
             try:
-                await self._requests.group(request, "done")
+                if (left := deadline - monotonic()) > 0:
+                    await self._requests.group(request, "done", timeout=left)
             except NotAttemptedError as error:
                 if error.reason not in (Reason.UNKNOWN_MEMBER, Reason.UNKNOWN_GROUP):
                     raise

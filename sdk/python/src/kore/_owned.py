@@ -110,6 +110,10 @@ class OwnedPartitions:
             del self.uncommitted[partition]
         self.deliver(partition, offset)
 
+    def still_owned(self) -> list[Commit]:
+        generations = {p: it.generation for p, it in self.partitions.items()}
+        return [it for it in self.uncommitted.values() if generations.get(it.partition) == it.generation]
+
     def begin_commit(self) -> None:
         """Unless `mark_committed` follows, the next poll undoes every uncommitted delivery and seek."""
         self.is_commit_pending = True

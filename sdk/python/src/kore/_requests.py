@@ -22,6 +22,8 @@ from .v1.stream_pb2 import StreamPartitionRef
 
 # The most parts and headers that a node decodes. More would close the connection.
 _ELEMENTS_MAX = 270_336
+# A first send that is further in the future is from a wrong clock, so the batch may have any age.
+_CLOCK_SKEW_MAX = 10.0
 
 
 class Requests(Caller):
@@ -95,7 +97,7 @@ class Requests(Caller):
             if first_sent is None:
                 may_be_forgotten = response.aborted.HasField("cancelled")
             else:
-                may_be_forgotten = time() - first_sent.timestamp() >= to_seconds(id.keep)
+                may_be_forgotten = not -_CLOCK_SKEW_MAX <= time() - first_sent.timestamp() < to_seconds(id.keep)
             if may_be_forgotten:
                 raise UnknownOutcomeError(Reason.TOO_OLD, id=id)
         return receipt_of(response, id, None)
@@ -126,9 +128,11 @@ class Requests(Caller):
                 raise
             return cached, True
 
-    async def group(self, request: GroupRequest, expected: str, hold: float = 0) -> GroupResponse:
+    async def group(
+        self, request: GroupRequest, expected: str, hold: float = 0, timeout: float | None = None
+    ) -> GroupResponse:
         name = request.group.encode()
-        response = await self.call(Call(group=request), lambda map: map.group_of_name(name), hold=hold)
+        response = await self.call(Call(group=request), lambda map: map.group_of_name(name), hold=hold, timeout=timeout)
         if response.group.WhichOneof("response") != expected:
             raise unexpected_response()
         return response.group

@@ -146,9 +146,10 @@ class Committer:
         self._applied = applied
         self._has_applied.notify()
 
-    async def flush(self) -> None:
+    async def flush(self, more: Iterable[Commit] = ()) -> None:
+        """`more` are offsets of the last member to enqueue. They are not queued if it fails."""
         async with self._flushing:
-            member, commits = self._member, list(self._pending.values())
+            member, commits = self._member, list((self._pending | {it.partition: it for it in more}).values())
             for at in range(0, len(commits), COMMITS_MAX):
                 chunk = commits[at : at + COMMITS_MAX]
                 try:

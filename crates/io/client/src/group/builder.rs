@@ -109,6 +109,10 @@ impl ConsumerBuilder {
 
     /// Joins the group. Once the stream is dropped, polls fail, even if another gets its name.
     pub async fn join(self) -> Result<Consumer, Error> {
+        self.client.clone().in_time(self.join_latest_stream()).await
+    }
+
+    async fn join_latest_stream(self) -> Result<Consumer, Error> {
         self.client.latest_or_any_map().await?;
         let name = self.subscription.stream.clone();
         let config = Arc::new(self);

@@ -34,6 +34,10 @@ struct PendingCommits {
     commits: BTreeMap<StreamPartition, PartitionCommit>,
 }
 
+fn unconditional(commit: PartitionCommit) -> (StreamPartition, PartitionCommit) {
+    (commit.partition, PartitionCommit { expected: None, ..commit })
+}
+
 impl OffsetCommitter {
     pub fn new(config: Arc<ConsumerBuilder>) -> Self {
         Self {
@@ -65,14 +69,18 @@ impl OffsetCommitter {
         if pending.member != *member {
             *pending = PendingCommits { member: member.clone(), commits: BTreeMap::new() };
         }
-        pending.commits.extend(
-            commits.into_iter().map(|it| (it.partition, PartitionCommit { expected: None, ..it })),
-        );
+        pending.commits.extend(commits.into_iter().map(unconditional));
     }
 
     pub async fn flush(&self) -> Result<(), Error> {
+        self.flush_with(Vec::new()).await
+    }
+
+    /// Also commits these offsets of the last member to enqueue. They are not queued if that fails.
+    pub async fn flush_with(&self, more: Vec<PartitionCommit>) -> Result<(), Error> {
         let _guard = self.flush_lock.lock().await;
-        let PendingCommits { member, commits } = self.pending.lock().clone();
+        let PendingCommits { member, mut commits } = self.pending.lock().clone();
+        commits.extend(more.into_iter().map(unconditional));
         for chunk in Vec::from_iter(commits.into_values()).chunks(limits::BATCH_PARTS) {
             let batch =
                 Batch::new().commit_offsets(self.config.offset_commit(&member, chunk.to_vec()));

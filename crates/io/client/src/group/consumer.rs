@@ -207,24 +207,30 @@ impl Consumer {
 
     /// Commits the offsets of everything that has been polled, and nothing else. It leaves out the
     /// events of a [`Self::commit`] that has failed, which are delivered again.
+    ///
+    /// If it fails, the offsets stay uncommitted, so the application can try again or rewind.
     pub async fn commit_offsets(&mut self) -> Result<(), Error> {
         if self.owned.rewind() {
             self.restart_reading();
         }
-        self.committer.enqueue(&self.member, self.owned.mark_committed());
-        self.committer.flush().await
+        self.committer.enqueue(&self.member, Vec::new());
+        self.committer.flush_with(self.owned.still_owned()).await?;
+        self.owned.mark_committed();
+        Ok(())
     }
 
     /// Leaves the group, so that the other members get its partitions at once. With
     /// [`ConsumerBuilder::auto_commit_interval`], it first commits everything that has been polled.
     pub async fn leave(mut self) -> Result<(), Error> {
         self.finish_polled();
+        let deadline = Instant::now() + self.config.client.timeout;
         let committed = self.committer.flush().await;
         drop(self.heartbeats);
         let member = self.assignments.borrow().clone().map_or(self.member, |latest| latest.member);
         match self
             .config
             .client
+            .with_timeout(deadline - Instant::now())
             .call_group(&self.config.group, NativeGroupRequest::Leave(member))
             .await
         {

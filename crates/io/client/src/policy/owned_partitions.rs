@@ -154,6 +154,12 @@ impl OwnedPartitions {
         self.uncommitted.values().copied()
     }
 
+    /// Returns those of the uncommitted offsets whose partitions this member still owns.
+    pub fn still_owned(&self) -> Vec<PartitionCommit> {
+        let generation = |partition| self.partitions.get(&partition).map(|it| it.generation);
+        self.uncommitted().filter(|it| generation(it.partition) == Some(it.generation)).collect()
+    }
+
     /// Records that a batch is about to be sent with the [`Self::uncommitted`] offsets. Unless
     /// [`Self::mark_committed`] follows, the next rewind undoes every uncommitted delivery and seek.
     pub fn begin_commit(&mut self) {

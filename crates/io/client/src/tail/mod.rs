@@ -53,7 +53,10 @@ impl Client {
     /// Unless it starts at [`Start::OLDEST`], opening it needs the control group. It would take a
     /// partition that a stale map lacks for a new one, and deliver events from before its start.
     pub async fn tail(&self, stream: impl Into<Name>, start: Start) -> Result<Tail, Error> {
-        let name = stream.into();
+        self.in_time(self.tail_whole(stream.into(), start)).await
+    }
+
+    async fn tail_whole(&self, name: Name, start: Start) -> Result<Tail, Error> {
         let (StreamInfo { partitions, .. }, may_be_stale) = if start == Start::OLDEST {
             let (_, may_be_stale) = self.latest_or_any_map().await?;
             (self.stream_with(&name, StreamPartition(0)).await?, may_be_stale)
@@ -71,9 +74,12 @@ impl Client {
         stream: impl Into<Name>,
         from: Vec<ReadPosition>,
     ) -> Result<Tail, Error> {
-        // A stale map may give this name to a stream that has been dropped.
-        let (_, may_be_stale) = self.latest_or_any_map().await?;
-        let pages = self.open_tail(stream.into(), from, false, may_be_stale).await?;
+        let opening = async {
+            // A stale map may give this name to a stream that has been dropped.
+            let (_, may_be_stale) = self.latest_or_any_map().await?;
+            self.open_tail(stream.into(), from, false, may_be_stale).await
+        };
+        let pages = self.in_time(opening).await?;
         Ok(Tail { pages: Some(pages), current: None })
     }
 

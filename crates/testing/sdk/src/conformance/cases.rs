@@ -430,6 +430,8 @@ impl Cases<'_> {
             |name, ms: u64| json!({"op": "cancel", "id": id(name), "first_sent_ms": now_ms - ms});
         self.fails(since("late", 1000), json!({"kind": "aborted", "reason": "cancelled"})).await?;
         self.fails(since("late", 700_000), json!({"kind": "unknown", "reason": "too_old"})).await?;
+        let future = json!({"op": "cancel", "id": id("late"), "first_sent_ms": now_ms + 3_600_000});
+        self.fails(future, json!({"kind": "unknown", "reason": "too_old"})).await?;
         self.driver.ok::<Receipt>(op(since("paid", 700_000))?).await.map(drop)
     }
 

@@ -86,6 +86,22 @@ pub async fn exit_block(lab: &Relayed<'_>) -> Result<()> {
     Ok(())
 }
 
+pub async fn failed_offsets(lab: &Relayed<'_>) -> Result<()> {
+    let it = Members::new(lab, "unsent", 1).await?;
+    it.append(0, 10).await?;
+    it.join("a", MemberOptions::default()).await?;
+    it.expect("a", 0..10).await?;
+    let outage = lab.relay.cut(&it.stream);
+    let reply = it.driver.ask::<Done>(Op::CommitOffsets { reader: "a".into() }).await?;
+    ensure!(reply.is_err(), "it committed in an outage");
+    drop(outage);
+    it.driver.ok::<Done>(Op::Rewind { reader: "a".into() }).await?;
+    it.expect("a", 0..10).await?;
+    it.leave("a").await?;
+    ensure!(it.committed(0).await? == 0, "the offsets were committed later");
+    Ok(())
+}
+
 /// The member gathers the same events twice for one commit, before and after its group is deleted.
 pub async fn deleted_group(lab: &Relayed<'_>) -> Result<()> {
     let it = Members::new(lab, "deleted", 1).await?;

@@ -72,6 +72,7 @@ async fn failures(library: &Library, relay: &Relay, seed: u64) -> Result<Vec<Str
         ("a removed member displaces no successor", members::late_rejoin(it).boxed_local()),
     ];
     let others = vec![
+        ("a failed commit of offsets can be rewound", members::failed_offsets(it).boxed_local()),
         ("an update that read old rows starts again", it.stale_update().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),

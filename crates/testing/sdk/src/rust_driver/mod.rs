@@ -127,6 +127,11 @@ impl RustDriver {
                 }
                 self.put(name, Reader::Consumer(consumer))
             }
+            Op::Rewind { reader: name } => {
+                let mut consumer = self.take_consumer(&name)?;
+                consumer.rewind();
+                self.put(name, Reader::Consumer(consumer))
+            }
             Op::ExitBlock { reader } => self.take(&reader).map(|_| json!(Done {}))?,
             Op::Update { key, batch, wait_ms } => {
                 let batch = Batch::try_from(batch)?;

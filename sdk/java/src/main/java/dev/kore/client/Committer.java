@@ -63,13 +63,20 @@ final class Committer {
   }
 
   void flush() {
+    flush(List.of());
+  }
+
+  /** Also commits these offsets of the last member to enqueue. They are not queued if it fails. */
+  void flush(List<PartitionCommit> more) {
     flushing.lock();
     try {
       String owner;
       List<PartitionCommit> commits;
       synchronized (this) {
         owner = member;
-        commits = List.copyOf(pending.values());
+        var all = new HashMap<>(pending);
+        more.forEach(it -> all.put(it.getPartition(), it));
+        commits = List.copyOf(all.values());
       }
       try {
         commit(owner, commits.stream().map(it -> it.toBuilder().clearExpected().build()).toList());

@@ -218,14 +218,17 @@ public final class GroupConsumer implements AutoCloseable {
   /**
    * Commits the offsets of everything that has been polled, for at-least-once processing. It leaves
    * out the events of a {@link #commit} that has failed.
+   *
+   * <p>If it fails, the offsets stay uncommitted, so the application can try again or rewind.
    */
   public void commitOffsets() {
     checkOpen();
     if (owned.rewind()) {
       restartReading();
     }
-    committer.enqueue(member(), owned.markCommitted());
-    committer.flush();
+    committer.enqueue(member(), List.of());
+    committer.flush(owned.uncommitted.values().stream().filter(owned::isStillOwned).toList());
+    owned.markCommitted();
   }
 
   /** Goes back to the committed offsets, so that all uncommitted events are delivered again. */
@@ -306,13 +309,15 @@ public final class GroupConsumer implements AutoCloseable {
     stopReading();
     // An interrupt is the usual way to end a consumer, and should not keep it from leaving.
     boolean wasInterrupted = Thread.interrupted();
+    long deadline = Time.now() + timeout;
     try {
       committer.flush();
     } finally {
       committer.stop();
       session.stop();
-      if (leaves) {
-        sendLeave();
+      long left = deadline - Time.now();
+      if (leaves && left > 0) {
+        sendLeave(left);
       }
       if (wasInterrupted) {
         Thread.currentThread().interrupt();
@@ -328,13 +333,13 @@ public final class GroupConsumer implements AutoCloseable {
         .getCrashes();
   }
 
-  private void sendLeave() {
+  private void sendLeave(long left) {
     try {
       Query.group(
               router,
               GroupRequest.newBuilder().setGroup(config.group).setLeave(session.latest.member()),
               GroupResponse.ResponseCase.DONE)
-          .await(timeout);
+          .await(left);
     } catch (KoreException e) {
       if (e.reason() != Reason.UNKNOWN_MEMBER) {
         GroupConfig.LOG.log(

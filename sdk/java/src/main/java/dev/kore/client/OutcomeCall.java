@@ -13,6 +13,9 @@ import java.util.Objects;
 final class OutcomeCall extends Call<Receipt> {
   private final boolean cancels;
 
+  /** A first send that is further in the future is from a wrong clock, and proves no age. */
+  private static final Duration CLOCK_SKEW_MAX = Duration.ofSeconds(10);
+
   /** When the batch was first sent, or null. */
   private final Instant firstSent;
 
@@ -47,7 +50,8 @@ final class OutcomeCall extends Call<Receipt> {
           firstSent == null
               ? response.getAborted().hasCancelled()
               : Duration.between(firstSent, Instant.now()).toMillis()
-                  >= id.message.getChosen().getKeepMs();
+                      >= id.message.getChosen().getKeepMs()
+                  || firstSent.isAfter(Instant.now().plus(CLOCK_SKEW_MAX));
       if (mayBeForgotten) {
         throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
       }

@@ -218,12 +218,16 @@ final class OwnedPartitions {
   }
 
   private boolean advance(PartitionCommit commit) {
-    Owned owned = partitions.get(commit.getPartition());
-    boolean isOwned = owned != null && owned.generation == commit.getGeneration();
+    boolean isOwned = isStillOwned(commit);
     if (isOwned) {
-      owned.committed = commit.getOffset();
+      partitions.get(commit.getPartition()).committed = commit.getOffset();
     }
     return isOwned;
+  }
+
+  boolean isStillOwned(PartitionCommit commit) {
+    Owned owned = partitions.get(commit.getPartition());
+    return owned != null && owned.generation == commit.getGeneration();
   }
 
   /**

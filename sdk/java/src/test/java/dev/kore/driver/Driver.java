@@ -148,6 +148,10 @@ public final class Driver {
         }
         yield Map.of();
       }
+      case "rewind" -> {
+        ((GroupConsumer) reader).rewind();
+        yield Map.of();
+      }
       case "update" ->
           Values.of(
               client.update(
