@@ -3,7 +3,7 @@ import { Committer } from "./committer.js";
 import { checkGroupConfig, type GroupConfig } from "./config.js";
 import { AbortedError, closed, expected, hasReason, isOutage, unavailable } from "./errors.js";
 import type { StreamInfo } from "./messages.js";
-import { Offers } from "./offers.js";
+import { type Offer, Offers } from "./offers.js";
 import { type Commit, inChunks, lastOffsets, OwnedPartitions, offsetCommit } from "./owned.js";
 import type { CommitOptions, Requests } from "./requests.js";
 import { type Membership, RETRY_DELAY, Session } from "./session.js";
@@ -76,14 +76,17 @@ export class Consumer {
 
   /** Waits for events through any outage, and returns each partition's in order. */
   poll(options: PollOptions = {}): Promise<StreamRecord[]> {
-    const overlaps = this.#isBusy;
-    const poll = this.#alone(async () => {
+    return this.#offers.watch((offer) => this.#poll(offer, options));
+  }
+
+  #poll(offer: Offer, options: PollOptions): Promise<StreamRecord[]> {
+    return this.#alone(async () => {
       this.#finishPolled();
       this.#session.idleSince = undefined;
       try {
         return await pollWith(
           () => this.#fill(),
-          () => this.#take(),
+          () => this.#take(offer),
           this.#ready,
           options,
         );
@@ -91,7 +94,6 @@ export class Consumer {
         this.#session.idleSince = monotonic();
       }
     });
-    return overlaps ? poll : this.#offers.watch(poll);
   }
 
   /**
@@ -276,9 +278,9 @@ export class Consumer {
     return this.#buffered.length > 0;
   }
 
-  #take(): StreamRecord[] {
+  #take(offer: Offer): StreamRecord[] {
     const records = this.#buffered.slice(0, this.config.maxPollRecords ?? 1000);
-    return this.#offers.offer(records, () => {
+    return offer(records, () => {
       this.#buffered.splice(0, records.length);
       for (const [partition, last] of lastOffsets(records)) this.owned.deliver(partition, last + 1n);
       this.#passRemoved();

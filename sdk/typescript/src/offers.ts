@@ -3,39 +3,51 @@
  *
  * Nothing tells a promise that it has lost. But `await` does not call a promise's `then`, and a race does. The events
  * of a poll whose `then` was called are only offered: they count as delivered once the program first reads the array.
+ * Several polls may offer the same events. The first result to be read has them, and the others are then empty.
  */
 
 import { inspect } from "node:util";
 import type { StreamRecord } from "./values.js";
 
-export class Offers {
-  #mayBeRaced = false;
-  #unread: StreamRecord[] | undefined;
+/** Returns a poll's result. It calls `deliver` as soon as the program is known to have that. */
+export type Offer = (records: StreamRecord[], deliver: () => void) => StreamRecord[];
 
-  watch(poll: Promise<StreamRecord[]>): Promise<StreamRecord[]> {
+export class Offers {
+  /** Only the offers of the present round stand. */
+  #round = 0;
+
+  watch(start: (offer: Offer) => Promise<StreamRecord[]>): Promise<StreamRecord[]> {
+    let mayBeRaced = false;
+    const poll = start((records, deliver) => {
+      if (mayBeRaced && records.length) return this.#deliverOnRead(records, deliver);
+      this.withdraw();
+      deliver();
+      return records;
+    });
     const then = poll.then.bind(poll);
     const value: typeof then = (...callbacks) => {
-      this.#mayBeRaced = true;
+      mayBeRaced = true;
       return then(...callbacks);
     };
-    this.#mayBeRaced = false;
     // biome-ignore lint/suspicious/noThenProperty: it is a promise already.
     return Object.defineProperty(poll, "then", { value });
   }
 
-  /** Returns the poll's result. It calls `deliver` as soon as the program is known to have that. */
-  offer(records: StreamRecord[], deliver: () => void): StreamRecord[] {
-    this.withdraw();
-    if (!this.#mayBeRaced || !records.length) {
-      deliver();
-      return records;
-    }
-    this.#unread = records;
+  /** Empties every result that has not been read, because another poll has its events. */
+  withdraw(): void {
+    this.#round++;
+  }
+
+  #deliverOnRead(records: StreamRecord[], deliver: () => void): StreamRecord[] {
+    const round = this.#round;
+    let isRead = false;
     const read = () => {
-      if (this.#unread === records) {
-        this.#unread = undefined;
+      if (isRead) return records;
+      isRead = true;
+      if (round === this.#round) {
+        this.withdraw();
         deliver();
-      }
+      } else records.splice(0);
       return records;
     };
     // `console.log` looks behind a proxy, and a promise looks for `then` in its result.
@@ -44,11 +56,5 @@ export class Offers {
       get: (_, key) => (key === "then" ? undefined : Reflect.get(read(), key)),
       ownKeys: () => Reflect.ownKeys(read()),
     });
-  }
-
-  /** Empties an array that has not been read, because its events will come again. */
-  withdraw(): void {
-    this.#unread?.splice(0);
-    this.#unread = undefined;
   }
 }

@@ -61,8 +61,10 @@ export class Tail {
       if (!this.#buffered.length) this.#buffered = this.take();
       return this.#buffered.length > 0;
     };
-    const take = () => this.#offers.offer([...this.#buffered], () => this.#buffered.splice(0));
-    return this.#offers.watch(pollWith(fill, take, this.#ready, options));
+    return this.#offers.watch((offer) => {
+      const take = () => offer([...this.#buffered], () => this.#buffered.splice(0));
+      return pollWith(fill, take, this.#ready, options);
+    });
   }
 
   /** @internal */

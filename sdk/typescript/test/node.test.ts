@@ -192,3 +192,23 @@ test("a poll that loses a race delivers nothing", async () => {
   await consumer.commit();
   assert.equal((await client.committedOffsets(name, name)).size, 1);
 });
+
+test("a poll that has lost a race takes no events from a later poll that is awaited", async () => {
+  const name = await prepare();
+  using tail = await client.tail(name);
+  await Promise.race([tail.poll(), "stop"]);
+  const later = tail.poll({ timeoutMs: 30_000 });
+  await client.append(name, "a");
+  assert.equal(text(await later), "a");
+});
+
+test("a program that polls ahead gets each event once, from the result that it reads first", async () => {
+  const name = await prepare("a");
+  await using consumer = await client.join({ group: name, stream: name });
+  using tail = await client.tail(name);
+  for (const reader of [tail, consumer]) {
+    const poll = async () => reader.poll();
+    const results = [await poll(), await poll()];
+    assert.deepEqual(results.map(text), ["a", ""]);
+  }
+});
