@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `neither_many_headers_nor_a_lost_original_stop_a_replay`.
+**Test.** `a_replay_passes_many_headers_and_a_lost_original`.

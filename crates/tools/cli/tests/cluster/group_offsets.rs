@@ -42,7 +42,7 @@ async fn an_empty_group_lags_by_the_events_of_partitions_that_have_no_offset() {
 }
 
 #[tokio::test]
-async fn neither_many_headers_nor_a_lost_original_stop_a_replay() {
+async fn a_replay_passes_many_headers_and_a_lost_original() {
     const LETTERS: u64 = 100;
     let kore = Kore::start(1).await;
     kore.client.create_stream("dead", Some(1), Default::default()).await.unwrap();
