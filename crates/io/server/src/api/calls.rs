@@ -63,7 +63,7 @@ impl Api {
         let mut generated_id = None;
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
-            self.node.auth.charge(principal, permit.cost.request_bytes())?;
+            self.node.auth.charge_request(principal, &request, permit.cost.request_bytes())?;
             if let Request::Scan(scan) = request {
                 return Box::pin(self.scan(principal, *scan, options, permit.cost)).await;
             }

@@ -177,7 +177,7 @@ impl Api {
             && !principal.may_reroute(&call.request)
         {
             self.node.auth.authorize_request(principal, &call.request)?;
-            self.node.auth.charge(principal, cost.request_bytes())?;
+            self.node.auth.charge_request(principal, &call.request, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
             let map = self.node.view.borrow_map();
             match Job::dated(&map, &call.request, call.options.date) {

@@ -291,6 +291,21 @@ impl Authorizer {
         })
     }
 
+    /// The same, for a request. A batch that commits offsets counts as a call to their group.
+    pub fn charge_request(
+        &self,
+        principal: &Principal,
+        request: &Request,
+        bytes: usize,
+    ) -> Result<(), NotAttempted> {
+        match request {
+            Request::Batch(it) if !it.offset_commits.is_empty() => {
+                self.charge_group_call(principal, bytes)
+            }
+            _ => self.charge(principal, bytes),
+        }
+    }
+
     fn admit(
         &self,
         principal: &Principal,

@@ -23,14 +23,15 @@ async fn a_user_whose_reads_have_used_up_its_quota_still_reaches_its_groups() {
     kore.client.append(STREAM, kore.event_on(0, "x".repeat(900_000))).await.unwrap();
     let (client, mut wire) = (kore.log_in(&token).await, SecureWire::log_in(&kore, &token).await);
     let mut grpc = kore.grpc(0, &kore.settings(&token));
-    for is_served in [true, false] {
-        let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(0)));
-        let page = grpc.fetch(pb::FetchRequest::from(fetch)).await.unwrap().into_inner();
-        let page: Result<Page, NotAttempted> = page.try_into().unwrap();
-        assert_eq!(page.is_ok(), is_served);
-    }
+    let mut consumer = client.consumer("native", STREAM).join().await.unwrap();
+    while soon(consumer.poll()).await.unwrap().is_empty() {}
+    let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(0)));
+    let page = grpc.fetch(pb::FetchRequest::from(fetch)).await.unwrap().into_inner();
+    let page: Result<Page, NotAttempted> = page.try_into().unwrap();
+    assert!(matches!(page, Err(NotAttempted::Busy { .. })));
 
-    assert!(client.committed_offsets("ledger").await.unwrap().is_empty());
+    consumer.commit_offsets().await.unwrap();
+    assert!(client.committed_offsets("native").await.unwrap().values().any(|it| *it == Offset(1)));
     let join = join("ledger", "a");
     until("it has joined", async || soon(wire.call(1, &join)).await.error_code == 0).await;
 }
