@@ -474,3 +474,29 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1651-healthy-while-every-key-waits](bug-1651-healthy-while-every-key-waits.md) | The status was healthy while every older key with a TTL waited for NTP. | Such clocks count as behind. | Fixed. |
 | [bug-1652-kafka-search-misses-events-of-a-doubt](bug-1652-kafka-search-misses-events-of-a-doubt.md) | Kafka's search by time misses events that were dated in a doubt. | None. | Open. |
 | [bug-1653-image-deletes-the-originals-objects](bug-1653-image-deletes-the-originals-objects.md) | An exact image of the machines deletes the original's tier objects. | None. | Open. |
+| [bug-1300-seek-after-failed-commit](bug-1300-seek-after-failed-commit.md) | A commit ignored a seek after a failed commit. | A seek moves the partition's entry at once, even after a failed commit. A commit that fails undoes the seeks before it. | Fixed. |
+| [bug-1301-seek-before-first-poll](bug-1301-seek-before-first-poll.md) | A seek before the first poll was not committed. | A seek waits for its partition's committed offset. | Fixed. |
+| [bug-1302-with-block-commits](bug-1302-with-block-commits.md) | The end of a Python block committed unhandled events. | Only an explicit `leave` commits the last poll. | Fixed. |
+| [bug-1303-end-fixed-late](bug-1303-end-fixed-late.md) | A member that joined at the end skipped later events. | The start is turned into offsets before the member joins, and committed before `join` returns. | Fixed. |
+| [bug-1304-generation-repeats](bug-1304-generation-repeats.md) | A paused member committed its events twice. | A removed member's uncommitted entries are always fenced, and a native group's generations never repeat. | Fixed. |
+| [bug-1305-tail-loop-drops-rest](bug-1305-tail-loop-drops-rest.md) | A second loop over a Python tail skipped events. | A tail keeps what a loop has not yielded. | Fixed. |
+| [bug-1306-update-stale-abort](bug-1306-update-stale-abort.md) | `update` reported an abort of a stale decision. | After an abort that is not its own conflict, `update` reads again, and reports the abort only if nothing has changed. | Fixed. |
+| [bug-1307-update-timeout](bug-1307-update-timeout.md) | `update` outlasted its timeout. | Each step of `update` gets only the time that is left. | Fixed. |
+| [bug-1308-wrapped-outage](bug-1308-wrapped-outage.md) | A wrapped outage made dead letters. | A processor looks for an outage in all that an error wraps, and waits through one while it joins. | Fixed. |
+| [bug-1309-handler-batch-with-id](bug-1309-handler-batch-with-id.md) | A handler's request ID made a dead letter. | A processor stops if its handler's batch has a request ID. | Fixed. |
+| [bug-1310-replay-wrong-event](bug-1310-replay-wrong-event.md) | A replay published another event in a letter's place. | A letter that omits its original says when that committed, and a replay checks it. | Fixed. |
+| [bug-1311-replay-many-headers](bug-1311-replay-many-headers.md) | Letters with many headers could not be replayed. | A replay bounds each batch's headers. | Fixed. |
+| [bug-1312-late-join](bug-1312-late-join.md) | A static member was replaced by a late join. | A join must name the member that it replaces, so it takes a live client to replace one. | Fixed. |
+| [bug-1313-old-creation-time](bug-1313-old-creation-time.md) | An odd creation time stopped a processor. | A dead letter carries any creation time, modulo 2⁶⁴. | Fixed. |
+| [bug-1314-hung-member](bug-1314-hung-member.md) | A hung member took its partitions back. | A removed member joins again only at its next poll. One that has not polled for ten release timeouts is removed, if there is another. | Fixed. |
+| [bug-1315-moved-nodes](bug-1315-moved-nodes.md) | Four libraries never found nodes that had all moved. | A client that suspects every node of its map asks its seeds again. | Fixed. |
+| [bug-1316-offset-past-end](bug-1316-offset-past-end.md) | A group could commit an offset past the end. | A seek stops at the end. A node refuses such an offset in a reset, and in a batch that is not `direct`. | Fixed. |
+| [bug-1317-lag-of-stopped-group](bug-1317-lag-of-stopped-group.md) | A stopped group showed no lag where it had no offset. | Lag counts every partition of a stream that the group has read, and that no member reads now. | Fixed. |
+| [bug-1318-raced-poll](bug-1318-raced-poll.md) | A TypeScript poll that lost a race skipped events. | Unless a poll is awaited directly, its events count as delivered only once the program reads its result. | Fixed. |
+| [bug-1320-kills-of-hanging-handler](bug-1320-kills-of-hanging-handler.md) | Slow kills of a hanging handler make a dead letter. | None. | Open. |
+| [bug-1319-failed-commit-offsets](bug-1319-failed-commit-offsets.md) | A failed `commit_offsets` committed later. | `commit_offsets` marks offsets as committed only once they are, and never queues them. | Fixed. |
+| [bug-1321-leave-timeout](bug-1321-leave-timeout.md) | `leave`, and Rust's `join` and `tail`, outlasted their timeout. | One timeout covers all the steps of these calls. | Fixed. |
+| [bug-1322-first-sent-in-future](bug-1322-first-sent-in-future.md) | A first send in the future made a cancellation look final. | A time of the first send that is over 10 seconds ahead gives `too_old`. | Fixed. |
+| [bug-1350-raced-poll-then-awaited](bug-1350-raced-poll-then-awaited.md) | A TypeScript tail's raced poll still skipped events. | Each poll knows whether it was raced. | Fixed. |
+| [bug-1351-polling-ahead-starves](bug-1351-polling-ahead-starves.md) | A TypeScript program that polled ahead got no events. | The first result to be read has them. | Fixed. |
+| [bug-1352-slow-members-fence-each-other](bug-1352-slow-members-fence-each-other.md) | Members with slow handlers fence each other. | None yet. | Open. |
