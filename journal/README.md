@@ -21,13 +21,14 @@ Read these five first:
 | [commit-protocol](commit-protocol.md) | How does a batch commit across partitions? | By two-phase commit. The coordinator is one participant, the home, which votes last and so holds no lock across a round trip. | Stands. `hot-home` extends it. |
 | [parallel-commit](parallel-commit.md) | Can a batch commit in one flush? | Parallel commit was built, is faster, and was removed: one partition's outage stopped the streams of others. | Stands. |
 | [hot-home](hot-home.md) | Who coordinates the batches of a hot partition? | A participant's leader does, and sends home only the Decide. | Stands. |
-| [contention](contention.md) | How can many batches share a few keys? | A bounded add can ask for escrow, and a crowded partition keeps doomed attempts out of its log. | Stands. Compare-and-set still loses 40% under overload. |
+| [contention](contention.md) | How can many batches share a few keys? | A bounded add can ask for escrow, and a crowded partition keeps doomed attempts out of its log. | Stands. Compare-and-set still loses 40 to 70% under overload. |
 | [busy-keys](busy-keys.md) | How does a row expire while it is always locked? | A batch deletes the expired rows that it depends on. | Stands. |
 | [routing-keys](routing-keys.md) | How do two keys share a partition? | By a separate routing key. Keys are hashed whole, as in Kafka. | Stands. |
 | [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. |
 | [ordered-tables](ordered-tables.md) | How are the last 50 rows found quickly? | Replicas keep the indexes of scans, and a node merges the groups' pages. | Stands. |
 | [scans](scans.md) | How is a hash table listed? | From an ordered index that exists only while it is used, a bounded step for each request. | Stands. |
 | [table-snapshots](table-snapshots.md) | How does a scan see whole batches? | Leaders pause for one round trip, every replica keeps old rows, and each home settles what was undecided. | Stands. |
+| [hot-balance](hot-balance.md) | How does a hot balance stay fast with two events, or a change stream? | Adds share their lock if every bound holds without those still publishing. With a change stream, they share only at home, and a node moves the home to them. | Stands. |
 | [change-streams](change-streams.md) | How does a table publish its changes and expiries? | The command that changes a row publishes the event, on the same partition. | Stands. |
 | [names](names.md) | How are names safe when a node's map is stale? | A dropped name stays reserved until every partition has logged the drop. Only the control group's leader may say that a name does not exist. | Stands. |
 | [one-round-trip-reads](one-round-trip-reads.md) | Can a linearizable get take one round trip, with no lease? | Yes. The client asks a follower for its term while it asks the leader for the row. | Stands. |
@@ -41,12 +42,9 @@ Read these five first:
 | [usual-journey](usual-journey.md) | How can an entry cost less than it does in the library? | An append of the next entry, and its acknowledgement, take a compact fast path. All else goes through the library. | Stands. |
 | [failover](failover.md) | How can a failover pause writes for only a moment? | A failure detector for each node triggers elections at once, and nodes tell clients of new leaders unasked. | Stands. The detector's timeout is now 200 ms. |
 | [slow-nodes](slow-nodes.md) | What is done about a node that is slow but alive? | It compares itself with its neighbours, and transfers its leaders. | Stands. |
+| [strained-nodes](strained-nodes.md) | What is done about a node that has more load than it can carry? | The planner moves one of its groups at once, by a chain of transfers. A hot leader stands in for a missing follower. | Stands. |
+| [broken-links](broken-links.md) | What if a link breaks between two nodes that run? | A third node relays the connection, and nodes probe each other with new connections. | Stands. |
 | [catch-up](catch-up.md) | How does a follower catch up while the cluster writes? | It installs a snapshot's metadata first, takes the live log from there, and fetches a checkpoint second. | Stands. |
-| [regrouping](regrouping.md) | How does a restore change the number of Raft groups? | It settles the batches in flight by ordinary entries, and moves all else with its partition. | Stands. |
-| [backup](backup.md) | How is a running cluster backed up as of one instant? | Leaders pause for two round trips while each log gets a Cut, and replicas keep that state in their checkpoint files. An epoch in every message would miss what only clients know. | Stands. |
-| [upgrades](upgrades.md) | How is a running cluster upgraded, and rolled back? | New formats wait for a cluster version, which takes effect once every node has marked its directory. Traced layouts catch unversioned changes. | Replaced, but for the traced layouts. |
-| [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) | What does an upgrade promise, and how is that tested? | All nodes stop, the version rises by itself, and CI opens what earlier releases wrote. | Stands. |
-| [tagged-records](tagged-records.md) | How can the map gain a field? | It is stored in MessagePack with names. Old layouts are frozen types, which are converted by name. | Stands. |
 | [placement](placement.md) | Where do replicas go? | On consecutive nodes of a ring, so that few pairs of failures cost a partition its quorum. A dead node stays a member. | Stands. |
 | [health](health.md) | What does `healthy` mean? | Every partition can commit, and any one node can be stopped now. | Stands. |
 
@@ -55,7 +53,6 @@ Read these five first:
 | entry | question | decision | status |
 |---|---|---|---|
 | [old-disks](old-disks.md) | What if a node restarts on an old copy of its disk? | A restarted replica takes no part in Raft until it has heard from every other replica, or a peer attests that its disk is complete. | Probation stands. `flush-record` replaces attestors. |
-| [continuous-backup](continuous-backup.md) | How is a cluster restored to any time? | Replicas keep their entries for a few seconds, and a backup stores them between cuts. A restore replays them from a base. | Stands. |
 | [two-copies](two-copies.md) | What if two copies of one disk start on two sides of a cut? | A node names in advance the one peer that may attest, and a backup. | Replaced by `flush-record`. |
 | [trust-disk](trust-disk.md) | What if an operator trusts a disk that did forget? | The group jumps to a new epoch of terms, and replicas that diverged start over. | Stands. |
 | [lost-majority](lost-majority.md) | What if a majority is gone for good? | One command fences the lost nodes, and has each group's best survivor go on alone. | Stands. |
@@ -69,6 +66,14 @@ Read these five first:
 | [one-rule-for-time](one-rule-for-time.md) | How do stops and pauses count, with no operator and no round trip? | A lifetime ages only by measured time, and a key also by a stop that synchronised clocks show. | Stands. |
 | [delayed-deletions](delayed-deletions.md) | How can a key keep its expiry through a reboot, and never end early? | Its deletion is delayed, by a range of versions. | Stands. |
 | [event-ages](event-ages.md) | How old is an event, if its date may be wrong? | Its log maps dates to measured time, in the replicated state. | Stands. |
+
+## Backups
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [backup](backup.md) | How is a running cluster backed up as of one instant? | Leaders pause for two round trips while each log gets a Cut, and replicas keep that state in their checkpoint files. An epoch in every message would miss what only clients know. | Stands. |
+| [continuous-backup](continuous-backup.md) | How is a cluster restored to any time? | Replicas keep their entries for a few seconds, and a backup stores them between cuts. A restore replays them from a base. | Stands. |
+| [regrouping](regrouping.md) | How does a restore change the number of Raft groups? | It settles the batches in flight by ordinary entries, and moves all else with its partition. | Stands. |
 
 ## Storage and memory
 
@@ -94,7 +99,6 @@ Read these five first:
 | [stream-quotas](stream-quotas.md) | How is one stream kept from filling the disks? | Each node enforces its share of a quota, through the pressure reports. A stream with none is stopped at half of a crowded disk. | Stands. |
 | [limits](limits.md) | Who refuses writes when a node is nearly full? | The node tells all others, and a batch's home refuses before anything is logged. | Stands. |
 | [ballast](ballast.md) | How does a full disk find room for a rewrite? | The node owns that room in a file, and lends it to the draft. | Stands. |
-| [broken-links](broken-links.md) | What if a link breaks between two nodes that run? | A third node relays the connection, and nodes probe each other with new connections. | Stands. |
 | [client-memory](client-memory.md) | How much memory can clients hold? | All ports share two budgets, which evict the stalest connection. | Stands. |
 
 ## Threads and the network
@@ -110,9 +114,7 @@ Read these five first:
 | [fixed-threads](fixed-threads.md) | What makes the tail under load? | Shards that wait for a core. So a busy shard has a thread and a core to itself, and a quiet node has one thread. | Stands. |
 | [one-machine](one-machine.md) | What did the work for a fleet cost on one machine? | Latency, and shedding under overload. Part of each was won back. | Capacity is still below that of `aa64b0d`. |
 | [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | `holds` replaces the hold. |
-| [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. Threads stay elastic. | Stands. |
 | [holds](holds.md) | How does a wide cluster send few packets? | Each connection keeps a gap between packets, which grows with the busy connections and the round trip. | Stands. |
-| [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | `pacing` replaces the hold. |
 | [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. | Stands. `fixed-threads` changed its figures. |
 | [pipeline-transport](pipeline-transport.md) | gRPC streams, or framed TCP? | The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve both. | Stands. |
 | [overload](overload.md) | How does a node survive twice its capacity? | Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which sheds load, as clients do too. Late votes limit a leader's batches in flight. | Stands. |
@@ -161,6 +163,15 @@ Read these five first:
 | [mutants-and-models](mutants-and-models.md) | How do we know that the tests can fail? | Known bugs are planted in a scratch copy, and each must be caught. A model checker runs the real commit protocol. | Stands. |
 | [ci-stages](ci-stages.md) | How does CI take half the time? | Its stages run side by side, each with a share of the cores. | Stands. |
 | [fault-suite](fault-suite.md) | How are real processes judged? | From what clients sent and got back, both by row versions and by Porcupine. | Stands. |
+
+## Upgrades and releases
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [upgrades](upgrades.md) | How is a running cluster upgraded, and rolled back? | New formats wait for a cluster version, which takes effect once every node has marked its directory. Traced layouts catch unversioned changes. | Replaced, but for the traced layouts. |
+| [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) | What does an upgrade promise, and how is that tested? | All nodes stop, the version rises by itself, and CI opens what earlier releases wrote. | Stands. |
+| [tagged-records](tagged-records.md) | How can the map gain a field? | It is stored in MessagePack with names. Old layouts are frozen types, which are converted by name. | Stands. |
+| [packages](packages.md) | How is Kore installed, with no public host? | Each ecosystem's own tool makes a package. Go gets a proxy folder, or a git repository for the user's host. | Stands. |
 
 ## Benchmarks
 

@@ -56,3 +56,37 @@ The node counted a bundle as no bytes in its queues, which is mended. The sample
 
 In one profile of a consumer that caught up on zstd JSON, zstd had about 22% of the node's samples, copies in memory 10%, and checksums 4%. A read loads and verifies as many stored bytes as it is asked
 for, though it needs a fraction of them. That and the copies are what could still be saved.
+
+## Why long runs were slower
+
+- **Leaders moved, and producers did not follow.** A follower forwarded without an error, and forwarded records make no bundle: a profile of zstd producers showed replicas decoding and compressing plain events. An idempotent producer now gets one error after each MiB that is forwarded. That gain was not measured alone.
+- **The disk.** Each byte goes to a log and to a segment on three nodes, which here share a disk that is [a cache of about 13 GB](disk-footprint.md). Large record batches ran at 273 to 531 MB/s for eight seconds, and then mostly at 72 to 155. A default Kafka's writes stay in the page cache for much of such a run. This is not mended.
+
+These are MB/s, with one figure for each run. Kafka's brokers were warmed for 12 s on the busy machine, and 15 s on the VM.
+
+| | 100 B | 1 KB | `batch.size` 256 KiB | zstd |
+|---|--:|--:|--:|--:|
+| 16 cores of a busy machine: Kore before | 153 | 213 | 264 | 662 |
+| Kafka | | 335 | 609 | 969 |
+| Kafka that syncs | | | 194 | 532 |
+| the same, with data in memory: `7e9ce451` | | | 489, 361 | 265, 342 |
+| Kore before | | | 634 | 599 |
+| Kore after | | | 524 | 1,106 |
+| a 32-core AMD VM: Kore after | 301 | 350 | 417 | 1,110 |
+| Kafka | 172, 155 | 180, 314 | 499, 609 | 1,125, 989 |
+| Kafka that syncs | 22, 23 | 23, 25 | 233, 234 | 569, 439 |
+
+On the VM, Kore wrote 1,632 MB/s to the disk for the large record batches, and Kafka 611 and 857.
+
+Against `7e9ce451`, in one run of 3 s each with data in memory, a producer with one record in flight did 14,909 a second against 9,580. Four with batches of 1 KiB did 313,000 against 274,000, and a lone one 307 MB/s against 174.
+
+## Reading ahead
+
+A consumer has one fetch in flight to a broker, so it waited for each page to be decompressed. Now its connection reads the next pages into the cache as soon as it has sent a response, unless that was full or the disk has another reader.
+
+| one consumer, MB/s, data in memory | `7e9ce451` | bundles | later: `7e9ce451` | with reading ahead |
+|---|--:|--:|--:|--:|
+| `batch.size` 256 KiB | 1,042, 953 | 591, 364 | 638, 699 | 763, 785 |
+| zstd | 644, 684 | 511, 524 | 409, 454 | 687, 647 |
+
+The machine was busier in the later sitting, so only neighbours compare. Loading and unpacking less than a read asks for (`195d2640`) was dropped unmeasured, because pages then differ from those of an uncompressed segment.

@@ -22,8 +22,8 @@ Only the last was built.
    point of the skip. That replica makes one, which is cheap, as it is only the latest changes.
 
 Nobody pins anything but the receiver, and it only for one partition's transfer: a shard skips at
-most a few partitions at a time, so the tail that waits in memory is small. The receiver asks for
-each piece, so the sender keeps no state and pacing is local.
+most a few partitions at a time, so the tail that waits in memory is small. The receiver grants a
+[window](#a-window-of-chunks) of pieces, so pacing is local.
 
 A transfer resumes from its last piece after lost messages. If its sender dies or
 [needs the disk](bugs/bug-171-transfer-fills-its-sender.md), or the receiver dies, that partition starts again; those already fetched do not.
@@ -102,3 +102,25 @@ The machine is nearly full at this rate, so the CPU that the fixes take shows as
 run took 26.3 s. At 60,000 updates a second, no run of six had caught up when it ended, 45 s after the restart. They were verified too.
 
 This job spreads its table over 512 partitions, so `b0ff177b` needs only one pass too. [Bug 81](bugs/bug-081-hot-follower.md) took one large, hot partition.
+
+## A window of chunks
+
+**A transfer has up to eight chunks in flight, and a follower is sent old entries at four times the rate of writes.**
+
+On [forty VMs](runs/forty-machines-again.md) an empty node took 81 s. For the last 45 s its counters showed about 30 MB/s, the live log included, and its threads were mostly idle. Each transfer had one chunk of 256 KiB in flight.
+
+| option | |
+|---|---|
+| Chunks of 2 MiB | Not built. The sender's read, the link and the receiver's loading would still take turns, and each chunk would hold up a shard for milliseconds. |
+| The receiver asks for several chunks | It cannot, because only a read shows where the next begins. |
+| **The sender reads ahead, up to a window that the receiver grants** | Kept. A node's transfers share 32 chunks, which is half of what a connection buffers. |
+
+With `--network-delay 20ms --raft-groups 6 --partitions 60 --preload 800000 --rate 3000 --clients 200 --log-size 64MiB`, a node fetched 521 MB in 3.2 s, against 8.4 s. That is one run each.
+Each second's p99 stayed at 139 ms during the transfer. It rose to about 500 ms for the second in which the leaders returned, with both builds.
+
+The first receiver dropped a chunk that had overtaken another. The simulator reorders freely, and one story counted 22 rewinds. It now keeps such chunks.
+The stories that act in the middle of a transfer keep a window of one. Random seeds have the full window.
+
+The hot follower that took 24 s on those VMs spent 8.2 s replaying its own log, which is unchanged. It then spent 8.5 s on a budget that earned twice the writes, with its shard half idle. The larger budget was not measured by itself.
+
+A wrong guess was that a majority returns late under `kill-two-hot-leaders`. The second kill comes 7 s after the first, and that figure cannot be less.

@@ -48,4 +48,4 @@ Both faults came from code that took a stored size for a bound on the events' si
 A trim and a new history inside a run held, and so did repair among three replicas that were each damaged in another run.
 
 Of `--tier` seeds 0 to 239, seed 220 fails, and is not mended. A rival object is stored 15 s into the 30 s in which the tier must come to rest, and the next inventory is due just too late.
-In a diagnostic run that waited on, the tier came to rest 0.4 s after that limit.
+In a diagnostic run that waited on, the tier came to rest 0.4 s after that limit. Since fixed: a leader deletes its own upload as soon as a rival is listed.

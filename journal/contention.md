@@ -60,6 +60,24 @@ times the clients keep 0.6 of the peak, where we wanted 0.9. Disk writes now sta
 A batch whose version is already stale still takes its other locks for a round trip, and so delays one that could commit. It could be aborted
 without any lock, since versions only rise. But its answer names the version that it found, and that must be linearizable. That is the next thing to try.
 
+## Compare-and-sets take turns
+
+**This was built, and is not merged** (`68edaf99`, on `keep/width-races`). At home, one batch at a time runs for a key that several compare and set. The others wait for up to 100 ms with no lock,
+and the newest goes next. One whose version is stale at home is cut down to that condition, and aborts through home's log alone.
+
+These are commits a second over 16 accounts, in alternate verified runs of 1.5 or 2 s, on 16 cores of a busy VM with data in memory.
+
+| clients | `5e9d2a8b` | with turns |
+|--:|---|---|
+| 8 | 2,364; 3,345; 3,092; 2,004 | 3,206; 2,674; 2,896; 2,110 |
+| 16 | 1,974; 2,728; 2,133; 2,400; 2,169 | 1,352; 3,095; 3,019; 2,780; 1,524 |
+| 40 | 2,209; 1,701; 2,171; 1,334 | 2,530; 2,090; 2,236; 1,774 |
+| 80 | 470; 1,502; 1,185; 688 | 1,647; 1,637; 1,248; 1,516 |
+| 400 | 1,129 | 842 |
+
+It won every pair at 40 and 80 clients. But 80 clients still keep under 0.6 of what 16 make, against 0.4 without it, and the one run of 400 was worse. That is too little for a new rule in the commit path.
+Losers were answered nearly three times as fast there, and each abort is logged. We suspect that, and batches that take a turn though they are stale away from home.
+
 ## Wrong guesses
 
 - **That waking the oldest batch sooner must help.** It made the two accounts take strict turns. The gain there seems to come from unfairness: while one

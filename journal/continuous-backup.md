@@ -38,7 +38,34 @@ A planned switch needs the old cluster to stop at a known position. A flag in th
 So the restore point itself raises the fence, in the replicated state, and no later Decide commits. The standby takes over one point later, so that a batch
 which was in flight has the offsets that its client was told.
 
-After an unplanned promotion the old cluster is fenced only when its backup reaches the store. A lease would close that window, but then an outage of the store would stop the first site.
+The map is fenced too, by an entry of the control log, before the first fenced point is taken. A check at each node's API would not do: a node with a stale view could
+pass on a change after the last point had read the map.
+
+## A lost site that returns
+
+**A cluster that has a standby takes no write after a restart, until its backup has read the store.** The options were compared by argument.
+
+| option | covers | costs |
+|---|---|---|
+| Fence once the backup reaches the store, as at first | nothing until then | nothing |
+| A lease that the backup renews | a restart, and a site that is only cut off | Every outage of the store or the backup stops the first site. |
+| Each process waits for the backup | a restart | One node's restart stops its groups while the backup is down. |
+| Wait after a stop that cluster time has noticed | a reboot, but no restart of processes | |
+| **Each process waits for the backup, or for a majority of the control group that has passed** | any restart of a majority | After one, writes need the backup and the store, or `kore standby forget`. |
+
+A site that is cut off cannot tell that from an outage of the store, so it goes on until the backup reaches the store again.
+
+## Restarts
+
+A standby's file must have no end before the promotion (see below), so nothing in it was durable, and a restart copied everything. Writing real ends would make the promotion rewrite
+every row. A second file with the end would have to change together with the first. So the end goes into the same file, as notes that a node's loader skips.
+
+A replica's entries were lost with its process. Replay passes over them anyway, even those that a checkpoint covers, so it now keeps them. The log is still trimmed without regard to a backup.
+
+## A reader's pauses
+
+`read:backup` could pause writes for half of the time. Its pauses now get 1%. The leader counts them, because at the API a Resume could overtake its Pause and be refunded for nothing.
+A leader with no ration left refuses the probe too. Otherwise groups would spend their rations at different times, and no cut would find all of them paused.
 
 ## What testing found
 

@@ -33,6 +33,13 @@ has measured since it booted. That is right, because it might have run through a
 
 A leap of under a second delays whatever the clocks are. In the timers' seed 5200305 at `2c3bc2aa`, one node's pause of 0.29 s had moved a timer by as much.
 
+## A put that was only prepared
+
+A put gets its version when it is prepared, and its expiry when it is resolved. One that was prepared before a leap and resolved after it was in the leap's range, and was
+[deleted late](runs/promises-with-shared-groups.md#a-key-that-is-deleted-late). The leap now marks the versions of its intents as having no delay, in the map that counters use.
+Splitting the range around each would have made every look-up, and the sum of the delays, grow with the intents. A second leap takes the marks away, so such a row can get both delays.
+The first guess, that a put could be logged ahead of its leap, was wrong. That the run on real processes had this cause is only argued, as its files are gone.
+
 ## What it costs
 
 - After a staggered stop and boot, any key with a TTL can wait at its expiry, for as long as the first machine ran alone. It waited as long before, if that was over a second.

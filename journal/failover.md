@@ -125,3 +125,30 @@ cluster sends none. A partition that is only read counts as quiet.
 On ten VMs, killing a node raised p99 to 180 ms for one second, from about 115. In an earlier run it had
 been 328, from about 140, but other changes came between ([slow-nodes.md](slow-nodes.md)). Bystanders
 were not measured apart, nor was a cluster of forty.
+
+## With shared Raft groups
+
+Bystanders had come to wait 105 ms for a kill and 300 for a freeze. We logged where each slow one spent its time, and profiled the half second after the fault.
+
+1. **A killed node's neighbours heard of it last.** Linux closes a dead process's files from the highest descriptor down, and 2,500 clients' sockets came first. A duplicate with a high number moved the elections from 49-66 ms after the kill to 10-22.
+2. **Every client fetched the whole map after a kill,** though it had been told of the new leaders. Leader updates now cancel that refresh.
+3. **A tail merged its subscriptions on a healthy node** when the lost partitions arrived, if it had four there. We inferred this from when the events paused, and a unit test shows the merge.
+4. **Readers could be redirected to the frozen node,** if the backlog made a partition hot. This was found by reading.
+
+The last three are changed in the Rust library only. These runs had 55,000 updates a second on 16 cores of a busy VM, 100,000 records, and data in memory. Times are in ms, and all were verified.
+
+| build | kill: write pause | bystanders | freeze: write pause | bystanders |
+|---|---|---|---|---|
+| before, at 60,000 a second | 105, 97 | 109, 137 | 258, 185, 184 | 352, 92, 191 |
+| before | 83 | 107 | 190 | 73 |
+| 2 and 3 | 94, 80, 111 | 64, 71, 104 | 205, 191, 185 | 140, 76, 63 |
+| **1, 2 and 3** | 48, 89, 78 | 55, 85, 88 | | |
+| 2, 3, and a tail that looks for leaders after 150 ms | 88 | 55 | 244 | 194 |
+| the same, with every backlog spread over eight times its age | 111 | 123 | 245 | 267 |
+| the same, with no first redial | 83 | 31 | | |
+| 2, 3, that spread up to 800 ms, and no first redial | 67, 83, 100 | 37, 54, 43 | 190, 214, 249 | 60, 86, 192 |
+
+**The goal of 60 ms is still missed in most runs.** What remains is the backlog: for 300 ms the survivors' shards and the generator are full, and the busiest healthy partition queues behind itself.
+The last row meets the goal for a kill, but that second's p99 rose from 127-180 ms to 360-508, and a broken connection to a live node would wait 100 ms. So it was not kept.
+
+We first blamed the window for late votes, and excused votes that had waited for an election. The window shrank in none of the logged runs, so that was dropped too.

@@ -49,6 +49,8 @@ Holds were chosen for the fleet, where a pair has forty messages in that time. T
 - An envelope waits only after a recent packet. For sparse traffic that saves as much for each millisecond of delay as [summing the waits](packets.md) does, and a lone message never waits. That is argued.
 - A Resolve may wait for eight gaps, or 20 ms at most. **So on a busy, wide cluster a key stays locked that much longer after its commit.** The cost to contended keys was not measured.
 
+[Later runs](runs/forty-machines-with-relief.md) changed the 32nd to a twelfth, and the sixth to a quarter.
+
 ## Where it stands
 
 These are single runs, with default pacing.

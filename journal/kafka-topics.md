@@ -40,6 +40,11 @@ about it. The node then says `not_leader` for a partition that the client did no
 have retried the same node until its deadline. It now refreshes its map. A retry that goes to another home is still
 applied once, because a request ID's partition depends on the ID alone.
 
+## The topic of offsets
+
+Lag monitors read `__consumer_offsets`, and two of franz-go's tests need it to exist. Listing an empty topic would pass those tests, and mislead every monitor. A record in the batch of each commit would be exact,
+but would add an event to every native batch that commits an offset. So coordinators poll their groups and publish the differences, and only once somebody has asked for the topic. No real monitor was run against it.
+
 ## Offsets that expire
 
 A coordinator counts ticks and has no clock, and leaders change more often than weekly. So it writes the time at

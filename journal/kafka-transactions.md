@@ -127,6 +127,24 @@ was killed. Each record was there once, with no gap in the offsets.
 A transaction's record batches for one partition are not pipelined, and each first reads two rows. In the first version's debug build that gave
 57% of an idempotent producer's rate on one partition, and 72% on six, in one run each.
 
+## Many transactions at once
+
+Each transaction had a bound, but their sum had none. So enough of them took a node near its memory limit, where native batches are refused too.
+Now each shard reports the size of its staged rows at every reading of memory. A node that is short of room says so in its pressure report, and a broker admits a record batch against the least room among the replicas.
+
+| option | verdict |
+|---|---|
+| Each broker counts what it has admitted | Not built. It cannot see what other brokers, a failover or a restart put in its memory, nor what an EndTxn at another node frees. |
+| Refuse on the shard, like a full stream | Not built. The shard does not know a transaction's size, so one large transaction would stop all the small ones. |
+| Only a retriable error | Not built. A client commits only once all its records are acknowledged, so transactions that hold all the room would wait for each other until they timed out. |
+| A transaction grows while it is smaller than the free room, and aborts after waiting 3 to 8 s | **A wrong guess:** that the first to abort would let others finish. With 24 producers of 20 MB and a limit of 400 MB, none committed in seven minutes, because each began again at once and took the room back. |
+| The same, but the largest that waits may use all the room, and the others leave it enough to finish | It passed through one broker. But 16 librdkafka producers of 40 MB, on six partitions and three nodes of 500 MB, made 53 aborts and no commit in 150 s: each broker favoured another. Small Java transactions beside them waited up to 6.7 s. |
+| **The same, but the oldest is favoured and never aborted, and the last 4% is for small ones** | Chosen. |
+
+That run found two more faults. The record batches behind a refused one got a retriable error, on which librdkafka hangs. And after an abort librdkafka skips the refused sequence numbers, so its next transaction was deferred until it timed out.
+With both mended, no node passed 380 MB, none of 373 native puts failed, and the small transactions waited 0.5 s at most. **But only 5 of the 16 committed.** The other 11 reached their timeout of 60 s, and were fenced.
+In an earlier trace, librdkafka fell silent when one broker's retriable error arrived around another's final one. Aborting at the broker would free the room, but a late request could then abort a transaction that Flink has promised to commit.
+
 ## A late EndTxn
 
 In Kafka's first protocol EndTxn does not say which transaction it ends, so a delayed copy can commit part of the next. Kore

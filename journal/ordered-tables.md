@@ -53,4 +53,17 @@ Each time is that of `curl` for the last 50 rows, with a new connection. The fir
 | the import of those rows from CSV | 12.7 s | 16.9 s, and 16.0 in another sitting |
 | a node's growth in resident memory, for a row | 108 B | 247 B |
 
-So the order costs about 140 bytes for a key with a routing key. Its cost in the main job's rate is not measured.
+So the order costs about 140 bytes for a key with a routing key.
+
+`kore bench orders --local 3 --preload 100000 --rate 55000` ran three times for 4 s with `--ordered`, and three times without, in turn. It had 15 cores of a shared machine, and its data in memory.
+
+| the main job | plain | ordered |
+|---|--:|--:|
+| p50, ms | 3.9, 3.1, 4.0 | 7.7, 6.1, 5.4 |
+| p99, ms | 12.4, 7.6, 9.6 | 18.2, 13.7, 12.1 |
+| the nodes' CPU for an update, µs | 170, 170, 170 | 157, 160, 164 |
+
+The order shows as latency, and not as CPU, probably because slower rounds take larger batches. On a busy disk at 50,000 a second, p50 rose from 5 or 6 ms to about 10. The highest rate is not measured.
+
+An export of 500,000 rows took 5.0 to 6.1 s from an ordered table, and 2.6 to 2.9 s from a plain one. Each page of 1,000 rows asks all 48 groups twice, for keys and then for rows.
+To ask once, a scan would need a limit in bytes for each group. That is not built.

@@ -54,9 +54,22 @@ Three nodes and the generator had 16 cores of a busy 32-core VM, with data in me
 | 50,000 | the same, with later nodes | 49,900; 49,900 | 0 | 1.001 | 0.6 s; 0.6 s |
 
 70,000 was beyond capacity there: with no fault, p99 was 40 ms, and the generator's four threads were four fifths busy. They limit how fast the backlog drains. At 50,000 the old client did not storm in its one run.
-The Go, Java and Python forms have unit tests, and were not run under load. The TypeScript library has no pacer.
+The Go, Java, Python and TypeScript forms have unit tests, and were not run under load.
 
 ## Refusals
 
 A refusal costs a node as much kernel time as an answer. Shedding aimed at one refusal in six, and did not count those that were retried. Reads now aim at one in eighteen, and are not retried while they are being shed.
 Against a scripted node that is offered twice its capacity, refusals fell from 27% of its calls to under 10%. That was not measured on a real cluster.
+
+## Ten runs
+
+These had 50,000 updates a second on 16 cores, and 12 s measured. A restarted node had until then also used the generator's cores, which made the generator half a second late. That is mended.
+
+| runs | p99 in the warm-up, ms | failed | p99 back within 20 ms, after a majority was current |
+|---|---|--:|---|
+| 1 to 7 | 5, in run 7 | 0 | 0.1, 0.2, 1.2, 0.2, 0.2, 0.2 and 0.3 s |
+| 8 | 104 | 2,771 | not in the run |
+| 9 | 516 | 325,778 | not in the run |
+| 10 | 45 | unknown | It committed a third of the rate, and was cut off before its verdict. |
+
+The first nine were verified. The last three were late before any fault, and began about when the whole test suite started on the same machine. We did not show that this was the cause, so ten of ten is not shown.

@@ -15,7 +15,7 @@ record](../flush-record.md) exposes the copy too. What remained after a reboot i
 130](bug-130-copy-from-before-trust.md).
 
 **Test.** `a_copy_from_a_clean_stop_does_not_go_on_with_a_peer_whose_volume_was_late` and `a_copy_from_a_clean_stop_does_not_go_on_with_a_peer_that_has_left`, in
-`sim/tests/sim/restarts.rs`, and `a_copy_from_a_clean_stop_undoes_nothing_that_a_trusted_process_wrote`, in `old_disk.rs`.
+`sim/tests/sim/restarts/`, and `a_copy_from_a_clean_stop_undoes_nothing_that_a_trusted_process_wrote`, in `old_disk.rs`.
 
 **Cost.** A restart waits for an absent replica if the remaining peer has restarted and got ahead of it, or if the group's
 members have changed.

@@ -13,7 +13,7 @@ twice and has other holders, counts as having lost data. A newcomer that restart
 and waits while most of the leaving voters have no log.
 
 **Test.** The tests whose names begin `a_founder_that_returns`, `three_founders_that_return_lead_no_empty_log_while_the_voters_change` and
-`a_returning_founder_with_a_complete_disk_does_not_lead_a_part_of_the_log`, in `sim/tests/sim/restarts.rs`, and
+`a_returning_founder_with_a_complete_disk_does_not_lead_a_part_of_the_log`, in `sim/tests/sim/restarts/`, and
 `a_sole_founder_with_an_empty_log_does_not_start_its_partition_again`, in `lost_majority.rs`.
 
 **Cost.** `trust-disk` does not let such a newcomer go on. If the leaving voters are gone for good, that takes `recover`.

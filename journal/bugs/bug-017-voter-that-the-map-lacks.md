@@ -9,6 +9,6 @@ voted for a log that lacked an acknowledged write.
 
 **Fix.** The replica waits for a map that names every voter and learner of that membership, and its status names them.
 
-**Test.** `an_old_disk_waits_for_a_voter_that_only_the_log_of_a_peer_names`, in `sim/tests/sim/restarts.rs`.
+**Test.** `an_old_disk_waits_for_a_voter_that_only_the_log_of_a_peer_names`, in `sim/tests/sim/restarts/`.
 
 **Cost.** None.

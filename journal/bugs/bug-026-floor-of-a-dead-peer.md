@@ -10,7 +10,7 @@ committed, so no leader could be elected, and `trust-disk --all` found nobody wa
 **Fix.** Any round can, for a complete disk. A replica that has no leader reports the peers that were silent for a whole
 round.
 
-**Test.** `a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has`, in `sim/tests/sim/restarts.rs`.
+**Test.** `a_complete_replica_does_not_wait_for_an_entry_that_only_a_dead_node_has`, in `sim/tests/sim/restarts/`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ every start.
 
 **Fix.** Until then it sends only the empty entry that begins the term, which is the same both times.
 
-**Test.** `a_lone_voter_does_not_write_two_entries_with_one_term_and_index`, in `sim/tests/sim/restarts.rs`.
+**Test.** `a_lone_voter_does_not_write_two_entries_with_one_term_and_index`, in `sim/tests/sim/restarts/`.
 
 **Cost.** None.
 

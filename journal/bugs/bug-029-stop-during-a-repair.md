@@ -9,6 +9,6 @@ group that they shared.
 
 **Fix.** A new record before each mark lists the groups that are not. Only those wait. It needs cluster version 3.
 
-**Test.** `a_new_replica_on_probation_does_not_make_a_restart_wait_in_other_groups`, in `sim/tests/sim/restarts.rs`.
+**Test.** `a_new_replica_on_probation_does_not_make_a_restart_wait_in_other_groups`, in `sim/tests/sim/restarts/`.
 
 **Cost.** None.

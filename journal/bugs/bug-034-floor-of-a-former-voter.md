@@ -9,7 +9,7 @@ everybody's floor.
 
 **Fix.** Whatever has committed is with the voters of the newest membership, so the rest of its log is not needed.
 
-**Test.** `a_group_recovers_from_a_power_cut_at_the_end_of_a_move`, in `sim/tests/sim/restarts.rs`.
+**Test.** `a_group_recovers_from_a_power_cut_at_the_end_of_a_move`, in `sim/tests/sim/restarts/`.
 
 **Cost.** None.
 

@@ -17,3 +17,5 @@ The workload of timers, in the simulator and the fault suite, now also checks th
 
 The cost is that adds to one such counter take turns, each for a round trip, unless the counter is on their home. It was
 not measured.
+
+[hot-balance](../hot-balance.md) has that cost, and lets such adds share their lock at home.

@@ -16,4 +16,6 @@ The cost is that such batches take turns on a counter, even at their home. It wa
 
 **Review.** The cost was too high: on a busy disk, sixteen writers with one counter and two events each made under five commits a second. So an unbounded add now takes a
 new lock, `HeldAdd`, which is held as long, but is shared with other unbounded adds. That needs cluster version 3. The test is the story
-`adds_with_events_away_share_only_with_each_other`. The main job has one event, whose partition is its home. So its adds to a hot merchant's balance still share their lock.
+`an_escrow_add_spends_no_deposit_that_is_still_publishing`. The main job has one event, whose partition is its home. So its adds to a hot merchant's balance still share their lock.
+
+Escrow adds now share too, unless one depends on another: [hot-balance](../hot-balance.md).

@@ -11,6 +11,6 @@ With the old disk, that made a majority that seemed to have lost data.
 **Fix.** A node discards a sound log only on the word of a map that places the group elsewhere. So it notes each group that it founded and that a later map gives back.
 Its marks carry those while they are on probation. Any other founder with an empty log only lags, as one with a single entry does.
 
-**Test.** `a_founder_that_never_had_an_entry_does_not_count_as_having_forgotten`, in `sim/tests/sim/restarts.rs`.
+**Test.** `a_founder_that_never_had_an_entry_does_not_count_as_having_forgotten`, in `sim/tests/sim/restarts/`.
 
 **Cost.** A field in a record that only cluster version 3 writes. Below that version, a founder that restarts on probation still counts as having returned.

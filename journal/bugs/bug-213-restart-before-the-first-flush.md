@@ -10,6 +10,6 @@ left and returned. It did the same when there was no mark at all.
 
 **Fix.** A process writes a mark before anything else, so with no mark and no damage, no group has returned.
 
-**Test.** `founders_that_restart_before_their_first_flush_do_not_count_as_having_forgotten`, in `sim/tests/sim/restarts.rs`, fails without the fix.
+**Test.** `founders_that_restart_before_their_first_flush_do_not_count_as_having_forgotten`, in `sim/tests/sim/restarts/`, fails without the fix.
 
 **Cost.** None.

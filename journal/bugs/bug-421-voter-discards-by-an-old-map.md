@@ -9,6 +9,6 @@ The first said that the node held nothing, so it discarded entries that it had a
 
 **Fix.** Each Raft message off the fast path has the sender's count of the group's moves. A learner that has reached the leader's count has passed every map that could end an earlier stay.
 
-**Test.** `a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again`, in `sim/tests/sim/restarts.rs`, fails without the fix.
+**Test.** `a_replica_that_has_yet_to_learn_that_it_left_does_not_vote_again`, in `sim/tests/sim/restarts/`, fails without the fix.
 
 **Cost.** A byte or two in those messages. A move waits until its new replicas have the map that began it.

@@ -19,7 +19,7 @@ A leader can tell such a learner from a slow one, as the fix that was undone did
 
 **What to do.** Switch off the learner's node, and keep its disk. If the leader had begun to promote it, the partition then has no majority: run `kore cluster recover`. Otherwise remove the node.
 
-**Tests.** In `sim/tests/sim/restarts.rs`, `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks` is expected to fail.
+**Tests.** In `sim/tests/sim/restarts/`, `a_move_ends_though_its_learner_has_committed_what_an_old_disk_lacks` is expected to fail.
 `an_old_disk_does_not_make_the_voters_that_took_over_discard_their_writes` fails with the fix that was undone.
 
 **Closed.** The learner now notices such a leader, the status says that a majority has lost data, and `recover` goes on from either side once the other is stopped. The loss itself is a stated assumption, whose bound `a_learner_that_has_what_all_old_voters_lack_reports_it_and_can_be_recovered_from` shows.

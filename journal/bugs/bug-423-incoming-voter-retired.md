@@ -10,6 +10,6 @@ Or the leader promoted the learner just after the replacement was admitted, sinc
 
 **Fix.** Admission also counts the incoming voters. And a leader that sees a learner's process end waits for another message from it. For one that ends unseen, see [bug 425](bug-425-retired-learner-promoted.md).
 
-**Tests.** `a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it` and `a_learner_is_not_made_a_voter_while_it_is_being_retired`, in `sim/tests/sim/restarts.rs`, each fail without one half.
+**Tests.** `a_node_whose_volume_is_late_is_not_retired_while_joint_consensus_needs_it` and `a_learner_is_not_made_a_voter_while_it_is_being_retired`, in `sim/tests/sim/restarts/`, each fail without one half.
 
 **Cost.** None that was measured. An empty node that is held up waits for a group that has no majority anyway, until the real disk returns or an operator runs `recover`.

@@ -12,6 +12,6 @@ So the member is either promoted, and bug 423's rule keeps its place for its rea
 
 If the disk is really lost as its node becomes a voter, the new voters may have no majority, just as if it were lost a moment later. `recover` then loses nothing.
 
-**Tests.** `a_learner_that_is_promoted_while_its_volume_is_late_is_not_retired` and `a_learner_that_has_fallen_silent_is_not_made_a_voter`, in `sim/tests/sim/restarts.rs`, each fail without one half.
+**Tests.** `a_learner_that_is_promoted_while_its_volume_is_late_is_not_retired` and `a_learner_that_has_fallen_silent_is_not_made_a_voter`, in `sim/tests/sim/restarts/`, each fail without one half.
 
 **Cost.** An empty directory replaces a learner up to a second later. A replica's status has one more field.

@@ -30,4 +30,11 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [ci-after-shared-groups](ci-after-shared-groups.md) | What failed when that work was merged? | Two faults of the product, and some failures with no known cause. | A record. |
 | [kept-beside-fixed-threads](kept-beside-fixed-threads.md) | Which code was built and not merged? | A shared lock for hot balances, and six trials. | The first awaits a review. |
 | [forty-machines-again](forty-machines-again.md) | Does the whole job run on forty machines through its three failures? | Nearly: 471 of 43.7 million updates failed, and p99 was 1 s. The runs found seven faults. | Measurements. |
+| [forty-machines-with-relief](forty-machines-with-relief.md) | Does the whole job lose no update, now that strained nodes are relieved? | No: the hot leader's power cut fails 1% of a run. The other two faults fail none, and a rejoin takes one pass. | Measurements. |
 | [promises-with-a-standby](promises-with-a-standby.md) | Do the promises hold with the new apply path, reused files, bundles and a standby? | No run lost or doubled a batch. A restore point with bundles could not be restored, and a fenced cluster fired timers. | Both are fixed. |
+| [walk-through-the-manual](walk-through-the-manual.md) | Does the manual alone take a cluster from founding to a restore? | Yes, with nothing lost. Four commands failed as written, and six things misled. | Fixed. |
+| [width](width.md) | Did the new data path slow any other traffic? | Gets and puts from 256 callers, on 32 cores. Racing compare-and-sets and a shared Rust client were slow before too. | Only the Rust client is improved. |
+| [main-job-beside-other-work](main-job-beside-other-work.md) | Does the main job stay flat, and within 20 ms beside a standby, an export or a replay? | It was flat for 30 minutes at a low rate. At half of capacity it missed 20 ms beside each. | Measurements. |
+| [sweeps-of-fresh-seeds](sweeps-of-fresh-seeds.md) | Why did one fresh simulator seed in thousands fail? | Twelve faults of the product, of which nine were about time, and five of the simulator. | Fixed. |
+| [all-mutants](all-mutants.md) | Is every mutant still caught? | No: 21 survived, most of them hidden by a later safeguard or a new default. | Each is caught now. |
+| [promises-of-0.2.0](promises-of-0.2.0.md) | Does 0.2.0 keep each promise, and what checked it? | No run lost or doubled a batch. A retried EndTxn can succeed before its records have offsets, so later events come first. | That fault is open. |

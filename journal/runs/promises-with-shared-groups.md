@@ -49,6 +49,7 @@ Nobody was shown it meanwhile, and the status said that keys were in doubt.
 
 The delay is about as long as the machine was off, so this is probably the rule that delays deletions. But that is meant for keys from before a majority's reboot, and this one was stamped afterwards.
 The cause is not established. The check is unchanged, and the run was not repeated.
+A story has since [shown the same and found its cause](../delayed-deletions.md#a-put-that-was-only-prepared), which is fixed.
 
 ## The new promises
 

@@ -55,7 +55,7 @@
       </resource>
     </resources>
     <plugins>
-      <!-- Fetches protoc, and generates the messages from the API's own protos. -->
+      <!-- Fetches protoc, and generates the messages from a copy of the API's protos. -->
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
@@ -63,7 +63,7 @@
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
           <sourceDirectories>
-            <sourceDirectory>${project.basedir}/../../proto</sourceDirectory>
+            <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
           </sourceDirectories>
           <ignoreProjectDependencies>true</ignoreProjectDependencies>
           <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
@@ -128,6 +128,18 @@
   </build>
 
   <profiles>
+    <!-- Outside a checkout of Kore, there are no test vectors. -->
+    <profile>
+      <id>alone</id>
+      <activation>
+        <file>
+          <missing>${basedir}/../../proto/kore</missing>
+        </file>
+      </activation>
+      <properties>
+        <surefire.excludes>**/VectorsTest.java</surefire.excludes>
+      </properties>
+    </profile>
     <!-- Adds the sources, the Javadoc and the signatures that a public repository asks for. -->
     <profile>
       <id>release</id>

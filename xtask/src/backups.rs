@@ -1,7 +1,7 @@
 //! Backups on real processes, under faults or for speed. `kore-faults` does the work.
 
 use anyhow::Result;
-use xshell::{Shell, cmd};
+use xshell::Shell;
 
 use crate::tools;
 
@@ -23,13 +23,13 @@ pub struct Speed {
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        run(sh, "release", "backups", &self.flags)
+        tools::kore_faults(sh, "release", "backups", &self.flags)
     }
 }
 
 impl Speed {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        run(sh, "release", "backup-speed", &self.flags)
+        tools::kore_faults(sh, "release", "backup-speed", &self.flags)
     }
 }
 
@@ -38,11 +38,6 @@ impl Speed {
 pub fn briefly(sh: &Shell) -> Result<()> {
     let flags = ["--backups=3", "--seed=1", "--partitions=20", "--raft-groups=8", "--rate=100"];
     let flags = flags.map(String::from);
-    run(sh, "dev", "backups", &flags)?;
-    run(sh, "dev", "backups", &[&flags[..], &["--follow".into()]].concat())
-}
-
-fn run(sh: &Shell, profile: &str, command: &str, flags: &[String]) -> Result<()> {
-    let suite = tools::testers(sh, profile)?.join("kore-faults");
-    Ok(cmd!(sh, "{suite} {command} {flags...}").run()?)
+    tools::kore_faults(sh, "dev", "backups", &flags)?;
+    tools::kore_faults(sh, "dev", "backups", &[&flags[..], &["--follow".into()]].concat())
 }

@@ -1,7 +1,7 @@
 //! A compacted stream under faults. `kore-faults` does the work.
 
 use anyhow::Result;
-use xshell::{Shell, cmd};
+use xshell::Shell;
 
 use crate::tools;
 
@@ -15,15 +15,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        run(sh, "release", &self.flags)
+        tools::kore_faults(sh, "release", "compaction", &self.flags)
     }
 }
 
 pub fn briefly(sh: &Shell) -> Result<()> {
-    run(sh, "dev", &["--duration=15s", "--seed=1"].map(String::from))
-}
-
-fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
-    let suite = tools::testers(sh, profile)?.join("kore-faults");
-    Ok(cmd!(sh, "{suite} compaction {flags...}").run()?)
+    tools::kore_faults(sh, "dev", "compaction", &["--duration=15s", "--seed=1"].map(String::from))
 }

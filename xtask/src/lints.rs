@@ -61,7 +61,7 @@ fn shell(sh: &Shell) -> Result<()> {
     if cmd!(sh, "shellcheck --version").ignore_stderr().read().is_err() {
         tools::debian(sh, &["shellcheck"]).context("install ShellCheck")?;
     }
-    let files = tracked(sh, &["*.sh", ".ci/run"])?;
+    let files = tracked(sh, &["*.sh", ".ci/run", "deploy/debian/p*"])?;
     Ok(cmd!(sh, "shellcheck {files...}").run()?)
 }
 

@@ -8,6 +8,7 @@ mod compaction;
 mod compare;
 mod conformance;
 mod deny;
+mod dist;
 mod drivers;
 mod faults;
 mod figures;
@@ -46,6 +47,7 @@ enum Chore {
     Conformance(conformance::Args),
     Console(monitoring::Console),
     Deny(deny::Args),
+    Dist(dist::Args),
     Faults(faults::Args),
     Fleet(fleet::Args),
     Formats(formats::Args),
@@ -93,6 +95,7 @@ fn run() -> Result<()> {
         Chore::Conformance(args) => args.run(&sh),
         Chore::Console(args) => args.run(&sh),
         Chore::Deny(args) => args.run(&sh),
+        Chore::Dist(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fleet(args) => args.run(&sh),
         Chore::Formats(args) => args.run(&sh),

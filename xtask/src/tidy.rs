@@ -5,6 +5,7 @@
 
 mod dependencies;
 mod doc_paths;
+mod java_protos;
 mod journal_index;
 mod known_issues;
 mod retired_words;
@@ -28,6 +29,7 @@ impl Args {
         let tree = Tree::read(sh)?;
         let violations = [
             dependencies::violations(&tree)?,
+            java_protos::violations(&tree),
             journal_index::violations(&tree),
             known_issues::violations(&tree),
             doc_paths::violations(&tree),

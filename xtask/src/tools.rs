@@ -32,6 +32,12 @@ pub fn testers(sh: &Shell, profile: &str) -> Result<PathBuf> {
     Ok(target(sh).join(if profile == "dev" { "debug" } else { profile }))
 }
 
+/// Builds `kore-faults`, and runs one of its commands.
+pub fn kore_faults(sh: &Shell, profile: &str, command: &str, flags: &[String]) -> Result<()> {
+    let suite = testers(sh, profile)?.join("kore-faults");
+    Ok(cmd!(sh, "{suite} {command} {flags...}").run()?)
+}
+
 fn target(sh: &Shell) -> PathBuf {
     sh.current_dir().join(sh.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }

@@ -1,7 +1,8 @@
 //! Generates the messages and the service from `proto/`, with no need for `protoc`.
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    const PROTO: &str = "../../../proto";
+    // It links to the repository's protos, so that the crate's package has them too.
+    const PROTO: &str = "proto";
     println!("cargo::rerun-if-changed={PROTO}");
     let files = protox::compile(["kore/v1/kore.proto"], [PROTO])?;
     let descriptors = std::path::Path::new(&std::env::var("OUT_DIR")?).join("descriptors.bin");

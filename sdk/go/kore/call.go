@@ -67,6 +67,8 @@ type call struct {
 	isRepeat bool
 	hasTurn  bool
 	lastSent time.Duration
+	// busyCoordinator is the last to have refused a copy as busy, or noGroup.
+	busyCoordinator group
 }
 
 // do runs the request until it has a response that is neither not_attempted nor unknown.
@@ -76,7 +78,7 @@ func (c *Client) do(ctx context.Context, req request) (result, error) {
 		timeout = min(timeout, time.Until(deadline))
 	}
 	now := monotonic()
-	call := call{request: req, client: c, ctx: ctx, began: now, deadline: now + timeout, retryCutoff: now + timeout - timeout/8}
+	call := call{request: req, client: c, ctx: ctx, began: now, deadline: now + timeout, retryCutoff: now + timeout - timeout/8, busyCoordinator: noGroup}
 	c.budget.earn()
 	c.counters.calls.Add(1)
 	call.isRepeat = c.repeats.recognize(now, &req)
@@ -112,7 +114,7 @@ func (c *call) run() (result, error) {
 			options.dateMs = laterDateMs(c.dateMs, nowMs, c.id.keep)
 		}
 		if c.batch != nil {
-			if options.coordinator = router.hotHomes.coordinator(m, g, c.batch, now); options.coordinator != noGroup {
+			if options.coordinator = router.hotHomes.coordinator(m, g, c.busyCoordinator, c.batch, now); options.coordinator != noGroup {
 				g = options.coordinator
 			}
 		}
@@ -216,6 +218,9 @@ func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo grou
 	}
 	if refusal == nil {
 		return "", nil
+	}
+	if refusal.GetBusy() != nil {
+		c.busyCoordinator = options.coordinator
 	}
 	if hint := refusal.GetNotLeader(); hint != nil {
 		if g := groupOf(hint.Partition); options.coordinator != noGroup && g != options.coordinator {

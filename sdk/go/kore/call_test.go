@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,18 +43,24 @@ func refuse(why *korepb.NotAttempted) step {
 
 // scriptedNode is a cluster of one. It follows its steps, and then repeats the last.
 type scriptedNode struct {
-	listener net.Listener
-	steps    []step
-	mu       sync.Mutex
-	batches  []*korepb.Batch
+	listener     net.Listener
+	steps        []step
+	mu           sync.Mutex
+	batches      []*korepb.Batch
+	coordinators []uint32
+	partitions   int
 }
 
 func connectScripted(t *testing.T, timeout time.Duration, steps ...step) (*Client, *scriptedNode) {
+	return connectScriptedOf(t, 1, timeout, steps...)
+}
+
+func connectScriptedOf(t *testing.T, partitions int, timeout time.Duration, steps ...step) (*Client, *scriptedNode) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &scriptedNode{listener: listener, steps: steps}
+	n := &scriptedNode{listener: listener, steps: steps, partitions: partitions}
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 			go n.serve(socket)
@@ -97,15 +104,17 @@ func (n *scriptedNode) next(call *korepb.Call) step {
 		return step{response: &korepb.CallResponse{Response: &korepb.CallResponse_Description{Description: &korepb.ClusterDescription{
 			Node: 1, TimeMs: proto.Uint64(uint64(time.Now().Add(-time.Hour).UnixMilli())),
 			Map: &korepb.ClusterMap{
-				Version: 1, Settings: &korepb.ClusterSettings{Partitions: 1}, Control: placement, Partitions: []*korepb.Placement{placement},
-				Members: []*korepb.Member{{Node: 1, Address: n.listener.Addr().String()}},
-				Streams: []*korepb.StreamInfo{{Name: "s", Id: 1, Partitions: 1}},
+				Version: 1, Settings: &korepb.ClusterSettings{Partitions: uint32(n.partitions)}, Control: placement,
+				Partitions: slices.Repeat([]*korepb.Placement{placement}, n.partitions),
+				Members:    []*korepb.Member{{Node: 1, Address: n.listener.Addr().String()}},
+				Streams:    []*korepb.StreamInfo{{Name: "s", Id: 1, Partitions: 1}},
 			},
 		}}}}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.batches = append(n.batches, call.GetBatch())
+	n.coordinators = append(n.coordinators, call.GetOptions().GetCoordinator())
 	return n.steps[min(len(n.batches), len(n.steps))-1]
 }
 

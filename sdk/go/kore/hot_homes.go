@@ -39,8 +39,8 @@ func (h *hotHomes) learn(partitions []uint32) {
 }
 
 // coordinator returns the partition whose leader should coordinate the batch, or noGroup for its
-// home. It picks the same one for a retry, which can then join the first attempt.
-func (h *hotHomes) coordinator(m *clusterMap, home group, b *Batch, now time.Duration) group {
+// home. It picks the same one for a retry, which can then join the first attempt, unless that one was busy.
+func (h *hotHomes) coordinator(m *clusterMap, home, busy group, b *Batch, now time.Duration) group {
 	if !h.isAny.Load() || len(b.reads) > 0 {
 		return noGroup
 	}
@@ -63,11 +63,16 @@ func (h *hotHomes) coordinator(m *clusterMap, home group, b *Batch, now time.Dur
 			return noGroup
 		}
 	}
+	onlyChoice := noGroup
 	for i := len(b.writes) - 1; i >= 0; i-- {
 		g := m.groupOfKey(b.writes[i].key)
-		if _, isHot := h.hints[g]; !isHot {
+		if _, isHot := h.hints[g]; isHot {
+			continue
+		}
+		if g != busy {
 			return g
 		}
+		onlyChoice = g
 	}
-	return noGroup
+	return onlyChoice
 }

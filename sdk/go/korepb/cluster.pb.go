@@ -1755,8 +1755,11 @@ type NodeStatus struct {
 	// Set while the node leads nothing because it has been much slower than its peers.
 	Slowness *Slowness `protobuf:"bytes,14,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// The version of its map, or 0 while a power cut could still take that map from it.
-	SyncedMapVersion uint64       `protobuf:"varint,15,opt,name=synced_map_version,json=syncedMapVersion,proto3" json:"synced_map_version,omitempty"`
-	Clocks           *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	SyncedMapVersion uint64 `protobuf:"varint,15,opt,name=synced_map_version,json=syncedMapVersion,proto3" json:"synced_map_version,omitempty"`
+	// About how long one step of a commit has lately waited on the node: its round trip to its nearest
+	// peer, a shard's queue and a sync.
+	DelayUs uint32       `protobuf:"varint,16,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	Clocks  *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	// Absent if the node was started without `--tier`.
 	Tier *TierStatus `protobuf:"bytes,30,opt,name=tier,proto3" json:"tier,omitempty"`
 	// The tables and streams that each take a tenth or more of the data directory, largest first.
@@ -1898,6 +1901,13 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 func (x *NodeStatus) GetSyncedMapVersion() uint64 {
 	if x != nil {
 		return x.SyncedMapVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDelayUs() uint32 {
+	if x != nil {
+		return x.DelayUs
 	}
 	return 0
 }
@@ -3375,7 +3385,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
-	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\x8c\x06\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xa7\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -3396,7 +3406,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"isStopping\x12!\n" +
 	"\fsilent_peers\x18\r \x03(\rR\vsilentPeers\x12-\n" +
 	"\bslowness\x18\x0e \x01(\v2\x11.kore.v1.SlownessR\bslowness\x12,\n" +
-	"\x12synced_map_version\x18\x0f \x01(\x04R\x10syncedMapVersion\x12,\n" +
+	"\x12synced_map_version\x18\x0f \x01(\x04R\x10syncedMapVersion\x12\x19\n" +
+	"\bdelay_us\x18\x10 \x01(\rR\adelayUs\x12,\n" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\x12'\n" +
 	"\x04tier\x18\x1e \x01(\v2\x13.kore.v1.TierStatusR\x04tier\x121\n" +
 	"\alargest\x18( \x03(\v2\x17.kore.v1.CollectionSizeR\alargest\x12!\n" +

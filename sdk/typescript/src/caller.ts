@@ -20,6 +20,7 @@ import {
 } from "./errors.js";
 import * as pb from "./messages.js";
 import type { Pipeline } from "./pipeline.js";
+import { RepeatPacer } from "./repeats.js";
 import type { Router } from "./router.js";
 import { ChosenId, type RequestId } from "./values.js";
 import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
@@ -56,6 +57,7 @@ export function laterDateMs(first: number, now: number, keepMs: number): number 
 
 export class Caller {
   readonly budget = new RetryBudget();
+  readonly repeats = new RepeatPacer();
   #random = Buffer.alloc(0);
 
   constructor(readonly router: Router) {}
@@ -101,6 +103,10 @@ class Call {
   /** Set once any copy may have run. */
   #unknown: UnknownReason | undefined;
   #lastRefusal: NotAttemptedError | undefined;
+  /** Each copy of a call that repeats one which has just failed needs a turn. */
+  readonly #isRepeat: boolean;
+  #hasTurn = false;
+  #lastSent = this.#began;
 
   constructor(
     private readonly caller: Caller,
@@ -113,13 +119,20 @@ class Call {
     this.#deadline = this.#began + limit;
     this.#retryCutoff = this.#deadline - limit / 8;
     this.#body = encodeCall(request);
+    this.#isRepeat = caller.repeats.recognize(this.#began, request);
   }
 
   async run(): Promise<pb.CallResponse> {
     const { id, signal } = this.options;
+    const { repeats } = this.caller;
     try {
-      return await this.#sendCopies();
+      const response = await this.#sendCopies();
+      repeats.noteServed(this.#isRepeat, monotonic() - this.#lastSent, this.#deadline - this.#began);
+      return response;
     } catch (error) {
+      // A lack of room lasts whatever the load, so its repeats would take every turn.
+      if (signal?.aborted || (isOutage(error) && !hasReason(error, "disk_full", "near_limit")))
+        repeats.noteFailure(this.request);
       // The caller of a read or a group request needs to know why it was invalid or aborted, and nothing else.
       const changesData = id || this.request.alterCluster;
       if (!changesData) signal?.throwIfAborted();
@@ -154,6 +167,13 @@ class Call {
         await router.changed.wait(this.#deadline - now, signal);
         continue;
       }
+      if (this.#isRepeat && !this.#hasTurn) {
+        this.#hasTurn = await this.caller.repeats.takeTurn(this.#deadline - now, signal);
+        if (!this.#hasTurn) this.#lastRefusal ??= new NotAttemptedError("busy", "too many calls are repeated", true);
+        continue;
+      }
+      this.#hasTurn = false;
+      this.#lastSent = now;
       this.#copies++;
       if (node.pipeline.isFull) {
         await this.#prepareRetry(new NotAttemptedError("busy", "the connection is stalled", true));

@@ -151,3 +151,21 @@ test("a batch that cannot be encoded leaves nothing in the next", async (t) => {
     [1],
   );
 });
+
+test("a caller that repeats a refused call at once is paced", async (t) => {
+  const forLong = { notAttempted: { busy: { retryAfterMs: 3_600_000 } } };
+  const [client, batches] = await scripted(t, [...Array(15).fill(forLong), COMMITTED]);
+  const began = performance.now();
+  for (let n = 0; n < 15; n++) await assert.rejects(client.commit(BATCH), { reason: "busy" });
+  await client.commit(BATCH);
+  assert.ok(performance.now() - began >= 900);
+  assert.equal(batches.length, 16);
+});
+
+test("a call that is refused for lack of room is sent again at once", async (t) => {
+  const [client] = await scripted(t, [COMMITTED, { notAttempted: { nearLimit: {} } }]);
+  // This connects first, because a call that has waited for a leader is retried until its deadline.
+  await client.commit(BATCH);
+  const refused = () => assert.rejects(client.commit(BATCH), { reason: "near_limit" });
+  for (let round = 0; round < 2; round++) await Promise.all(Array.from({ length: 700 }, refused));
+});

@@ -43,8 +43,13 @@ impl Copy {
     fn mirror(&self, edits: &[Edit]) -> Result<()> {
         let listed =
             cmd!(self.original, "git ls-files --cached --others --exclude-standard").read()?;
-        let wanted: BTreeSet<_> =
-            listed.lines().map(Path::new).filter(|file| self.original.path_exists(file)).collect();
+        let (source, mut wanted) = (self.original.current_dir(), BTreeSet::new());
+        // Git lists a link to a directory as one file.
+        for path in listed.lines().map(|it| source.join(it)).filter(|it| it.exists()) {
+            for file in files_at(path)? {
+                wanted.insert(file.strip_prefix(&source)?.to_owned());
+            }
+        }
         for file in &wanted {
             let mut contents = self.original.read_binary_file(file)?;
             for edit in edits.iter().filter(|edit| edit.0 == *file) {
@@ -55,7 +60,7 @@ impl Copy {
             }
         }
         let root = self.scratch.current_dir();
-        for file in files_under(&root)? {
+        for file in files_at(root.clone())? {
             if !wanted.contains(file.strip_prefix(&root)?) {
                 fs::remove_file(file)?;
             }
@@ -64,11 +69,14 @@ impl Copy {
     }
 }
 
-fn files_under(dir: &Path) -> Result<Vec<PathBuf>> {
+/// The file itself, or all that are under the directory.
+fn files_at(path: PathBuf) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path]);
+    }
     let mut files = Vec::new();
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
-        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    for entry in fs::read_dir(path)? {
+        files.extend(files_at(entry?.path())?);
     }
     Ok(files)
 }

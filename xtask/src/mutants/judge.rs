@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use xshell::{Shell, cmd};
 
@@ -60,6 +60,7 @@ impl Judge {
             return Ok((Finding::Unbuilt, log));
         }
         let (passed, log) = cargo(sh, &run)?;
+        ensure!(!passed || !ran_no_test(&log), "{self} does not exist, or is ignored");
         Ok((if passed { Finding::Passed } else { Finding::Failed }, log))
     }
 
@@ -74,7 +75,7 @@ impl Judge {
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Protocol(name) => protocol(name.clone()),
             Self::Trap(name) => {
-                let module = file_of_script(sh, name)?;
+                let module = module_of_script(sh, name)?;
                 test("--release -p kore-sim --test sim", &format!("{module}::{name}"))
             }
             Self::Unit(name) => test("-p kore-node --lib", name),
@@ -134,13 +135,23 @@ impl fmt::Display for Judge {
     }
 }
 
-/// The name of the simulator's test file that has this script.
-fn file_of_script(sh: &Shell, name: &str) -> Result<String> {
+/// The module of the simulator's tests that has this script.
+fn module_of_script(sh: &Shell, name: &str) -> Result<String> {
     let has_it = |text: String| text.contains(&format!("fn {name}("));
-    let files = sh.read_dir("crates/testing/sim/tests/sim")?;
-    let file = files.iter().find(|it| sh.read_file(it).is_ok_and(has_it));
-    let stem = file.and_then(|it| it.file_stem()?.to_str());
-    Ok(stem.with_context(|| format!("the simulator has no test {name}"))?.into())
+    let root = sh.current_dir().join("crates/testing/sim/tests/sim");
+    let mut files = sh
+        .read_dir(&root)?
+        .into_iter()
+        .flat_map(|it| sh.read_dir(&it).unwrap_or_else(|_| vec![it]));
+    let file = files.find(|it| sh.read_file(it).is_ok_and(has_it));
+    let file = file.with_context(|| format!("the simulator has no test {name}"))?;
+    Ok(file.strip_prefix(root)?.with_extension("").to_string_lossy().replace('/', "::"))
+}
+
+/// A test program succeeds if no test has the name that it is given.
+fn ran_no_test(log: &str) -> bool {
+    let mut results = log.lines().filter_map(|it| it.strip_prefix("test result: ok. ")).peekable();
+    results.peek().is_some() && results.all(|it| it.starts_with("0 passed"))
 }
 
 fn cargo(sh: &Shell, words: &str) -> Result<(bool, String)> {
@@ -149,4 +160,17 @@ fn cargo(sh: &Shell, words: &str) -> Result<(bool, String)> {
     let output = command.quiet().ignore_status().output()?;
     let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     Ok((output.status.success(), log))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_judge_must_run_a_test_in_one_of_its_programs() {
+        let result = |passed| format!("test result: ok. {passed} passed; 0 failed\n");
+        assert!(ran_no_test(&(result(0) + &result(0))));
+        assert!(!ran_no_test(&(result(0) + &result(1))));
+        assert!(!ran_no_test("200 seeds passed"));
+    }
 }

@@ -12,8 +12,7 @@ const HOME: &str = "target/sdk/python";
 const REQUIREMENTS: &str = "sdk/python/requirements-dev.txt";
 
 pub fn build(sh: &Shell) -> Result<Vec<String>> {
-    create_environment(sh)?;
-    let python = interpreter(sh);
+    let python = with_tools(sh)?;
     let flags = ["--no-deps", "--no-build-isolation", "--force-reinstall"];
     cmd!(sh, "{python} -m pip install -qq {flags...} ./sdk/python").run()?;
     let driver = sh.current_dir().join("sdk/python/driver/main.py");
@@ -32,8 +31,7 @@ pub fn test(sh: &Shell) -> Result<()> {
 
 /// Holds `files` to the library's own lints, and checks the library's types.
 pub fn lint(sh: &Shell, files: &[String]) -> Result<()> {
-    create_environment(sh)?;
-    let (python, cache) = (interpreter(sh), sh.current_dir().join(HOME).join("mypy"));
+    let (python, cache) = (with_tools(sh)?, sh.current_dir().join(HOME).join("mypy"));
     let files = Vec::from_iter(files.iter().map(|file| sh.current_dir().join(file)));
     let _dir = sh.push_dir("sdk/python");
     let (files, flags) =
@@ -47,11 +45,12 @@ fn interpreter(sh: &Shell) -> PathBuf {
     sh.current_dir().join(HOME).join("bin/python")
 }
 
-fn create_environment(sh: &Shell) -> Result<()> {
+/// Returns the interpreter of an environment that has the tools to build, lint and test the library.
+pub fn with_tools(sh: &Shell) -> Result<PathBuf> {
     let (python, wanted) = (interpreter(sh), sh.read_file(REQUIREMENTS)?);
     let installed = format!("{HOME}/requirements.txt");
     if python.exists() && sh.read_file(&installed).is_ok_and(|it| it == wanted) {
-        return Ok(());
+        return Ok(python);
     }
     let runs = |code: &str| cmd!(sh, "python3 -c {code}").ignore_stderr().read().is_ok();
     if !runs("import ensurepip, venv") {
@@ -61,5 +60,6 @@ fn create_environment(sh: &Shell) -> Result<()> {
     ensure!(is_recent, "python3 is too old: install 3.11 or later, and put it on the path");
     cmd!(sh, "python3 -m venv --clear {HOME}").run()?;
     cmd!(sh, "{python} -m pip install -qq -r {REQUIREMENTS}").run()?;
-    Ok(sh.write_file(installed, wanted)?)
+    sh.write_file(installed, wanted)?;
+    Ok(python)
 }

@@ -19,8 +19,8 @@ use xshell::{Shell, cmd};
 
 use self::schedule::{ALL_CORES, Schedule, Stage};
 use crate::{
-    backups, compaction, compare, conformance, deny, drivers, faults, ledger, lints, monitoring,
-    sdk, tidy, tools, watchdog,
+    backups, compaction, compare, conformance, deny, dist, drivers, faults, ledger, lints,
+    monitoring, sdk, tidy, tools, watchdog,
 };
 
 /// A stage that takes this long has hung. The longest takes a few minutes on an idle machine.
@@ -58,6 +58,7 @@ const STAGES: &[Stage] = &[
     Stage::new("tests", 8, &["build"], rust::other_tests),
     Stage::new("kafka", 6, &["build", "drivers"], |sh| conformance::run(sh, &[])),
     LINTS,
+    Stage::new("dist", 4, &["build", "libraries"], dist::briefly),
     Stage::new("monitoring", 4, &["build", "monitors"], monitoring::briefly),
     // The other runs have three nodes, of which none can be drained.
     Stage::new("drain", 2, &["build", "drivers"], |sh| {

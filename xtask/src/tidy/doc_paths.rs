@@ -81,7 +81,7 @@ mod tests {
     }
 
     #[test]
-    fn what_exists_passes() {
+    fn a_path_that_exists_is_no_violation() {
         let text = "# Top\n[a](guide.md#a-nodes---flags) [b](../crates/core) [c](#top) \
                     [d](https://example.com) `node/src/io.rs` `crates/core/node` `order/42`";
         assert_eq!(planted("docs/new.md", text), [""; 0]);

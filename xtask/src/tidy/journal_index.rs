@@ -1,4 +1,4 @@
-//! Checks that each journal entry has a row in its folder's index, and opens with its decision.
+//! Checks that each journal entry has one row in its folder's index, and opens with its decision.
 
 use super::Tree;
 
@@ -9,8 +9,10 @@ pub fn violations(tree: &Tree) -> Vec<String> {
         let Some((folder, entry)) = entry.filter(|&(_, entry)| entry != "README") else { continue };
         let index = format!("{folder}/README.md");
         let row = format!("\n| [{entry}]({entry}.md) |");
-        if !tree.text(&index).is_some_and(|rows| rows.contains(&row)) {
-            violations.push(format!("{path} has no row in {index}"));
+        match tree.text(&index).map_or(0, |rows| rows.matches(&row).count()) {
+            0 => violations.push(format!("{path} has no row in {index}")),
+            1 => {}
+            rows => violations.push(format!("{path} has {rows} rows in {index}")),
         }
         let mut paragraphs = text.split("\n\n").skip(1);
         if !paragraphs.next().is_some_and(is_decision) {
@@ -27,6 +29,13 @@ fn is_decision(paragraph: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_entry_with_two_rows_is_found() {
+        let index = ("journal/README.md", "# Journal\n| [a](a.md) | Why? |\n| [a](a.md) | How? |");
+        let tree = Tree::of(&[index, ("journal/a.md", "# A\n\n**Decision.** This.")]);
+        assert_eq!(violations(&tree), ["journal/a.md has 2 rows in journal/README.md"]);
+    }
 
     #[test]
     fn an_entry_with_no_row_or_no_decision_is_found() {

@@ -11,7 +11,7 @@ const TOP_LEVEL_DIRS: [&str; 9] =
     [".ci", "compare", "crates", "deploy", "docs", "journal", "proto", "sdk", "xtask"];
 /// Builds and fuzzers write these.
 const GENERATED_DIRS: [&str; 7] =
-    ["target", "corpus", "artifacts", "__pycache__", ".venv", "node_modules", "dist"];
+    ["target", "corpus", "artifacts", "__pycache__", ".venv", "node_modules", "typescript/dist"];
 
 /// Each file's text by its path from the root. The text of a binary file is empty.
 pub struct Tree(BTreeMap<String, String>);

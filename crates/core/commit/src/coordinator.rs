@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    CopyDate, Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
-    UnknownOutcome,
+    CopyDate, Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Receipt, Response, Term,
+    Timestamp, UnknownOutcome,
 };
 use kore_partition::{
     Attempt, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
@@ -349,6 +349,14 @@ impl<C> Coordinator<C> {
         }
     }
 
+    /// Answers a batch whose Complete is not yet applied. The batch holds its locks until then, so it
+    /// stays in flight.
+    pub fn on_receipt(&mut self, attempt: Attempt, receipt: Receipt, cx: &mut TxnContext<C>) {
+        if let Some(batch) = self.batch_mut(attempt) {
+            reply_to_all(batch, Response::Final(Ok(receipt)), cx);
+        }
+    }
+
     /// Ends the backoff of the oldest batch that has one. Such a batch is in no lock's queue, so new
     /// batches could otherwise overtake it for ever.
     fn retry_oldest(&mut self, cx: &mut TxnContext<C>) {
@@ -461,7 +469,7 @@ impl<C> Coordinator<C> {
         for mut session in self.sessions.into_values() {
             session.refuse_all(&not_leader, cx);
         }
-        for batch in self.batches.into_values() {
+        for mut batch in self.batches.into_values() {
             let response = if batch.is_irrevocable() {
                 rare!("a leader resigned with a batch in its log");
                 INTERRUPTED
@@ -469,7 +477,7 @@ impl<C> Coordinator<C> {
                 batch.abort_attempt(cx);
                 not_leader.clone()
             };
-            reply_to_all(*batch, response, cx);
+            reply_to_all(&mut batch, response, cx);
         }
     }
 
@@ -543,7 +551,7 @@ impl<C> Coordinator<C> {
                 self.session(decide.attempt.home).send(decide, floor, cx);
             }
             NextStep::Answer(response) => {
-                let batch = self.take(sequence);
+                let mut batch = self.take(sequence);
                 self.bytes -= batch.plan.bytes + batch.read_bytes;
                 if let Some(share) = self.shares.get_mut(&batch.plan.home_partition) {
                     (share.batches, share.bytes) =
@@ -553,7 +561,7 @@ impl<C> Coordinator<C> {
                     self.sequences.remove(&identity(id));
                 }
                 let (attempt, was_in_window) = (batch.attempt, batch.is_in_window);
-                reply_to_all(*batch, response, cx);
+                reply_to_all(&mut batch, response, cx);
                 if attempt.is_remote() {
                     self.remote -= 1;
                     self.session(attempt.home).running -= u32::from(was_in_window);
@@ -564,14 +572,15 @@ impl<C> Coordinator<C> {
     }
 }
 
-fn reply_to_all<C>(batch: InflightBatch<C>, response: Response, cx: &mut TxnContext<C>) {
+fn reply_to_all<C>(batch: &mut InflightBatch<C>, response: Response, cx: &mut TxnContext<C>) {
     let is_not_attempted = matches!(response, Response::NotAttempted(_));
     let response = if is_not_attempted && batch.is_in_doubt { INTERRUPTED } else { response };
     let responses = std::iter::repeat_n(response, batch.callers.len());
-    for (nth, ((caller, _), response)) in batch.callers.into_iter().zip(responses).enumerate() {
+    for ((caller, _), response) in batch.callers.drain(..).zip(responses) {
+        let is_copy = std::mem::replace(&mut batch.is_answered, true);
         match response {
             // The copies that joined the batch changed nothing themselves.
-            Response::Final(outcome) if nth > 0 => cx.reply(caller, Response::Replayed(outcome)),
+            Response::Final(outcome) if is_copy => cx.reply(caller, Response::Replayed(outcome)),
             response => cx.reply(caller, response),
         }
     }

@@ -42,7 +42,7 @@ const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(40);
 const DOUBT_BACKOFF: Duration = Duration::from_millis(100);
 
-/// A batch that its coordinator has started, and not yet answered.
+/// A batch that its coordinator has started, and not yet finished.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct InflightBatch<C> {
     pub plan: BatchPlan,
@@ -59,6 +59,8 @@ pub(crate) struct InflightBatch<C> {
     votes: SmallVec<[Option<Vote>; 2]>,
     /// An earlier attempt may have committed, so the caller must not be told "not attempted".
     pub is_in_doubt: bool,
+    /// Whether a caller has had its outcome. Any other is then told that its copy was a replay.
+    pub is_answered: bool,
     /// Whether it counts against the window of a session with a remote home.
     pub is_in_window: bool,
     conflicts: u32,
@@ -116,6 +118,7 @@ impl<C> InflightBatch<C> {
             stage: Stage::Backoff { until: Instant::default() },
             votes: SmallVec::new(),
             is_in_doubt: false,
+            is_answered: false,
             is_in_window: priority.first.is_remote(),
             conflicts: 0,
             first_conflict: None,

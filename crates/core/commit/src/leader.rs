@@ -122,7 +122,11 @@ impl<C> TxnLeader<C> {
             Message::Resolve { attempt, position, decision } => {
                 self.participant.resolve(from, attempt, position, decision, cx);
             }
-            Message::Ack { attempt, ack } => self.resolver.on_ack(attempt, from, ack, cx),
+            Message::Ack { attempt, ack } => {
+                if let Some(receipt) = self.resolver.on_ack(attempt, from, ack, cx) {
+                    self.coordinator.on_receipt(attempt, receipt, cx);
+                }
+            }
             Message::Inquire { attempt, position } => {
                 if let Some(decision) = self.decision(attempt, from, position, cx) {
                     rare!("an inquiry was answered");

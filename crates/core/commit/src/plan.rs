@@ -16,7 +16,7 @@ use kore_model::{
     StreamInfo, limits,
 };
 use kore_partition::{
-    AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
+    AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, Role, RowKey,
     SubBatch, SubBatchHeader,
 };
 use smallvec::SmallVec;
@@ -413,7 +413,9 @@ impl Split {
                 remaining.split_at(remaining.partition_point(|(at, _)| *at == partition));
             let id = header.id.filter(|_| id_at == Some(partition));
             let (header, parts) = (SubBatchHeader { id, ..header }, parts.iter().map(|it| &it.1));
-            let meta = SubBatchMeta::encode_with(partition, header, parts, adds, &mut sub_batches);
+            let role = if partition == home { Role::Home } else { Role::Participant };
+            let meta =
+                SubBatchMeta::encode_with(partition, header, parts, adds, role, &mut sub_batches);
             if partition == home {
                 own = Some(meta);
             } else {
@@ -441,7 +443,14 @@ impl SubBatchMeta {
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         sub_batches: &mut Vec<u8>,
     ) -> Self {
-        Self::encode_with(partition, header, parts, AddLocking::Shared, sub_batches)
+        Self::encode_with(
+            partition,
+            header,
+            parts,
+            AddLocking::Shared,
+            Role::Participant,
+            sub_batches,
+        )
     }
 
     fn encode_with<'a>(
@@ -449,13 +458,14 @@ impl SubBatchMeta {
         header: SubBatchHeader,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         locking: AddLocking,
+        role: Role,
         sub_batches: &mut Vec<u8>,
     ) -> Self {
         let has =
             |what: fn(&BatchPart<'a>) -> bool| parts.clone().into_iter().any(|it| what(&it.1));
         let (has_id, has_events, adds) =
             (header.id.is_some(), has(BatchPart::is_event), has(BatchPart::adds));
-        let at = header.encode(parts, locking, sub_batches);
+        let at = header.encode(parts, locking, role, sub_batches);
         Self { partition, at: at.start as u32..at.end as u32, has_id, has_events, adds }
     }
 }

@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use kore_model::{Instant, RaftGroupId};
+use kore_model::{Instant, RaftGroupId, Receipt};
 use kore_partition::{Ack, Attempt, PartResults, PartitionCommand, TxnRecord, Unordered, rare};
 use smallvec::SmallVec;
 
@@ -47,6 +47,8 @@ struct Round {
     unacknowledged: SmallVec<[RaftGroupId; 4]>,
     /// The offsets received so far, if this round assigns offsets.
     offsets: Option<Box<PartResults>>,
+    /// Whether an acknowledgement had no offsets. A later leader may have resolved that intent already.
+    lacks_offsets: bool,
     resend_timer: ResendTimer,
     /// A remote coordinator's copy of the record.
     copy: Option<TxnRecord>,
@@ -77,32 +79,40 @@ impl Resolver {
         self.finished.extend(attempts.into_iter().filter(|attempt| attempt.is_remote()));
     }
 
+    /// Returns the batch's receipt if this has brought the last of its offsets. Each of those is in a
+    /// participant's log, so any leader's Complete will give the same receipt.
     pub fn on_ack<C>(
         &mut self,
         attempt: Attempt,
         from: RaftGroupId,
         ack: Ack,
         cx: &mut TxnContext<C>,
-    ) {
-        let Some(round) = self.rounds.get_mut(&attempt) else { return };
-        let Some(index) = round.unacknowledged.iter().position(|&partition| partition == from)
-        else {
-            return;
-        };
+    ) -> Option<Receipt> {
+        let round = self.rounds.get_mut(&attempt)?;
+        let index = round.unacknowledged.iter().position(|&partition| partition == from)?;
         match (&mut round.offsets, ack) {
-            (Some(collected), Ack::OffsetsAssigned(offsets)) => collected.merge(&offsets),
+            (Some(collected), Ack::OffsetsAssigned(offsets)) => {
+                round.lacks_offsets |= offsets == PartResults::default();
+                collected.merge(&offsets);
+            }
             (None, Ack::Resolved) => {}
-            _ => return rare!("an acknowledgement came from another round"),
-        }
-        round.unacknowledged.swap_remove(index);
-        if round.unacknowledged.is_empty() {
-            match self.rounds.remove(&attempt).and_then(|round| round.offsets) {
-                Some(offsets) => {
-                    cx.propose(PartitionCommand::Complete { attempt, offsets: *offsets })
-                }
-                None => self.finished.push(attempt),
+            _ => {
+                rare!("an acknowledgement came from another round");
+                return None;
             }
         }
+        round.unacknowledged.swap_remove(index);
+        if !round.unacknowledged.is_empty() {
+            return None;
+        }
+        let Round { offsets: Some(offsets), lacks_offsets, .. } = self.rounds.remove(&attempt)?
+        else {
+            self.finished.push(attempt);
+            return None;
+        };
+        let receipt = cx.partition.receipt_with(attempt, &offsets).filter(|_| !lacks_offsets);
+        cx.propose(PartitionCommand::Complete { attempt, offsets: *offsets });
+        receipt
     }
 
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
@@ -180,6 +190,7 @@ impl Round {
         Self {
             unacknowledged: concerned.map(|participant| participant.partition).collect(),
             offsets: is_awaiting_offsets.then(Box::default),
+            lacks_offsets: false,
             resend_timer: ResendTimer::new(now),
             copy: None,
         }

@@ -164,6 +164,8 @@ pub enum MetadataChange {
         table: Name,
         changes: Option<(Name, Retention)>,
     },
+    /// Changes [`ClusterMap::standby`]. The control group's leader proposes it for a continuous backup.
+    Standby(crate::StandbyChange),
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -192,6 +194,9 @@ impl ClusterMap {
     pub fn apply(&mut self, proposal: MetadataProposal) -> Result<(), NotAttempted> {
         if self.recent_tokens.contains(&proposal.token) {
             return Ok(());
+        }
+        if self.standby.is_fenced() && proposal.change.reaches_standby() {
+            return Err(kore_model::FenceChange::refusal());
         }
         match proposal.change {
             MetadataChange::Barrier => return Ok(()),
@@ -237,6 +242,7 @@ impl ClusterMap {
             MetadataChange::RecordTear { partition, tear } => self.tears.record(partition, tear),
             MetadataChange::ClearTears => self.tears.clear(),
             MetadataChange::EnableTier(id) => self.tier = self.tier.or(Some(id)),
+            MetadataChange::Standby(change) => self.standby.apply(change),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
             MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
             MetadataChange::CreateTable { name } => self.create_table(name)?,

@@ -19,6 +19,7 @@ mod quota_shares;
 mod recovery;
 mod rights;
 mod ring;
+mod standby;
 mod stream_change;
 mod tears;
 mod users;
@@ -36,7 +37,8 @@ pub use recovery::{
     PlannedRebuild, RebuildOrder, RecoveryBlocked, RecoveryPlan, RecoveryStep, SurvivorReport,
     SurvivorReports,
 };
-pub use rights::{Grant, Permission, Right, Scope};
+pub use rights::{Grant, OFFSETS_TOPIC, Permission, Right, Scope};
+pub use standby::{PromotionCheck, StandbyChange, StandbyState};
 pub use stream_change::StreamChange;
 pub use tears::Tears;
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

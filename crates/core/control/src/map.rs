@@ -125,6 +125,9 @@ pub struct ClusterMap {
     /// Set if old events may be in an object store. It then never changes.
     #[serde(default)]
     pub tier: Option<TierId>,
+    /// Only nodes have this.
+    #[serde(default)]
+    pub standby: crate::StandbyState,
 }
 
 impl GroupId {
@@ -212,6 +215,7 @@ impl ClusterMap {
             lost: BTreeSet::new(),
             node_keys: NodeKeys::default(),
             tier: None,
+            standby: Default::default(),
             tears: Tears::default(),
             cluster_version: ClusterVersion::LATEST,
             target_cluster_version: ClusterVersion::LATEST,

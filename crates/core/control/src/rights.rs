@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;
 
+/// The stream that has a copy of every group's offsets. No prefix covers it, so a grant must name it.
+pub const OFFSETS_TOPIC: &str = "__consumer_offsets";
+
 /// What a user may do. `Admin` includes the other two, and `Write` does not include `Read`.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Right {
@@ -191,6 +194,7 @@ impl Grant {
             return (self.scope, self.right) == (Scope::Cluster, Right::Admin);
         }
         let has_name = match self.pattern.strip_suffix('*') {
+            Some(_) if (needed.scope, needed.name) == (Scope::Stream, OFFSETS_TOPIC) => false,
             Some(prefix) => needed.name.starts_with(prefix),
             None => self.pattern == needed.name,
         };
@@ -253,6 +257,13 @@ mod tests {
 
     fn covers(grant: &str, needed: Permission<'_>) -> bool {
         Grant::parse(grant).unwrap().iter().any(|grant| grant.covers(needed))
+    }
+
+    #[test]
+    fn a_right_on_all_streams_does_not_show_the_offsets_of_all_groups() {
+        let read = Permission::stream(Right::Read, OFFSETS_TOPIC);
+        assert!(!covers("admin:stream:*", read) && !covers("read:stream:_*", read));
+        assert!(covers("read:stream:__consumer_offsets", read) && covers("admin:cluster", read));
     }
 
     #[test]

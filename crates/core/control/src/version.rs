@@ -42,7 +42,7 @@ impl ClusterVersion {
     /// The map records how a new stream's keys are placed, and a stream's former numbers of partitions.
     pub const KEY_PLACEMENT: Self = Self(4);
     /// The version that this build writes.
-    pub const LATEST: Self = Self(6);
+    pub const LATEST: Self = Self(7);
 }
 
 /// The cluster versions with which one node can work.

@@ -20,6 +20,10 @@ struct Fleet {
     /// The nodes whose replicas are not yet complete.
     slow: BTreeSet<NodeId>,
     demoted: Option<NodeId>,
+    /// A node that answers, but leads nothing yet.
+    catching_up: Option<NodeId>,
+    /// How many groups a node can lead before its queues grow.
+    capacity: fn(NodeId) -> usize,
     /// Requests a second, given the time.
     rate: fn(GroupId, u64) -> u64,
     served: BTreeMap<(GroupId, NodeId), u64>,
@@ -59,6 +63,8 @@ impl Fleet {
             down: BTreeSet::new(),
             slow: BTreeSet::new(),
             demoted: None,
+            catching_up: None,
+            capacity: |_| usize::MAX,
             rate: |_, _| 0,
             served: BTreeMap::new(),
             copied: 0,
@@ -98,6 +104,10 @@ impl Fleet {
             self.seconds += 1;
             let (now, wall) = (Instant(self.seconds * 1_000_000), Timestamp(self.seconds * 1000));
             let reports = self.reports();
+            let delay = |(node, led)| {
+                (node, Duration::from_millis(if led > (self.capacity)(node) { 80 } else { 10 }))
+            };
+            self.planner.set_delays(leading(&reports).map(delay).collect());
             for change in self.planner.plan(now, wall, &self.map, &reports) {
                 self.apply(change).unwrap();
             }
@@ -111,7 +121,7 @@ impl Fleet {
         for (group, placement) in self.map.groups() {
             let mut live: Vec<_> =
                 placement.holders().filter(|it| !self.down.contains(it)).collect();
-            live.sort_by_key(|&node| self.demoted == Some(node));
+            live.sort_by_key(|&node| [self.demoted, self.catching_up].contains(&Some(node)));
             for &node in &live {
                 let leads = node == live[0] && 2 * live.len() > placement.replicas.len();
                 let requests = self.served.entry((group, node)).or_default();
@@ -124,7 +134,7 @@ impl Fleet {
                     incoming_voters: Vec::new(),
                     promotable_learners: Vec::new(),
                     has_learners: false,
-                    is_complete: !self.slow.contains(&node),
+                    is_complete: !self.slow.contains(&node) && self.catching_up != Some(node),
                     requests: *requests,
                 };
                 reports.get_mut(&node).unwrap().insert(group, report);
@@ -158,6 +168,16 @@ impl Fleet {
         assert!(sets.len() <= held.len());
         assert!(held.iter().all(|&it| 4 * it.abs_diff(mean) <= mean), "{held:?}");
     }
+}
+
+/// How many groups each node really leads.
+fn leading(reports: &ReplicaReports) -> impl Iterator<Item = (NodeId, usize)> {
+    reports.iter().map(|(&node, replicas)| {
+        (
+            node,
+            replicas.iter().filter(|(group, it)| it.leads && **group != GroupId::Control).count(),
+        )
+    })
 }
 
 #[test]
@@ -529,4 +549,73 @@ fn many_newcomers_fetch_few_large_groups_at_once_from_any_node() {
         assert!(moving(&fleet).iter().filter(|it| it.is_held_by(NodeId(1))).count() <= 3);
     }
     assert_eq!((fleet.run(60), range_of_leaders(&fleet)), (0, (1, 2)));
+}
+
+/// Forty busy nodes that lead three groups each.
+fn busy_fleet() -> Fleet {
+    let mut fleet = Fleet::with_usual_groups(40, 1);
+    fleet.rate = |_, _| 18_000;
+    assert_eq!(fleet.run(20), 0);
+    fleet
+}
+
+fn most_led(fleet: &mut Fleet) -> Option<usize> {
+    leading(&fleet.reports()).map(|(_, led)| led).max()
+}
+
+#[test]
+fn the_groups_of_a_node_that_is_catching_up_count_where_they_are_led() {
+    let mut fleet = busy_fleet();
+    fleet.catching_up = Some(NodeId(9));
+    assert_eq!(most_led(&mut fleet), Some(6));
+    fleet.run(15);
+    assert_eq!(most_led(&mut fleet), Some(4));
+}
+
+#[test]
+fn a_neighbour_that_takes_over_from_a_failed_node_is_relieved_by_the_next_plan() {
+    let mut fleet = busy_fleet();
+    fleet.down.insert(NodeId(9));
+    fleet.run(1);
+    assert_eq!(most_led(&mut fleet), Some(4));
+    fleet.down.clear();
+    fleet.run(90);
+    assert_eq!((range_of_leaders(&fleet), fleet.run(300), fleet.copied), ((3, 3), 0, 0));
+}
+
+#[test]
+fn a_weak_node_leads_what_it_can_and_is_tried_with_more_only_once_a_minute() {
+    let mut fleet = busy_fleet();
+    fleet.capacity = |node| if node == NodeId(9) { 2 } else { 4 };
+    let mut strained_seconds = 0;
+    for _ in 0..300 {
+        fleet.run(1);
+        let (fewest, most) = range_of_leaders(&fleet);
+        assert!(fewest >= 2 && most <= 4, "{fewest} to {most}");
+        strained_seconds += u32::from(fleet.led(NodeId(9)) > 2);
+    }
+    assert!((1..=5).contains(&strained_seconds), "{strained_seconds}");
+}
+
+#[test]
+fn delays_move_no_leader_if_all_nodes_have_them_or_there_is_little_load() {
+    let mut fleet = busy_fleet();
+    fleet.capacity = |_| 2;
+    assert_eq!(fleet.run(60), 0);
+    fleet.rate = |_, _| 100;
+    fleet.run(60);
+    fleet.capacity = |node| if node == NodeId(9) { 2 } else { 4 };
+    assert_eq!(fleet.run(60), 0);
+}
+
+#[test]
+fn a_node_that_was_relieved_and_then_demoted_soon_gets_back_what_it_can_lead() {
+    let mut fleet = busy_fleet();
+    fleet.capacity = |node| if node == NodeId(9) { 2 } else { 4 };
+    fleet.run(1);
+    fleet.demoted = Some(NodeId(9));
+    fleet.run(10);
+    fleet.demoted = None;
+    fleet.run(15);
+    assert_eq!(fleet.led(NodeId(9)), 2);
 }

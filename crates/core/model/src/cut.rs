@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{EndOffsets, LogIndex, Term};
+use crate::{EndOffsets, Invalid, LogIndex, NotAttempted, Term};
 
 /// Identifies one try at taking a cut. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,6 +52,23 @@ pub enum FenceChange {
     Lift(PromotionId),
 }
 
+impl FenceChange {
+    /// Changes the promotions for which something is fenced.
+    pub fn apply_to(self, fenced_for: &mut Vec<PromotionId>) {
+        let (Self::Raise(id) | Self::Lift(id)) = self;
+        fenced_for.retain(|&earlier| !id.supersedes(earlier));
+        if self == Self::Raise(id) {
+            fenced_for.push(id);
+        }
+    }
+
+    /// What a fenced cluster answers to a write.
+    pub fn refusal() -> NotAttempted {
+        let why = "this cluster commits nothing more, because its standby is taking over: use that";
+        Invalid::Malformed(why.into()).into()
+    }
+}
+
 /// The last entry of a leader's log, committed or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogEnd {
@@ -81,6 +98,8 @@ pub enum CutRequest {
     Mark { point: RestorePoint, after: LogEnd },
     /// Read the blocks of the entries between two restore points, from number `first` on.
     ReadLog { from: CutId, to: CutId, first: u32 },
+    /// What a node makes of a [`Self::Pause`] from a user who may only read a backup.
+    RationedPause(Duration),
 }
 
 /// A replica's answer to a [`CutRequest`].
@@ -104,6 +123,8 @@ pub enum CutResponse {
     },
     /// The replica has not kept the entries after that restore point.
     Gone,
+    /// Rationed pauses have had their share of the time, so the leader takes none for now.
+    Rationed,
 }
 
 /// Where one replica keeps the state at a cut: in the start of its checkpoint file, and in a

@@ -79,6 +79,7 @@ fn config(id: u32) -> NodeConfig {
         queued_bytes: 128 << 20,
         hot_batches_per_second: 4000,
         transfer_bytes_per_second: 1 << 30,
+        transfer_window: 1,
         backlog_bytes: 1 << 30,
     }
 }

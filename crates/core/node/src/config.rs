@@ -55,6 +55,8 @@ pub struct NodeConfig {
     /// The rate at which the node receives snapshots from its peers. A partition that is written
     /// faster than half of this is fetched at twice its rate of writes.
     pub transfer_bytes_per_second: u64,
+    /// How many slices of snapshots may be on their way to the node. Each transfer may have one anyway.
+    pub transfer_window: usize,
     /// The bytes of entries that may wait in memory for one partition's snapshot.
     pub backlog_bytes: usize,
 }

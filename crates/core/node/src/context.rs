@@ -48,6 +48,7 @@ pub(crate) struct WorkerState {
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
+    pub promotion_check: kore_control::PromotionCheck,
     /// Whether this iteration ends in [`crate::Worker::relay`].
     pub is_mid_round: bool,
     pub health: PeerHealth,
@@ -91,6 +92,7 @@ impl WorkerState {
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
+            promotion_check: Default::default(),
             is_mid_round: false,
             health: PeerHealth::default(),
             inputs: 0,
@@ -145,6 +147,7 @@ impl Context<'_> {
             silent_peers: Vec::new(),
             synced_map_version: None,
             slowness: None,
+            delay: None,
             unsettled: Vec::new(),
         }
     }

@@ -140,6 +140,9 @@ pub enum Input {
     NearLimit(Option<Resource>),
     /// Tells the system worker which streams are full on this node, whenever that changes.
     FullStreams(std::collections::BTreeSet<kore_model::StreamId>),
+    /// Tells the system worker how many more bytes Kafka's transactions may stage on this node, whenever
+    /// that changes. It is `None` while there is plenty of room.
+    StagingRoom(Option<u64>),
     /// Tells the system worker the fraction of recent packets that were lost, whenever that
     /// changes.
     PacketLoss { ppm: u32 },
@@ -164,6 +167,8 @@ pub enum Input {
         /// The operator also says that they are ahead because all machines were paused.
         after_pause: bool,
     },
+    /// Tells each worker whether it may take writes, if its cluster has a standby.
+    PromotionCheck(kore_control::PromotionCheck),
     /// Has the system worker ask the control group whether the node's map is current. `asked` must
     /// have passed. The answer is an [`Effect::MapCurrent`], or none at all, so repeat the question.
     CheckMap { asked: Instant },
@@ -306,6 +311,10 @@ pub enum Effect {
     },
     /// Says whether a node is now near its memory limit, for the group coordinator.
     ShortOfMemory(NodeId, bool),
+    /// Passes on a node's last [`Input::StagingRoom`].
+    StagingRoom(NodeId, Option<u64>),
+    /// Answers [`Input::MemoryRoom`] with the size of what Kafka's transactions have staged on this shard.
+    StagedBytes(u64),
     /// Reports a time that has certainly passed, whatever the wall clocks say. It comes about once
     /// a second.
     Time {

@@ -19,6 +19,8 @@ pub struct WorkerStatus {
     pub silent_peers: Vec<NodeId>,
     /// Why the node is demoted for being slow, if it is.
     pub slowness: Option<Slowness>,
+    /// About how long one step of a commit has lately waited on the node. Only the system worker knows.
+    pub delay: Option<Duration>,
     /// The version of the system worker's map, once that is synced.
     pub synced_map_version: Option<u64>,
     /// The answer to [`crate::Input::ListUnsettled`].

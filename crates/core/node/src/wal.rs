@@ -69,6 +69,8 @@ pub(crate) enum WalRecord {
     Clock(Box<SavedClock>),
     /// Follows a [`Self::Clock`] that only some neighbours agreed with, and gives their boot IDs.
     Companions(Vec<u64>),
+    /// Follows a [`Self::Clock`]. See [`kore_time::SavedCompanions::met_since`].
+    CompanionsMet(kore_model::Timestamp),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

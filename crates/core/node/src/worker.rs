@@ -138,6 +138,7 @@ impl Worker {
             }
             Input::RewriteRoom(room) => self.state.limits.rewrite_room = *room,
             Input::AcceptedBefore(epoch) => _ = self.state.disk.accepted_before.insert(*epoch),
+            Input::PromotionCheck(check) => self.state.promotion_check = *check,
             Input::Stopping => self.state.is_stopping = true,
             Input::LogGrew { bytes, end } => self.state.wal.note_growth(*bytes, *end),
             Input::Local(envelope) => {

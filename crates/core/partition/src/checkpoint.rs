@@ -65,6 +65,20 @@ pub(crate) enum Item<'a> {
     /// The next offsets of all partitions but the first, whose own are in the [`CheckpointEnd`].
     NextOffsets(EndOffsets),
     Fenced(kore_model::PromotionId),
+    /// See [`note_block`].
+    Note(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// A block that is no part of the state. A standby keeps in these what it needs after a restart.
+pub fn note_block(note: &[u8]) -> Vec<u8> {
+    let mut block = Vec::new();
+    Item::Note(note).write(&mut block);
+    block
+}
+
+/// The bytes of a [`note_block`], if this is one.
+pub fn note_in(block: &[u8]) -> Option<&[u8]> {
+    if let Ok(Item::Note(note)) = postcard::from_bytes(block) { Some(note) } else { None }
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -312,6 +326,7 @@ impl CheckpointLoader {
                 Item::Starts(starts) => self.partition.starts = Some(starts),
                 Item::Delays(delays) => self.delays = delays,
                 Item::Fenced(promotion) => self.fenced_for.push(promotion),
+                Item::Note(_) => {}
                 Item::End(end) => self.load_end(end),
             }
         }

@@ -4,10 +4,16 @@
 //! may commit, in any order. Such an add gets a vote only if every outcome of the others would give
 //! the same vote, and if it cannot spoil theirs (rules 8 and 11). This is O'Neil's escrow method. See
 //! `journal/contention.md`.
+//!
+//! An add that is applied may still have events to publish on other partitions, where a later add's
+//! events can overtake them. So the later add commits only if every bound holds with or without the
+//! earlier one (rule 6). See `journal/hot-balance.md`.
 
 use kore_model::{AbortReason, Add, WriteResult};
 
 use crate::evaluate::EvalError;
+use crate::intent::IntentState;
+use crate::lock_summary::QueueSummary;
 use crate::locks::{LockMode, LockTarget};
 use crate::{Attempt, KeyRef, Partition, rare};
 
@@ -17,7 +23,10 @@ struct PendingAdds {
     /// The least and the greatest value that they can leave.
     low: i128,
     high: i128,
-    /// Their votes hold only while `low` and `high` stay within these.
+    /// The sums of the positive and of the negative deltas that are applied, and still publishing.
+    publishing_credits: i128,
+    publishing_debits: i128,
+    /// The bounds of both kinds of add hold only while [`Self::replayed`] stays within these.
     floor: i64,
     ceiling: i64,
 }
@@ -70,29 +79,18 @@ impl Partition {
         add: &Add,
     ) -> Result<WriteResult, EvalError> {
         let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
-        let pending = self.pending_adds(attempt, key, current);
-        if !pending.is_empty && pending.could_overflow(add.delta) {
-            rare!("pending adds could overflow");
-            return Err(EvalError::Conflict);
+        let exactly = || self.pending_adds(attempt, key, current).judge(current, write, add);
+        let summary = self.locks.summary(LockTarget::row(key));
+        let worst = summary.map(|it| PendingAdds::at_worst(it, current));
+        if worst.is_some_and(|it| {
+            !it.could_overflow(add.delta)
+                && it.keeps_bounds_of(add)
+                && !it.could_be_spoiled_by(add.delta)
+        }) {
+            debug_assert!(exactly().is_ok());
+            return Ok(WriteResult::Added);
         }
-        current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
-        // Nothing overflows from here on, since every outcome has been checked.
-        let (low, high) = (pending.low as i64, pending.high as i64);
-        let (sums, bounds) = (low + add.delta..=high + add.delta, add.bounds());
-        if sums.end() < bounds.start() {
-            return Err(AbortReason::OutOfBounds { write, current: high }.into());
-        } else if sums.start() > bounds.end() {
-            return Err(AbortReason::OutOfBounds { write, current: low }.into());
-        }
-        if !bounds.contains(sums.start()) || !bounds.contains(sums.end()) {
-            rare!("an escrow add's bound depended on pending adds");
-            return Err(EvalError::Conflict);
-        }
-        if pending.could_be_spoiled_by(add.delta) {
-            rare!("an add could have taken a pending escrow add out of its bounds");
-            return Err(EvalError::Conflict);
-        }
-        Ok(WriteResult::Added)
+        exactly()
     }
 
     /// The counter's value, which is 0 for an absent row, or `None` if the value is not a number.
@@ -102,13 +100,32 @@ impl Partition {
 
     fn pending_adds(&self, attempt: Attempt, key: KeyRef, current: i64) -> PendingAdds {
         let (low, high) = (current.into(), current.into());
-        let mut pending =
-            PendingAdds { is_empty: true, low, high, floor: i64::MIN, ceiling: i64::MAX };
+        let mut pending = PendingAdds {
+            is_empty: true,
+            low,
+            high,
+            publishing_credits: 0,
+            publishing_debits: 0,
+            floor: i64::MIN,
+            ceiling: i64::MAX,
+        };
         let queue = self.locks.queue(LockTarget::row(key)).iter();
-        for (_, mode) in queue.filter(|(it, _)| *it != attempt && self.pending_vote(*it).is_some())
-        {
+        for (holder, mode) in queue.filter(|(it, _)| *it != attempt) {
+            let is_applied = match self.intents.get(*holder).map(|intent| &intent.state) {
+                Some(IntentState::Voted(_)) => false,
+                Some(IntentState::Applied(_)) => true,
+                _ => continue,
+            };
             match *mode {
-                LockMode::Add(delta) | LockMode::HeldAdd(delta) => {
+                LockMode::PublishingAdd(delta) if is_applied => {
+                    pending.publishing_credits += i128::from(delta.max(0));
+                    pending.publishing_debits += i128::from(delta.min(0));
+                }
+                // No add with a bound shares this lock.
+                LockMode::HeldAdd(_) if is_applied => {}
+                LockMode::Add(delta)
+                | LockMode::HeldAdd(delta)
+                | LockMode::PublishingAdd(delta) => {
                     pending.is_empty = false;
                     pending.low += i128::from(delta.min(0));
                     pending.high += i128::from(delta.max(0));
@@ -123,14 +140,64 @@ impl Partition {
 }
 
 impl PendingAdds {
+    /// Its range is no narrower than the true one, and its bounds are no wider.
+    fn at_worst(summary: &QueueSummary, current: i64) -> Self {
+        Self {
+            is_empty: false,
+            low: i128::from(current) - summary.reach,
+            high: i128::from(current) + summary.reach,
+            publishing_credits: 0,
+            publishing_debits: 0,
+            floor: summary.floor,
+            ceiling: summary.ceiling,
+        }
+    }
+
+    /// Evaluates one more add to a counter whose value is `current`.
+    fn judge(&self, current: i64, write: u32, add: &Add) -> Result<WriteResult, EvalError> {
+        if !self.is_empty && self.could_overflow(add.delta) {
+            rare!("pending adds could overflow");
+            return Err(EvalError::Conflict);
+        }
+        current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
+        // Nothing overflows from here on, since every outcome has been checked.
+        let (low, high) = (self.low as i64, self.high as i64);
+        let (sums, bounds) = (low + add.delta..=high + add.delta, add.bounds());
+        if sums.end() < bounds.start() {
+            return Err(AbortReason::OutOfBounds { write, current: high }.into());
+        } else if sums.start() > bounds.end() {
+            return Err(AbortReason::OutOfBounds { write, current: low }.into());
+        }
+        if !self.keeps_bounds_of(add) {
+            rare!("an escrow add's bound depended on pending adds");
+            return Err(EvalError::Conflict);
+        }
+        if self.could_be_spoiled_by(add.delta) {
+            rare!("an add could have taken a pending escrow add out of its bounds");
+            return Err(EvalError::Conflict);
+        }
+        Ok(WriteResult::Added)
+    }
+
+    /// The least and the greatest value that the adds ahead of a new one's event can sum to.
+    fn replayed(&self) -> [i128; 2] {
+        [self.low - self.publishing_credits, self.high - self.publishing_debits]
+    }
+
+    fn keeps_bounds_of(&self, add: &Add) -> bool {
+        let is_allowed = |sum| i64::try_from(sum).is_ok_and(|sum| add.bounds().contains(&sum));
+        self.replayed().into_iter().all(|end| is_allowed(end + i128::from(add.delta)))
+    }
+
     fn could_overflow(&self, delta: i64) -> bool {
         let ends = [self.low + i128::from(delta.min(0)), self.high + i128::from(delta.max(0))];
         ends.into_iter().any(|end| i64::try_from(end).is_err())
     }
 
-    /// Whether one of them could pass its bound, if this delta were to commit before it.
+    /// Whether one of them could pass its bound, if this delta were to come before it.
     fn could_be_spoiled_by(&self, delta: i64) -> bool {
-        (delta < 0 && self.low + i128::from(delta) < self.floor.into())
-            || (delta > 0 && self.high + i128::from(delta) > self.ceiling.into())
+        let [low, high] = self.replayed();
+        (delta < 0 && low + i128::from(delta) < self.floor.into())
+            || (delta > 0 && high + i128::from(delta) > self.ceiling.into())
     }
 }

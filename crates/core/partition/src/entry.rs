@@ -63,6 +63,18 @@ impl EntryBuilder {
     }
 }
 
+/// The restore point that an entry holds. A point has a short entry to itself.
+pub fn restore_point_in(entry: &[u8]) -> Option<kore_model::RestorePoint> {
+    let command = entry.get(TIME_BOUNDS_BYTES..).filter(|it| it.len() <= COMMAND_BYTES)?;
+    let mut found = None;
+    PartitionCommand::<&[u8]>::read_then(&mut Reader(command), |it| {
+        if let PartitionCommand::RestorePoint(point) = it {
+            found = Some(point);
+        }
+    });
+    found
+}
+
 impl Partition {
     /// Applies an entry with no commands, such as the one that a new leader appends.
     pub fn apply_empty(&mut self, term: Term) {

@@ -4,7 +4,7 @@
 //! group's log, so one that raises the fence has every batch that the cluster will ever acknowledge,
 //! whichever nodes lead or restart. Each standby has a fence of its own, which no other can lift.
 
-use kore_model::{FenceChange, Invalid, NotAttempted, RestorePoint};
+use kore_model::{FenceChange, NotAttempted, RestorePoint};
 
 use crate::Partition;
 
@@ -14,8 +14,7 @@ impl Partition {
     }
 
     pub fn refusal_of_fenced() -> NotAttempted {
-        let why = "this cluster commits nothing more, because its standby is taking over: use that";
-        Invalid::Malformed(why.into()).into()
+        FenceChange::refusal()
     }
 
     /// Whether the point must wait, because a standby could take over at it. That standby would give
@@ -26,10 +25,8 @@ impl Partition {
     }
 
     pub(crate) fn change_fence(&mut self, change: Option<FenceChange>) {
-        let Some(FenceChange::Raise(id) | FenceChange::Lift(id)) = change else { return };
-        self.fenced_for.retain(|&earlier| !id.supersedes(earlier));
-        if change == Some(FenceChange::Raise(id)) {
-            self.fenced_for.push(id);
+        if let Some(change) = change {
+            change.apply_to(&mut self.fenced_for);
         }
     }
 }

@@ -7,7 +7,7 @@
 
 use std::mem::take;
 
-use kore_model::{AbortReason, FinalOutcome};
+use kore_model::{AbortReason, FinalOutcome, Receipt};
 
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
@@ -144,6 +144,15 @@ impl Partition {
             self.remember(id, &outcome);
         }
         self.record_outcome(attempt, participants, outcome)
+    }
+
+    /// The receipt that a Complete with these offsets will give, unless home has more to publish.
+    pub fn receipt_with(&self, attempt: Attempt, offsets: &PartResults) -> Option<Receipt> {
+        self.applied_intent_position(attempt)?;
+        let Phase::AwaitingOffsets(results) = &self.records.get(&attempt)?.phase else {
+            return None;
+        };
+        Some(PartResults::receipt(&[results, offsets], Default::default()))
     }
 
     /// Records the offsets of the batch's events on other partitions, and releases home's locks. A

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::locks::Lock;
+use crate::locks::{Lock, LockMode};
 use crate::output::Outputs;
 use crate::slab_map::SlabMap;
 use crate::sub_batch::SubBatchRef;
@@ -208,8 +208,11 @@ impl Partition {
         intent: Intent,
         offsets: PartResults,
     ) {
-        let locks = intent.sub_batch.open().locks();
-        self.unlock(attempt, locks.filter(|lock| !lock.mode.is_held()));
+        let sub_batch = intent.sub_batch.open();
+        let holds_bounds =
+            sub_batch.locks().any(|it| matches!(it.mode, LockMode::PublishingAdd(_)));
+        let is_held = |mode: LockMode| mode.is_held() || holds_bounds && mode.is_bound();
+        self.unlock(attempt, sub_batch.locks().filter(|lock| !is_held(lock.mode)));
         self.intents.put(attempt, Intent { state: IntentState::Applied(offsets), ..intent });
     }
 

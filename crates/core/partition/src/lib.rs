@@ -24,6 +24,7 @@ mod hash_index;
 mod home;
 mod intent;
 mod local_read;
+mod lock_summary;
 mod locks;
 mod output;
 mod part;
@@ -52,16 +53,18 @@ mod unload;
 mod unordered;
 mod unsettled;
 
-pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
+pub use checkpoint::{
+    CheckpointLoader, CheckpointSlice, note_block, note_in, without_term_history,
+};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId,
 };
-pub use entry::{ApplyRole, EntryBuilder};
+pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};
 pub use local_read::{LocalRead, ReadTime};
-pub use locks::AddLocking;
+pub use locks::{AddLocking, Role};
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
 pub use part::{BatchPart, ChangeRef, KeyRef, RowKey};
 pub use partition::{Partition, PartitionStats};

@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 
-use kore_model::{EventLogId, Layout, StreamId};
+use kore_model::{EventLogId, Layout, StreamId, TableId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::hash_index::KeyHash;
+use crate::lock_summary::{LONG_QUEUE, QueueSummaries, QueueSummary};
 use crate::part::ChangeRef;
 use crate::slab_map::SlabMap;
 use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows};
@@ -32,25 +33,38 @@ pub(crate) enum LockMode {
     /// For puts, deletes, offset commits, the request ID, and adds whose order shows in a stream. It
     /// is held until all the batch's events have offsets.
     Replace,
-    /// Held beside [`Self::Add`] by an escrow add. No other add may let the counter's least possible
+    /// Held by an escrow add, beside the lock of its delta. No other add may let the counter's least possible
     /// value fall below this.
     Floor(i64),
     /// The same for its greatest possible value.
     Ceiling(i64),
-    /// For an unbounded add of a batch with events away from home. It is like [`Self::Add`], but is
-    /// held until those have offsets, and keeps out escrow adds, which could depend on it.
+    /// What earlier releases logged for an unbounded add in place of [`Self::PublishingAdd`]. It keeps
+    /// out all escrow adds.
     HeldAdd(i64),
+    /// For an unbounded or escrow add of a batch with events away from home. It is like [`Self::Add`],
+    /// but it and its bounds are held until those events have offsets. No other add may depend on it
+    /// meanwhile.
+    PublishingAdd(i64),
+}
+
+/// What a sub-batch's partition is to its batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It applies the sub-batch at the instant that the batch commits.
+    Home,
+    /// It applies the sub-batch later, when a Resolve arrives.
+    Participant,
 }
 
 /// How a sub-batch's adds lock their counters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AddLocking {
-    /// Unbounded and escrow adds share their locks, unless their table has a change stream.
+    /// Unbounded and escrow adds share their locks until they are applied.
     Shared,
     /// Every add locks its key as a put does.
     Exclusive,
-    /// Unbounded adds share their locks only with each other, and hold them as a put does. Other adds
-    /// lock exclusively, as do those whose batch reads or checks the counter. It needs cluster version 3.
+    /// Unbounded and escrow adds share their locks, and hold them as a put does. Other adds lock
+    /// exclusively, as do those whose batch reads or checks the counter.
     Held,
 }
 
@@ -69,9 +83,30 @@ const NO_NUMBER: u8 = 0x80;
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
     queues: SlabMap<LockTarget, Queue>,
+    summaries: QueueSummaries,
 }
 
 type Queue = SmallVec<[(Attempt, LockMode); 1]>;
+
+impl AddLocking {
+    /// Rule 8: a change stream publishes each sum, so its adds must be applied in their serial order.
+    /// Home applies them in that order, but Resolves reach a participant in any.
+    fn of_table(self, table: TableId, role: Role) -> Self {
+        let may_be_reordered = role == Role::Participant;
+        if may_be_reordered && table.change_stream().is_some() { Self::Exclusive } else { self }
+    }
+
+    /// The mode of a write that would have `mode` under [`Self::Shared`].
+    fn apply_to(self, mode: LockMode, change: ChangeRef) -> LockMode {
+        match (self, mode, change) {
+            (Self::Shared, ..) => mode,
+            (Self::Held, LockMode::Add(delta), ChangeRef::Add(_) | ChangeRef::ExactEscrow(_)) => {
+                LockMode::PublishingAdd(delta)
+            }
+            _ => LockMode::Replace,
+        }
+    }
+}
 
 impl LockTarget {
     pub fn row(key: KeyRef) -> Self {
@@ -103,35 +138,32 @@ impl Lock {
         id: Option<RequestIdPart>,
         parts: impl Iterator<Item = &'a BatchPart<'a>>,
         adds: AddLocking,
+        role: Role,
     ) -> SmallVec<[Self; 4]> {
         let mut locks = SmallVec::<[_; 4]>::new();
         id.into_iter().for_each(|id| locks.push(Self::of_id(id)));
         for part in parts {
-            // A change stream publishes each sum, so its adds must be applied in their serial order.
-            if let BatchPart::Write(key, change) = *part
-                && (adds != AddLocking::Shared || key.table.change_stream().is_some())
-            {
-                let may_share = adds == AddLocking::Held && key.table.change_stream().is_none();
-                let mode = match change {
-                    ChangeRef::Add(add) if may_share && !add.is_bounded() => {
-                        LockMode::HeldAdd(add.delta)
-                    }
-                    _ => LockMode::Replace,
-                };
-                locks.push(Self { target: LockTarget::row(key), mode });
-                continue;
+            let mut lock = Self::of_part(part);
+            if let BatchPart::Write(key, change) = *part {
+                lock.mode = adds.of_table(key.table, role).apply_to(lock.mode, change);
             }
-            locks.push(Self::of_part(part));
-            Self::push_bounds(part, &mut locks);
+            locks.push(lock);
+            if lock.mode != LockMode::Replace {
+                Self::push_bounds(part, &mut locks);
+            }
         }
         locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
-        locks.dedup_by(|it, kept| {
+        if adds == AddLocking::Held {
             // An add commutes with others only if its batch does not look at the counter.
-            if it.target == kept.target && matches!(kept.mode, LockMode::HeldAdd(_)) {
-                kept.mode = LockMode::Replace;
+            for same in locks.chunk_by_mut(|one, other| one.target == other.target) {
+                if let [Self { mode: mode @ LockMode::PublishingAdd(_), .. }, others @ ..] = same
+                    && others.iter().any(|it| !it.mode.is_bound())
+                {
+                    *mode = LockMode::Replace;
+                }
             }
-            it == kept || *kept == Self { mode: LockMode::Replace, ..*it }
-        });
+        }
+        locks.dedup_by(|it, kept| it == kept || *kept == Self { mode: LockMode::Replace, ..*it });
         locks
     }
 
@@ -191,6 +223,7 @@ impl Lock {
             LockMode::Floor(floor) => (4, floor),
             LockMode::Ceiling(ceiling) => (5, ceiling),
             LockMode::HeldAdd(delta) => (6, delta),
+            LockMode::PublishingAdd(delta) => (7, delta),
         };
         out.extend_from_slice(&self.target.0.to_le_bytes());
         if number == 0 {
@@ -218,6 +251,7 @@ impl Lock {
             4 => LockMode::Floor(number),
             5 => LockMode::Ceiling(number),
             6 => LockMode::HeldAdd(number),
+            7 => LockMode::PublishingAdd(number),
             _ => LockMode::Replace,
         };
         Some(Self { target: LockTarget(u64::from_le_bytes(target)), mode })
@@ -235,12 +269,16 @@ impl LockMode {
     }
 
     pub fn is_shared_add(self) -> bool {
-        matches!(self, Self::Add(_) | Self::Floor(_) | Self::Ceiling(_) | Self::HeldAdd(_))
+        self.is_bound() || matches!(self, Self::Add(_) | Self::HeldAdd(_) | Self::PublishingAdd(_))
     }
 
-    /// Whether it is held until all the batch's events have offsets.
+    pub fn is_bound(self) -> bool {
+        matches!(self, Self::Floor(_) | Self::Ceiling(_))
+    }
+
+    /// Whether it is held until all the batch's events have offsets. A bound is held if its add is.
     pub fn is_held(self) -> bool {
-        matches!(self, Self::Replace | Self::HeldAdd(_))
+        matches!(self, Self::Replace | Self::HeldAdd(_) | Self::PublishingAdd(_))
     }
 
     fn conflicts_with(self, other: Self) -> bool {
@@ -268,10 +306,22 @@ impl Locks {
         self.queues.get(&target).map_or(&[], |queue| queue)
     }
 
+    /// Only a long queue has one.
+    pub fn summary(&self, target: LockTarget) -> Option<&QueueSummary> {
+        self.summaries.get(target)
+    }
+
     /// The attempts ahead of `attempt` in the queue whose locks conflict with `lock`. If `attempt`
     /// is not in the queue, all are ahead of it.
     pub fn blockers(&self, attempt: Attempt, lock: Lock) -> impl Iterator<Item = Attempt> {
-        let ahead = self.queue(lock.target).iter().take_while(move |(other, _)| *other != attempt);
+        let mut queue = self.queue(lock.target);
+        if queue.len() >= LONG_QUEUE
+            && self.summary(lock.target).is_some_and(|it| it.admits(lock.mode))
+        {
+            debug_assert!(queue.iter().all(|(_, mode)| !mode.conflicts_with(lock.mode)));
+            queue = &[];
+        }
+        let ahead = queue.iter().take_while(move |(other, _)| *other != attempt);
         ahead.filter(move |(_, mode)| mode.conflicts_with(lock.mode)).map(|(other, _)| *other)
     }
 
@@ -280,6 +330,9 @@ impl Locks {
         let entry = (attempt, lock.mode);
         if let Some(queue) = self.queues.insert_new(lock.target, || Queue::from_buf([entry])) {
             queue.push(entry);
+            if queue.len() >= LONG_QUEUE {
+                self.summaries.on_enqueued(lock, queue);
+            }
         }
     }
 
@@ -305,9 +358,15 @@ impl Locks {
     #[inline]
     pub fn release(&mut self, attempt: Attempt, lock: Lock) {
         self.queues.remove_if(&lock.target, |queue| {
-            let is_last = queue.iter().all(|entry| *entry == (attempt, lock.mode));
+            let Some(at) = queue.iter().position(|entry| *entry == (attempt, lock.mode)) else {
+                return false;
+            };
+            if queue.len() >= LONG_QUEUE {
+                self.summaries.on_released(lock, queue.len() - 1);
+            }
+            let is_last = queue.len() == 1;
             if !is_last {
-                queue.retain(|entry| *entry != (attempt, lock.mode));
+                queue.remove(at);
             }
             is_last
         });

@@ -20,7 +20,7 @@ use kore_model::{Catalog, CopyDate, RequestId, Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::codec::{Codec, Reader};
-use crate::locks::{AddLocking, Lock};
+use crate::locks::{AddLocking, Lock, Role};
 use crate::{BatchPart, KeyRef};
 
 /// Stands for the variant and the key of a [`BatchPart::Write`] to the key of the last [`BatchPart::Expect`].
@@ -162,10 +162,11 @@ impl SubBatchHeader {
         &self,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         adds: AddLocking,
+        role: Role,
         out: &mut Vec<u8>,
     ) -> Range<usize> {
         let start = out.len();
-        let locks = Lock::all(self.id, parts.clone().into_iter().map(|(_, part)| part), adds);
+        let locks = Lock::all(self.id, parts.clone().into_iter().map(|(_, part)| part), adds, role);
         (*self, locks.len()).write(out);
         locks.iter().for_each(|lock| lock.pack(out));
         let mut expected = None;
@@ -199,7 +200,7 @@ impl SubBatch {
 
     pub fn new(header: SubBatchHeader, parts: &[(u32, BatchPart)]) -> Self {
         let mut bytes = Vec::new();
-        header.encode(parts, AddLocking::Shared, &mut bytes);
+        header.encode(parts, AddLocking::Shared, Role::Participant, &mut bytes);
         Self(bytes.into())
     }
 
@@ -229,7 +230,13 @@ impl SubBatch {
         }
         let (header, _) = postcard::take_from_bytes(&self.0).expect("a sub-batch is valid");
         let mut bytes = Vec::with_capacity(self.len());
-        SubBatchHeader::encode(&header, &parts, AddLocking::Exclusive, &mut bytes);
+        SubBatchHeader::encode(
+            &header,
+            &parts,
+            AddLocking::Exclusive,
+            Role::Participant,
+            &mut bytes,
+        );
         Self(bytes.into())
     }
 

@@ -7,14 +7,17 @@
 use std::time::Duration;
 
 use kore_model::transaction::TransactionTable;
-use kore_model::{CopyDate, PRODUCERS_ID, SkippedTime, TableId, Timestamp, Version, limits};
+use kore_model::{
+    CopyDate, PRODUCERS_ID, SkippedTime, TableId, Timestamp, Version, WriteResult, limits,
+};
 use kore_time::legacy::Retime;
 use kore_time::{Confirm, DeletionDelays, LateRows, Leap, Starts, TimeBasis, TimeBounds};
 use serde::{Deserialize, Serialize};
 
+use crate::intent::{Intent, IntentState};
 use crate::output::Outputs;
 use crate::table::RowRef;
-use crate::{IdLifetime, KeyRef, Partition, RequestIdPart};
+use crate::{IdLifetime, KeyRef, Partition, RequestIdPart, Vote};
 
 /// A partition's state of time, once its log has had a leap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -184,7 +187,7 @@ impl Partition {
             self.request_ids.move_all(moves.irreplaceable_ms);
         }
         let rows = self.tables.values().flat_map(|it| it.expiries_through(Timestamp(u64::MAX)));
-        self.delays.leap(&moves, rows);
+        self.delays.leap(&moves, rows, self.intents.all.values().flat_map(prepared_versions));
         if is_first {
             self.inherit_event_ages(out);
         }
@@ -246,6 +249,18 @@ impl Partition {
         };
         basis.late = basis.late.iter().filter(has_rows).collect();
     }
+}
+
+/// The versions that the intent's writes will have, if it is applied.
+fn prepared_versions(intent: &Intent) -> impl Iterator<Item = Version> {
+    let writes = match &intent.state {
+        IntentState::Voted(Vote::Yes { results, .. }) => Some(results.writes()),
+        _ => None,
+    };
+    writes.into_iter().flatten().filter_map(|write| match write {
+        WriteResult::Version(version) | WriteResult::Counter { version, .. } => Some(version),
+        WriteResult::Added => None,
+    })
 }
 
 /// The delays of this table's rows. A producer's row has none, because every leap moves it.

@@ -46,7 +46,7 @@ fn fix_checksum(bytes: &mut [u8]) {
 
 proptest! {
     #[test]
-    fn events_survive(first in 0..1_u64 << 62, time: u64, early in events(), late in events()) {
+    fn encoded_events_decode_unchanged(first in 0..1_u64 << 62, time: u64, early in events(), late in events()) {
         let next = first + early.len() as u64;
         let mut bytes = encoded(first, time, &early);
         prop_assert_eq!(bytes.len(), encoded_len(Timestamp(time), &early));

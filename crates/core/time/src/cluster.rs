@@ -10,8 +10,9 @@ use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
-use crate::companions::{Companions, Pause};
+use crate::companions::{Companions, Pause, SavedCompanions};
 use crate::heartbeat::{AGREEMENT, Estimate, Source};
+use crate::rival::RivalMajority;
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
     NodeTime, StopLength, TOLERANCE, TimeBounds, millis, span,
@@ -27,6 +28,10 @@ const STEP_MIN: Duration = Duration::from_millis(250);
 const STEP_WAIT: Duration = Duration::from_secs(60);
 /// How long a node that joined later waits to be told the time, before it goes by the wall clocks.
 const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
+/// How long a founder waits to hear a majority of the wall clocks, before it begins the time from fewer.
+const FOUNDER_WAIT: Duration = Duration::from_secs(3);
+/// How long a node keeps its first time from its shards, while some neighbour has none.
+const SPREAD_WAIT: Duration = Duration::from_millis(500);
 /// How long a rebooted node waits for others that know the time, before it believes or doubts a stop.
 const REBOOT_WAIT: Duration = Duration::from_secs(3);
 
@@ -45,8 +50,11 @@ pub struct ClusterClock {
     woke: Timestamp,
     boot: u64,
     companions: Companions,
+    rival: RivalMajority,
     /// When the clocks were first compared.
     began: Option<Instant>,
+    /// When we got a time, if this disk had never known one.
+    learnt: Option<Instant>,
     slewed: Instant,
     /// Since when synchronised clocks have been a step ahead.
     led_since: Option<Instant>,
@@ -87,7 +95,7 @@ impl ClusterClock {
     /// Goes on from the last incarnation. Unless the machine has rebooted, its uptime has measured the stop.
     pub fn restore(
         saved: SavedClock,
-        companions: Option<Vec<u64>>,
+        companions: SavedCompanions,
         uptime: Uptime,
         now: Instant,
     ) -> Self {
@@ -102,7 +110,7 @@ impl ClusterClock {
             }
         }
         let SavedClock { steady_since, woke, .. } = saved;
-        let companions = Companions::new(companions, ours.agreed);
+        let companions = Companions::restore(companions, ours.agreed);
         Self { ours: Some(ours), steady_since, woke, companions, ..Self::new(uptime) }
     }
 
@@ -120,14 +128,15 @@ impl ClusterClock {
         Some(SavedClock { time, steady_since: self.steady_since, woke: self.woke, uptime })
     }
 
-    /// The boot IDs of the machines that last agreed with our time, unless all our neighbours did.
-    pub fn companions(&self) -> Option<Vec<u64>> {
-        self.companions.only.clone()
+    /// The machines that last agreed with our time.
+    pub fn companions(&self) -> SavedCompanions {
+        self.companions.save()
     }
 
-    /// Whether the time must be saved again before a lifetime begins by it. By `saved`, a pause that we
-    /// have just found would count as a part of the next stop.
-    pub fn has_outdated(&self, saved: &SavedClock) -> bool {
+    /// Whether the time must be saved before a lifetime begins by it. By `saved`, a pause that we have
+    /// just found would count as a part of the next stop. With none, a restart would begin the time anew.
+    pub fn has_outdated(&self, saved: Option<&SavedClock>) -> bool {
+        let Some(saved) = saved else { return self.ours.is_some() };
         let Estimate { was_synchronised, lead, .. } = saved.time;
         let has_fallen_behind = |it: Estimate| !it.was_synchronised || it.lead > lead + LEAP_MIN;
         was_synchronised && self.ours.is_some_and(has_fallen_behind)
@@ -148,7 +157,10 @@ impl ClusterClock {
             None if heard.times().any(|it| it.source > Source::Guess) => {
                 Estimate::new(walls, Source::Guess)
             }
-            None if may_begin() => Estimate::new(walls, Source::Own),
+            // Fewer clocks cannot show that the time is synchronised, so a stop would be in doubt.
+            None if (heard.majority_walls().is_some() || waited >= FOUNDER_WAIT) && may_begin() => {
+                Estimate::new(walls, Source::Own)
+            }
             None if waited >= NEWCOMER_WAIT => Estimate::new(walls, Source::Guess),
             None => return None,
         };
@@ -168,7 +180,7 @@ impl ClusterClock {
             believe_stop(&mut ours, heard);
         }
         if self.ours.is_none() {
-            self.steady_since = ours.elapsed.earliest.at(now);
+            (self.steady_since, self.learnt) = (ours.elapsed.earliest.at(now), Some(now));
         } else if ours.elapsed.earliest - before.elapsed.latest > LEAP_MIN {
             (self.steady_since, self.leapt) = (ours.elapsed.earliest.at(now), now);
             if before.source >= Source::Copy {
@@ -178,6 +190,12 @@ impl ClusterClock {
         note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
         // Readings from before a pause of our machine lack it, as our time did.
         let are_fresh = heard.since() >= self.leapt;
+        if are_fresh && ours.source == Source::Own {
+            self.rival.note(&ours, heard);
+        }
+        if ours.agreed > before.agreed {
+            self.rival.overrule(&mut ours);
+        }
         if ours.source != Source::Floor {
             self.follow_walls(&mut ours, heard, are_fresh);
         }
@@ -185,6 +203,11 @@ impl ClusterClock {
             ours.leaps.until = ours.leaps.until.max(ours.date().earliest.at(now));
         }
         self.ours = Some(ours);
+        // A replica that gets the time only after a lifetime has begun cannot say that it has measured it.
+        let is_spreading = self.learnt.is_some_and(|at| now - at < SPREAD_WAIT);
+        if is_spreading && self.last.is_none() && heard.times().count() + 1 < heard.voters {
+            return None;
+        }
         let stop = match (ours.source, self.last.and_then(|last| last.stop)) {
             // We give no time at all, since every event would be dated too early by the stop.
             (Source::Floor, _) if !is_all_heard => return None,
@@ -213,7 +236,12 @@ impl ClusterClock {
     /// Keeps a known time near the wall clocks, and notes what they would show of a later stop.
     fn follow_walls(&mut self, ours: &mut Estimate, heard: &Heard, are_fresh: bool) {
         let (now, date, walls) = (heard.now, ours.date(), heard.walls());
+        // Wide bounds may reach the wall clocks though the time lacks a pause. Narrowed to those, it
+        // would gain the pause with no leap. So the lead stands as far as the readings allow.
+        let lead = ours.lead.min(walls.earliest - date.earliest);
+        let lead = if lead > LEAP_MIN { lead } else { Duration::ZERO };
         if date.distance(walls).is_zero() {
+            let walls = walls.shift(-millis(lead));
             ours.elapsed = date.clamp(walls, Duration::ZERO).shift(-ours.leaps.set_ms);
         } else if (1..=millis(TOLERANCE)).contains(&date.ahead_of(walls))
             && now - self.slewed >= SLEW_PERIOD
@@ -222,9 +250,11 @@ impl ClusterClock {
         }
         let synchronised = heard.agreed_walls(true).filter(|it| it.distance(date) <= TOLERANCE);
         let is_vote_sound = ours.source == Source::Own && are_fresh;
-        if let Some(walls) = synchronised.or(heard.majority_walls()).filter(|_| is_vote_sound) {
+        let is_unclear = heard.may_agree_on(date.shift(millis(ours.lead)));
+        let walls = synchronised.or(heard.majority_walls().filter(|_| !is_unclear));
+        if let Some(walls) = walls.filter(|_| is_vote_sound) {
             (ours.lead, ours.was_synchronised) =
-                (walls.earliest - date.latest, synchronised.is_some());
+                (lead.max(walls.earliest - date.latest), synchronised.is_some());
         } else {
             // Machines may stop one by one, or just after one has copied the time of a woken peer. Our own
             // wall clock must then show that the time has fallen no further behind.
@@ -270,7 +300,9 @@ impl ClusterClock {
         }
         // Setting the time moves every lifetime, which the error of a reading is not worth.
         if ours.date().distance(walls) > LEAP_MIN {
-            ours.leaps.set_ms = walls.earliest.ahead_of(ours.elapsed.latest);
+            // The earlier bounds lack only a heartbeat's transit. By a later one, which may be a whole period
+            // ahead, each node would then follow the wall clocks to an elapsed time of its own.
+            ours.leaps.set_ms = walls.earliest.ahead_of(ours.elapsed.earliest);
         }
         (ours.leaps.epoch, ours.lead) = (ours.leaps.epoch + 1, Duration::ZERO);
         Some(true)

@@ -15,12 +15,23 @@ use crate::{AGREEMENT_SPREAD, HEARING_TIME, Heard, LEAP_MIN, PeerClock};
 pub(crate) struct Companions {
     /// Their boot IDs, if they were not all of our neighbours.
     pub only: Option<Vec<u64>>,
-    /// The elapsed time then.
+    /// Each of them has had our time since it was this.
+    met_since: Timestamp,
+    /// They stand for every majority up to this elapsed time.
     agreed: Timestamp,
     /// The elapsed time at which each machine last had our time, by its boot ID.
     met: BTreeMap<u64, Timestamp>,
     /// Since when a later time has been heard, but from none of them.
     awaited_since: Option<Instant>,
+}
+
+/// What an incarnation leaves of its companions for the next.
+#[derive(Clone, Debug, Default)]
+pub struct SavedCompanions {
+    /// Their boot IDs, if they were not all of its neighbours.
+    pub only: Option<Vec<u64>>,
+    /// Each of them has had its time since that was this.
+    pub met_since: Timestamp,
 }
 
 /// What is known of a pause that a later time shows.
@@ -35,8 +46,22 @@ pub(crate) enum Pause {
 }
 
 impl Companions {
-    pub fn new(only: Option<Vec<u64>>, agreed: Timestamp) -> Self {
-        Self { only, agreed, ..Self::default() }
+    /// They stay companions for as long as they would have with no restart. Otherwise the first neighbour
+    /// that we hear would replace them all, and we would dispute a pause that they ran through.
+    pub fn restore(
+        SavedCompanions { only, met_since }: SavedCompanions,
+        agreed: Timestamp,
+    ) -> Self {
+        Self {
+            only,
+            met_since,
+            agreed: agreed.max(met_since + AGREEMENT_SPREAD),
+            ..Self::default()
+        }
+    }
+
+    pub fn save(&self) -> SavedCompanions {
+        SavedCompanions { only: self.only.clone(), met_since: self.met_since }
     }
 
     /// A neighbour's majority counts as ours does, since it may lead a log that we follow.
@@ -55,6 +80,7 @@ impl Companions {
             self.met.retain(|_, at| *at + AGREEMENT_SPREAD >= agreed);
             let present = heard.peers.iter().filter(|it| self.met.contains_key(&it.boot)).count();
             self.only = (present + 1 < heard.voters).then(|| self.met.keys().copied().collect());
+            self.met_since = self.met.values().min().copied().unwrap_or_default();
             self.agreed = agreed;
         }
     }

@@ -18,6 +18,7 @@ pub struct DeletionDelays {
     /// One for each leap whose rows have yet to end. They may overlap, and then add up.
     ranges: Vec<DelayedRows>,
     /// An add keeps a row's lifetime under a new version, which takes the old one's delay along.
+    /// Zero marks a write that has its version from before a leap, and is stamped after it: no range has that.
     counters: BTreeMap<Version, Duration>,
 }
 
@@ -41,7 +42,10 @@ impl DeletionDelays {
         let has_row = |it: &&DelayedRows| {
             it.after < version && version <= it.through && expires <= it.last_expiry
         };
-        let kept = self.counters.get(&version).copied().unwrap_or_default();
+        let kept = match self.counters.get(&version) {
+            Some(&Duration::ZERO) => return expires,
+            kept => kept.copied().unwrap_or_default(),
+        };
         self.ranges.iter().filter(has_row).fold(expires + kept, |end, it| end + it.by)
     }
 
@@ -51,15 +55,25 @@ impl DeletionDelays {
     }
 
     /// Follows a leap. `rows` has the expiry and the version of each row, once the leap has moved it.
-    pub fn leap(&mut self, moves: &Moves, rows: impl Iterator<Item = (Timestamp, Version)>) {
+    /// `prepared` has the versions of the writes that have yet to be applied.
+    pub fn leap(
+        &mut self,
+        moves: &Moves,
+        rows: impl Iterator<Item = (Timestamp, Version)>,
+        prepared: impl Iterator<Item = Version>,
+    ) {
         for range in &mut self.ranges {
             // No row moves further.
             range.last_expiry = range.last_expiry.moved(moves.irreplaceable_ms);
         }
         let Some((after, by)) = moves.delay() else { return };
         let last = rows.filter(|it| it.1 > after).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
-        let range = |(last_expiry, through)| DelayedRows { after, through, last_expiry, by };
-        self.ranges.extend(last.map(range));
+        let Some((last_expiry, through)) = last else { return };
+        self.ranges.push(DelayedRows { after, through, last_expiry, by });
+        // A write that was only prepared at an earlier leap may have been stamped before this one.
+        self.counters.retain(|&version, kept| version <= after || !kept.is_zero());
+        self.counters
+            .extend(prepared.filter(|_| !moves.delays_prepared).map(|it| (it, Duration::ZERO)));
     }
 
     /// An add has given the row a new version.
@@ -97,6 +111,25 @@ impl DeletionDelays {
         self.ranges.retain(|it| now < it.last_expiry + total);
         if self.ranges.is_empty() {
             self.counters.clear();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_takes_its_delay_along_to_each_new_version() {
+        let (expires, by) = (Timestamp(1000), Duration::from_secs(30));
+        let range =
+            DelayedRows { after: Version(0), through: Version(1), last_expiry: expires, by };
+        let mut delays = DeletionDelays { ranges: vec![range], ..DeletionDelays::default() };
+        for old in 1..4 {
+            let new = Version(old + 1);
+            assert_eq!(delays.end_of(expires, new), expires);
+            delays.note_add(expires, Version(old), new);
+            assert_eq!(delays.end_of(expires, new), expires + by);
         }
     }
 }

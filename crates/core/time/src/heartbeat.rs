@@ -6,7 +6,7 @@ use kore_model::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
-use crate::{Leaps, TimeBounds};
+use crate::{LEAP_MIN, Leaps, TimeBounds};
 
 /// Wall clocks set cluster time only if a majority of them agrees this well.
 pub(crate) const AGREEMENT: Duration = Duration::from_millis(1500);
@@ -149,10 +149,20 @@ impl Heard {
         walls.filter(|walls| walls.latest - walls.earliest <= AGREEMENT)
     }
 
+    /// Whether a majority of the wall clocks is synchronised, and may agree on this time. Slow
+    /// heartbeats leave their bounds too wide to show that they do.
+    pub(crate) fn may_agree_on(&self, time: ClockBounds) -> bool {
+        self.each_wall(true).filter(|it| it.distance(time) <= LEAP_MIN).count() >= self.majority()
+    }
+
     fn walls_shared_by(&self, count: usize, must_be_synchronised: bool) -> Option<ClockBounds> {
+        ClockBounds::shared_by(self.each_wall(must_be_synchronised).collect(), count)
+    }
+
+    fn each_wall(&self, must_be_synchronised: bool) -> impl Iterator<Item = ClockBounds> {
         let peers = self.peers.iter().map(|peer| (peer.wall, peer.is_synchronised));
         let all = peers.chain([(self.own_wall(), self.wall.1)]);
-        let fit = all.filter(|&(_, is_synchronised)| is_synchronised || !must_be_synchronised);
-        ClockBounds::shared_by(fit.map(|(wall, _)| wall).collect(), count)
+        let fit = all.filter(move |&(_, is_synchronised)| is_synchronised || !must_be_synchronised);
+        fit.map(|(wall, _)| wall)
     }
 }

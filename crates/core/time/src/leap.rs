@@ -33,8 +33,12 @@ pub(crate) enum UnconfirmedKeys {
     Moved,
     /// They age by it, unless the leap is disputed. That can end one early, and only old logs have it.
     Aged,
+    /// Like [`Self::Delayed`], but puts that are only prepared may be delayed too. Only old logs have it.
+    DelayedWithPrepared,
     /// Their expiries stay, and their deletions are delayed by it.
     Delayed,
+    /// The log has had no time yet, so no lifetime has begun.
+    Absent,
 }
 
 /// Says that a majority of the nodes has agreed with the times at which some lifetimes began.
@@ -72,6 +76,7 @@ pub struct Moves {
     unchecked_ms: i64,
     /// That time again, if it delays deletions and moves no key.
     delay_ms: i64,
+    pub(crate) delays_prepared: bool,
     confirmed: Version,
     doubt: Option<TimeDoubt>,
 }
@@ -172,7 +177,9 @@ impl Leap {
         let passed_ms = self.unmeasured_ms.saturating_sub(set_ms).max(0);
         let believed_ms = millis(self.leaps.believed.saturating_sub(old.believed)).min(passed_ms);
         let is_disputed = self.is_disputed || self.leaps.disputed > old.disputed;
-        if is_disputed {
+        if self.keys == UnconfirmedKeys::Absent {
+            starts.confirmed.starts = starts.count;
+        } else if is_disputed {
             (starts.count, starts.confirmed) = (starts.count + 1, Confirm::default());
         } else if starts.is_confirmed() {
             starts.confirmed.version = version;
@@ -181,7 +188,8 @@ impl Leap {
         let unchecked_ms = if starts.is_confirmed() { 0 } else { passed_ms - believed_ms };
         let irreplaceable_ms = set_ms.saturating_add(believed_ms + unchecked_ms);
         let (unchecked_ms, delay_ms) = match self.keys {
-            UnconfirmedKeys::Delayed => (0, unchecked_ms),
+            UnconfirmedKeys::Delayed | UnconfirmedKeys::DelayedWithPrepared => (0, unchecked_ms),
+            UnconfirmedKeys::Absent => (0, 0),
             UnconfirmedKeys::Aged if !is_disputed => (0, 0),
             UnconfirmedKeys::Aged | UnconfirmedKeys::Moved => (unchecked_ms, 0),
         };
@@ -220,7 +228,16 @@ impl Leap {
                 .map(|stop| TimeDoubt { since: doubt.map_or(version, |it| it.since), stop }),
             late: late.into_iter().collect(),
         };
-        Moves { set_ms, irreplaceable_ms, believed_ms, unchecked_ms, delay_ms, confirmed, doubt }
+        Moves {
+            set_ms,
+            irreplaceable_ms,
+            believed_ms,
+            unchecked_ms,
+            delay_ms,
+            delays_prepared: self.keys == UnconfirmedKeys::DelayedWithPrepared,
+            confirmed,
+            doubt,
+        }
     }
 }
 

@@ -74,3 +74,29 @@ impl SavedClock {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leap::UnconfirmedKeys;
+    use crate::{Leap, Starts};
+
+    #[test]
+    fn a_leap_that_logs_followed_at_version_2_moves_no_lifetime_after_the_upgrade() {
+        let (now, total) = (Timestamp(1 << 40), Duration::from_secs(3600));
+        let skipped = SkippedTime { until: now, total };
+        let saved = SavedTime { epoch: 1, skipped, earliest: now, latest: Some(now), uptime: None };
+        let first = Leap {
+            time: TimeBounds { earliest: now, latest: now },
+            leaps: saved.upgrade(LeapSums::default(), SavedStanding::default()).time.leaps,
+            stop: None,
+            unmeasured_ms: 0,
+            stopped: Timestamp(0),
+            keys: UnconfirmedKeys::Moved,
+            is_disputed: false,
+        };
+        let row = Version::default();
+        let moves = first.apply(&mut first.first_basis(), &mut Starts::new(row), row);
+        assert_eq!((moves.of_row(row), moves.irreplaceable_ms), (0, 0));
+    }
+}

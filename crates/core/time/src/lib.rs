@@ -30,6 +30,7 @@ mod leaps;
 pub mod legacy;
 mod logged;
 mod node_time;
+mod rival;
 mod timekeeper;
 
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub use basis::{LateRanges, LateRows, StopLength, TimeBasis, TimeDoubt};
 pub use bounds::TimeBounds;
 pub use checkers::{Checkers, FollowerTime};
 pub use cluster::{ClusterClock, SavedClock};
+pub use companions::SavedCompanions;
 pub use delays::DeletionDelays;
 pub use heartbeat::{ClockReport, Heard, PeerClock};
 pub use leap::{Confirm, Leap, Moves, Starts};

@@ -17,6 +17,8 @@ use crate::{
 
 /// A busy log gets a [`Confirm`] this often.
 const CONFIRM_PERIOD: Duration = Duration::from_millis(200);
+/// How long a new leader waits for the replicas outside its quorum, before it prolongs lifetimes.
+const ANSWER_WAIT: Duration = Duration::from_millis(100);
 /// Enough while heartbeats flow. Beyond this, a new one replaces the last.
 const WAITING_MAX: usize = 8;
 
@@ -27,6 +29,8 @@ pub struct Timekeeper {
     stop: Option<StopLength>,
     /// The slowest clock by which we may have begun a lifetime. It is `None` until a quorum has answered.
     clock: Option<ClockReading>,
+    /// When that quorum had answered, if we then waited for the other replicas.
+    answered: Option<Instant>,
     /// What is to be confirmed once a majority has agreed with this elapsed time.
     waiting: VecDeque<(Confirm, Timestamp)>,
     /// The last that was added to those.
@@ -36,7 +40,14 @@ pub struct Timekeeper {
 impl Timekeeper {
     pub fn new(basis: TimeBasis) -> Self {
         let stop = basis.doubt.map(|doubt| doubt.stop);
-        Self { leaps: basis.leaps(), stop, clock: None, waiting: VecDeque::new(), newest: None }
+        Self {
+            leaps: basis.leaps(),
+            stop,
+            clock: None,
+            answered: None,
+            waiting: VecDeque::new(),
+            newest: None,
+        }
     }
 
     /// Whether entries may be stamped. If not, [`Self::settle`] must come first.
@@ -56,6 +67,23 @@ impl Timekeeper {
         self.time(node, now)
     }
 
+    /// Whether [`Self::settle`] should wait, though a quorum has answered. That quorum lacks some time, and
+    /// a replica that has measured it may be about to answer.
+    pub fn awaits_answers(
+        &mut self,
+        log_time: Timestamp,
+        starts: Option<Starts>,
+        checkers: &Checkers,
+        node: &NodeTime,
+        now: Instant,
+    ) -> bool {
+        self.clock.is_none()
+            && starts.is_some_and(|it| !it.is_confirmed())
+            && self.date(node).latest - self.measured(log_time, starts, checkers, node, now)
+                > GAP_MIN
+            && now - *self.answered.get_or_insert(now) < ANSWER_WAIT
+    }
+
     /// Returns the command that must be logged before any other, if there is one. All our entries must
     /// be applied, the last at `log_time`, and a quorum must have answered since we became unsettled.
     pub fn settle(
@@ -67,15 +95,7 @@ impl Timekeeper {
         now: Instant,
     ) -> Option<Leap> {
         let (date, leaps, has_news) = (self.date(node), self.leaps(node), self.has_news(node));
-        let by_log_age = ClockReading::new(log_time + checkers.log_age(now), now);
-        // A node's elapsed time has the believed stops too, which it has not measured.
-        let is_all_measured =
-            (leaps.believed, leaps.disputed) == (self.leaps.believed, self.leaps.disputed);
-        let was_away = starts.is_some_and(|it| it.are_later_than(node.ours.agreed));
-        let by_checkers = (starts.filter(|_| is_all_measured && !was_away))
-            .and_then(|starts| checkers.measured(starts.unconfirmed_since(), node))
-            .map(|elapsed| elapsed.shift(self.leaps.set_ms));
-        let measured = self.clock.into_iter().chain(by_checkers).fold(by_log_age, Ord::max);
+        let measured = self.measured(log_time, starts, checkers, node, now);
         // Machines that stop and boot in turn dispute a leap too, so a dispute alone shows no pause.
         let logged = log_time.moved(-self.leaps.set_ms);
         let shows_pause =
@@ -92,12 +112,14 @@ impl Timekeeper {
             stop: node.stop,
             unmeasured_ms,
             stopped: node.ours.stopped,
-            keys: if are_dates_likely || is_brief {
+            keys: if starts.is_none() && log_time == Timestamp(0) {
+                UnconfirmedKeys::Absent
+            } else if are_dates_likely || is_brief {
                 UnconfirmedKeys::Delayed
             } else {
                 UnconfirmedKeys::Moved
             },
-            is_disputed: was_away && date.earliest - measured > LEAP_MIN,
+            is_disputed: was_away(starts, node) && date.earliest - measured > LEAP_MIN,
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.
         let may_follow_stop = self.clock.is_none() && node.stop.is_some();
@@ -137,6 +159,26 @@ impl Timekeeper {
         self.waiting.drain(..due).next_back().map(|(confirm, _)| confirm)
     }
 
+    /// How far the log's time can go on with no leap.
+    fn measured(
+        &self,
+        log_time: Timestamp,
+        starts: Option<Starts>,
+        checkers: &Checkers,
+        node: &NodeTime,
+        now: Instant,
+    ) -> ClockReading {
+        let leaps = self.leaps(node);
+        let by_log_age = ClockReading::new(log_time + checkers.log_age(now), now);
+        // A node's elapsed time has the believed stops too, which it has not measured.
+        let is_all_measured =
+            (leaps.believed, leaps.disputed) == (self.leaps.believed, self.leaps.disputed);
+        let by_checkers = (starts.filter(|_| is_all_measured && !was_away(starts, node)))
+            .and_then(|starts| checkers.measured(starts.unconfirmed_since(), node))
+            .map(|elapsed| elapsed.shift(self.leaps.set_ms));
+        self.clock.into_iter().chain(by_checkers).fold(by_log_age, Ord::max)
+    }
+
     /// The log may have heard of a leap before our node, and never takes one back.
     fn leaps(&self, node: &NodeTime) -> Leaps {
         Leaps { until: self.leaps.until, ..self.leaps.merge(node.leaps()) }
@@ -155,5 +197,59 @@ impl Timekeeper {
         };
         let leaps = Leaps { unlogged_ms: self.leaps.unlogged_ms, ..self.leaps(node) };
         has_stop_changed || leaps != self.leaps
+    }
+}
+
+fn was_away(starts: Option<Starts>, node: &NodeTime) -> bool {
+    starts.is_some_and(|it| it.are_later_than(node.ours.agreed))
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::Version;
+
+    use super::*;
+    use crate::Moves;
+
+    const PUT_AT: Timestamp = Timestamp(1 << 40);
+    const ROW: Version = Version(1);
+    const GAP: Duration = Duration::from_secs(30);
+
+    /// Its time is [`GAP`] past the put, and no replica has measured that.
+    fn leader() -> NodeTime {
+        let mut node = NodeTime::of_wall(PUT_AT + GAP, Instant::default());
+        node.ours.was_synchronised = true;
+        node
+    }
+
+    /// What the first leap of a new leader does to a log with one put.
+    fn take_over(node: NodeTime, is_confirmed: bool) -> Option<Moves> {
+        let (mut basis, mut starts, now) =
+            (TimeBasis::default(), Starts::default(), Instant::default());
+        starts.note(&basis, PUT_AT);
+        if is_confirmed {
+            starts.confirm(starts.to_confirm(&basis, ROW, PUT_AT, PUT_AT).unwrap());
+        }
+        let checkers = Checkers::new(now);
+        let leap = Timekeeper::new(basis).settle(PUT_AT, Some(starts), &checkers, &node, now);
+        Some(leap?.apply(&mut basis, &mut starts, ROW))
+    }
+
+    #[test]
+    fn a_known_pause_moves_an_unconfirmed_key_that_synchronised_clocks_would_leave_in_doubt() {
+        let moves = take_over(leader(), false).unwrap();
+        assert_eq!((moves.of_row(ROW), moves.delay()), (0, Some((Version::default(), GAP))));
+        let moves = take_over(NodeTime { woke: PUT_AT + GAP, ..leader() }, false).unwrap();
+        assert_eq!((moves.of_row(ROW), moves.delay()), (millis(GAP), None));
+    }
+
+    /// That majority may have been paused.
+    #[test]
+    fn a_leader_ages_no_request_id_that_a_majority_confirmed_without_it() {
+        for (agreed, moved) in [(PUT_AT, None), (PUT_AT.moved(-1), Some(millis(GAP)))] {
+            let mut node = leader();
+            node.ours.agreed = agreed;
+            assert_eq!(take_over(node, true).map(|it| it.irreplaceable_ms), moved);
+        }
     }
 }

@@ -53,6 +53,14 @@ pub enum TransactionError {
     /// The request may or may not have taken effect, and should be sent again.
     #[error("a partition did not answer: {0}")]
     Unavailable(String),
+    #[error(
+        "open transactions take all the memory that a replica has for them; send these records again"
+    )]
+    AwaitsRoom,
+    #[error(
+        "open transactions take all the memory that a replica has for them; abort this one, and run it again"
+    )]
+    HoldsRoom,
     /// A node is short of memory or disk. The request may be sent again.
     #[error(transparent)]
     Refused(NotAttempted),

@@ -17,7 +17,7 @@ use kore_model::transaction::{
     Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionTable, head_name,
     staged_row,
 };
-use kore_model::{Event, Expect, Invalid, Name, Row, StreamId, StreamPartition};
+use kore_model::{Event, Expect, Name, Row, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::TRIES_MAX;
@@ -86,13 +86,13 @@ pub(crate) struct StagedPartition<'a> {
 impl Transaction {
     /// Stages a record batch, or recognizes a retry. `self` may be out of date: if the transaction
     /// has ended since, these events are never published. `admit` is asked about the bytes that the
-    /// transaction would then have on this partition.
+    /// transaction has on this partition, and those that it would add.
     pub async fn stage(
         &self,
         host: &impl TransactionHost,
         target: &StagingTarget,
         SequencedEvents { first_sequence, digest, events }: SequencedEvents,
-        admit: impl Fn(usize) -> std::result::Result<(), Invalid>,
+        admit: impl Fn(usize, usize) -> Result<()>,
     ) -> Result<StagedPosition> {
         if !self.partitions.contains_key(target) {
             return Err(TransactionError::WrongState);
@@ -113,7 +113,15 @@ impl Transaction {
                 return is_retry.then(|| head.position(behind)).ok_or(TransactionError::OutOfOrder);
             }
             let (rows, bytes) = (head.rows as usize + 1, head.bytes + value.len());
-            admit(bytes)?;
+            match admit(head.bytes, value.len()) {
+                // Its abort would free nothing.
+                Err(TransactionError::HoldsRoom)
+                    if self.read_staged(host).await?.iter().all(|it| it.head.rows == 0) =>
+                {
+                    return Err(TransactionError::AwaitsRoom);
+                }
+                admitted => admitted?,
+            }
             let new = Head {
                 epoch: Some(self.producer.epoch),
                 next_sequence: (first_sequence + count) % SEQUENCE_MODULUS,

@@ -163,7 +163,13 @@ impl<S: Source> Session<'_, S> {
     /// Finds the leaders without pausing any, so that an outage does not stall healthy groups.
     pub async fn find_leaders(&self) -> Try<Vec<(NodeId, LogEnd)>> {
         let probes = self.at_every_replica(self.groups(), |_| CutRequest::Pause(Duration::ZERO));
-        let leaders = self.log_ends(self.run_steps(probes, STEP_TIMEOUT).await?);
+        let answers = self.run_steps(probes, STEP_TIMEOUT).await?;
+        if answers.iter().any(|(.., it)| *it == CutResponse::Rationed) {
+            return Ok(
+                Err("without admin:backup, cuts may pause writes for 1% of the time".into()),
+            );
+        }
+        let leaders = self.log_ends(answers);
         if leaders.is_err() {
             // The leader may be a node that has merely missed one request.
             self.avoid_no_node();
@@ -270,7 +276,9 @@ mod tests {
     use std::cell::Cell;
 
     use futures::executor::block_on;
-    use kore_control::{ClusterId, ClusterMember, ClusterSettings, DiskId};
+    use kore_control::{
+        ClusterId, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
+    };
     use kore_model::{Instant, LogIndex, Term};
 
     use super::*;
@@ -312,14 +320,33 @@ mod tests {
         fn report(&self, _: Progress<'_>) {}
     }
 
-    #[test]
-    fn a_leader_that_missed_one_request_is_found_at_the_next_try() {
+    fn one_node() -> ClusterMap {
         let settings =
             ClusterSettings { partitions: 1, nodes: 1, raft_groups: None, ..Default::default() };
         let members = vec![ClusterMember::new(DiskId(1), "a:7420", "")];
-        let map = ClusterMap::bootstrap(ClusterId(1), settings, members);
+        ClusterMap::bootstrap(ClusterId(1), settings, members)
+    }
+
+    /// The cut may have its events, and neither map names it.
+    #[test]
+    fn a_stream_that_came_and_went_between_two_maps_counts_as_a_change() {
+        let (before, mut after) = (one_node(), one_node());
+        let (partitions, retention) = (None, Default::default());
+        let changes = [
+            (MetadataChange::Barrier, false),
+            (MetadataChange::CreateStream { name: "brief".into(), partitions, retention }, true),
+            (MetadataChange::DropStream { name: "brief".into() }, true),
+        ];
+        for (token, (change, expected)) in (1..).zip(changes) {
+            after.apply(MetadataProposal { token, change }).unwrap();
+            assert_eq!(has_changed_any(&before, &after), expected);
+        }
+    }
+
+    #[test]
+    fn a_leader_that_missed_one_request_is_found_at_the_next_try() {
         let (source, options) = (MissesOnce(Cell::new(false)), Options::new("backup"));
-        let session = Session::new(&source, map.into(), &options);
+        let session = Session::new(&source, one_node().into(), &options);
         let is_found = || block_on(session.find_leaders()).unwrap().is_ok();
         assert_eq!([is_found(), is_found()], [false, true]);
     }

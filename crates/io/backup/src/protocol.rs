@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
@@ -28,8 +28,11 @@ pub enum NodeRequest {
     HoldEvents(HoldEvents),
     /// Asks which offsets of each stream the node can read on this partition. `kore stream gaps` uses it.
     Stored(PartitionId),
-    /// Does nothing, and is refused unless the caller may fence the cluster.
-    MayFence,
+    /// Gets [`NodeResponse::Done`] if the node's map has the change, or the node leads the control group
+    /// and has made it.
+    Standby(StandbyChange),
+    /// Gets the same if the node knows that no standby was promoted before its start. Other nodes ask it.
+    HasPassedCheck,
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -59,6 +62,7 @@ pub enum NodeResponse {
     /// The stream partitions that the node holds for the cut, and its time.
     Held(HeldEvents),
     Stored(Vec<StoredOffsets>),
+    Done,
 }
 
 /// What a node has of one stream partition. Each pair is a first offset and the one after the last.
@@ -85,12 +89,22 @@ pub enum HoldEvents {
 }
 
 impl NodeRequest {
+    /// Makes it the request of a user who may only read.
+    pub fn ration_pauses(&mut self) {
+        let Self::Steps(steps) = self else { return };
+        for (_, step) in steps {
+            if let CutRequest::Pause(span) = *step {
+                *step = CutRequest::RationedPause(span);
+            }
+        }
+    }
+
     /// Whether it needs the right to fence the cluster, and not only the right to read it.
     pub fn needs_right_to_fence(&self) -> bool {
         let changes_fence = |(_, step): &(_, CutRequest)| matches!(step, CutRequest::Mark { point, .. } if point.fence.is_some());
         match self {
             Self::Steps(steps) => steps.iter().any(changes_fence),
-            other => matches!(other, Self::MayFence),
+            other => matches!(other, Self::Standby(_)),
         }
     }
 }

@@ -25,7 +25,7 @@ use crate::{Error, Manifest, Regrouping, Repository, Verified};
 const SLICE_BYTES: usize = 4 << 20;
 
 /// Where one node's files go. They must be empty.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct NodeDisks {
     pub node: NodeId,
     pub disk: Arc<dyn Disk>,

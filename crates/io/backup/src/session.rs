@@ -6,8 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
-use kore_control::ClusterMap;
+use futures::stream::FuturesUnordered;
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{CutRequest, CutResponse, Instant, NodeId, RaftGroupId, Timestamp};
 
 use crate::protocol::{HeldEvents, HoldEvents, NodeRequest, NodeResponse};
@@ -139,6 +141,20 @@ impl<'a, S: Source> Session<'a, S> {
             }
             self.pause(deadline, "the control group has no leader").await?;
         }
+    }
+
+    /// Returns whether the control group has the change. It fails only if we lack the right.
+    pub async fn change_standby(&self, change: StandbyChange) -> Result<bool, Error> {
+        let (map, mut done) = (self.map(), 0);
+        let ask = |node| self.ask(node, NodeRequest::Standby(change), STEP_TIMEOUT);
+        let mut answers: FuturesUnordered<_> = map.control.holders().map(ask).collect();
+        // The other nodes ask a majority whether they may take writes, so that many must hear it.
+        while done <= map.control.holders().count() / 2
+            && let Some(answer) = answers.try_next().await?
+        {
+            done += usize::from(matches!(answer, NodeResponse::Done));
+        }
+        Ok(done > 0)
     }
 
     /// The nodes that hold the group and have been answering. Each group starts from

@@ -1,8 +1,8 @@
 //! A restore that goes on: it keeps its groups' states in memory, and applies each new restore point.
 //!
 //! Events go to the disks at once, and rows to a checkpoint that only the promotion ends, so that has
-//! little left to write. The directories get no identity before that, and a
-//! standby that ends begins again from a base.
+//! little left to write. The directories get no identity before that. A standby that
+//! restarts goes on from its own files (`saved_group`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -13,10 +13,13 @@ use kore_model::{EventLogId, EventsChange, RaftGroupId, Timestamp};
 use kore_partition::Partition;
 use kore_storage::StoreTime;
 
+use crate::saved_group::SavedGroup;
 use crate::{Error, Manifest, Restore, Verified};
 
 /// A row that changes often is written once in this time.
 const CHECKPOINT_PERIOD: Duration = Duration::from_secs(4);
+/// A restart replays the entries of about this long, besides those that it has missed.
+const SYNC_PERIOD: Duration = Duration::from_secs(30);
 
 /// Some nodes of a standby cluster. Threads may share it, with a group each.
 #[derive(Debug)]
@@ -32,6 +35,8 @@ struct WarmGroup {
     /// The size of its checkpoint file, and the time of the cut at which that ends.
     file_bytes: usize,
     saved: Timestamp,
+    /// The time of the last cut that would outlast a restart.
+    synced: Timestamp,
 }
 
 impl<'a> Standby<'a> {
@@ -48,9 +53,41 @@ impl<'a> Standby<'a> {
     pub async fn load(&self, group: RaftGroupId) -> Result<Verified, Error> {
         let mut state = self.restore.load_group(group).await?;
         let verified = self.restore.begin_group(&mut state).await?;
-        let (file_bytes, saved) = (state.bytes(), self.restore.manifest.taken);
-        self.put(WarmGroup { state, file_bytes, saved });
+        let file_bytes = state.bytes() + self.restore.note_cut(&state, self.restore.manifest)?;
+        let saved = self.restore.manifest.taken;
+        self.put(WarmGroup { state, file_bytes, saved, synced: saved });
         Ok(verified)
+    }
+
+    /// Takes one group from an earlier standby's files, in place of [`Self::load`], and returns the time of
+    /// its cut. The restore must have begun from [`Manifest::for_standby`]. Then advance all groups from
+    /// the oldest of those cuts, and ask [`Self::is_whole_at`].
+    pub fn reload(&self, group: RaftGroupId) -> Option<Timestamp> {
+        let SavedGroup { state, file_bytes, taken } = self.restore.load_saved(group)?;
+        let streams = self.restore.manifest.catalog.retentions();
+        for (.., events) in self.restore.holders(group) {
+            let ends = state.next_offsets().iter().filter(|it| streams.contains_key(&it.0.stream));
+            ends.for_each(|(log, &end)| events.extend_to(log.stream, log.partition, end));
+        }
+        self.put(WarmGroup { state, file_bytes, saved: taken, synced: taken });
+        Some(taken)
+    }
+
+    /// Whether every group is at this cut, with all its events and no later one.
+    pub fn is_whole_at(&self, at: &Manifest) -> bool {
+        let is_whole = |WarmGroup { state, .. }: &WarmGroup| {
+            let has_end = |log @ EventLogId { stream, partition }| {
+                let end = state.next_offsets().get(&log).copied().unwrap_or_default();
+                self.restore.holders(state.id()).all(|it| it.2.end(stream, partition) == end)
+            };
+            let has_ends = |stream| {
+                state.partitions().all(|partition| has_end(EventLogId { stream, partition }))
+            };
+            state.index() == at.cut_index(state.id())
+                && at.catalog.streams.values().all(|it| has_ends(it.id))
+        };
+        self.groups.lock().expect("none panics").values().all(is_whole)
+            && self.restore.nodes.iter().all(|(.., events)| events.holes().is_empty())
     }
 
     /// Takes one group to a cut that [`crate::Repository::step`] gave. If the store fails, any
@@ -112,6 +149,12 @@ impl<'a> Standby<'a> {
             let is_fresh = warm.file_bytes > state.bytes() / 8 * eighths + (4 << 10);
             let kept = if is_fresh { 0 } else { warm.file_bytes };
             (warm.file_bytes, warm.saved) = (kept + self.restore.save(state, is_fresh)?, to.taken);
+            // The groups take turns, so that their syncs hold up no point for long.
+            let period = SYNC_PERIOD / 16 * eighths as u32;
+            if is_fresh || to.taken - warm.synced >= period {
+                warm.file_bytes += self.restore.note_cut(state, to)?;
+                warm.synced = to.taken;
+            }
         }
         Ok(())
     }

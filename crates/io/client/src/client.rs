@@ -12,7 +12,8 @@ use kore_model::{
     RequestId, Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
 };
 
-use crate::driver::{self, Driver};
+use crate::driver::Driver;
+use crate::policy::ClientTask;
 use crate::{ClientBuilder, ClientStats, Error};
 
 /// A handle to a cluster. Clones share their connections and their cached metadata.
@@ -43,9 +44,7 @@ impl Client {
     /// Returns a new request ID for this batch. The batch can be retried with it for the length of
     /// the cluster's ID window.
     pub fn generate_id(&self, batch: &Batch) -> RequestId {
-        self.driver.with(|dispatcher| {
-            dispatcher.generate_id(self.driver.now(), batch, driver::wall_time())
-        })
+        self.driver.generate_id(batch)
     }
 
     /// Reads one key. The read is linearizable.
@@ -138,6 +137,18 @@ impl Client {
     // Not an `async fn`, whose future would hold a copy of the request. It is just as lazy.
     pub fn forward(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> {
         self.driver.run(request.into(), timeout)
+    }
+
+    /// Passes another client's copy of a batch on to its leader, with that copy's date. It follows
+    /// redirects, and leaves all other retries to that client. Only a node needs this.
+    #[doc(hidden)]
+    pub async fn relay(
+        &self,
+        copy: Request,
+        date: Option<CopyDate>,
+        timeout: Duration,
+    ) -> Response {
+        self.driver.run(ClientTask::Relay(copy.into(), date), timeout).await
     }
 
     /// Ends the waiting requests for these groups as if their deadlines had come. A node does that to

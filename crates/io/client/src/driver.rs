@@ -2,19 +2,27 @@
 //!
 //! No task owns the dispatcher. A caller or a link takes the lock, steps the dispatcher and
 //! performs its effects, none of which blocks. See `journal/client-cost.md`.
+//!
+//! A thread that sleeps for the lock costs far more than a step. So a caller that finds it taken leaves
+//! its call to the timer's task, and callers are woken only once the lock is free.
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use kore_control::ClusterMap;
-use kore_model::{Instant, NodeId, NotAttempted, Response, Timestamp, UnknownOutcome};
+use kore_model::{
+    Batch, Instant, NodeId, NotAttempted, RequestId, Response, Timestamp, UnknownOutcome,
+};
 use kore_wire::{Fetch, Page};
-use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ClientBuilder;
+use crate::policy::id_clock::{IdClock, new_id};
 use crate::policy::{ClientTask, Dispatcher, Effect, Input};
 use crate::small_map::SmallMap;
 use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkOwner, LinkReport};
@@ -28,8 +36,30 @@ const FAILURES_BEFORE_REBOOTSTRAP: usize = 5;
 const REBOOTSTRAP_INTERVAL: Duration = Duration::from_secs(1);
 /// In a large cluster, a link is closed when it has not been used for this many of those intervals.
 const IDLE_INTERVALS_MAX: u32 = 10;
+/// The most deferred calls that are submitted before others may have the lock.
+const DEFERRED_PER_TURN: usize = 64;
 
 type Waiter = oneshot::Sender<Response>;
+
+/// A call whose caller found the lock taken.
+struct DeferredCall {
+    waiter: Waiter,
+    task: ClientTask,
+    timeout: Duration,
+    since: Instant,
+}
+
+/// The calls that have ended under the lock. Their callers get the responses when this is dropped.
+#[derive(Default)]
+struct Finished(SmallVec<[(Waiter, Response); 1]>);
+
+impl Drop for Finished {
+    fn drop(&mut self) {
+        for (waiter, response) in self.0.drain(..) {
+            let _caller_may_have_left = waiter.send(response);
+        }
+    }
+}
 
 thread_local! {
     /// It is empty between steps, and is kept only to reuse its allocation.
@@ -40,6 +70,11 @@ thread_local! {
 #[derive(Debug)]
 pub struct Driver {
     state: Mutex<State>,
+    /// Copies of the dispatcher's, so that an ID can be made without its lock.
+    for_ids: RwLock<(Arc<ClusterMap>, IdClock)>,
+    deferred: mpsc::UnboundedSender<Box<DeferredCall>>,
+    /// How many of those have yet to be submitted. No call overtakes them.
+    deferred_count: AtomicUsize,
     origin: tokio::time::Instant,
     pub credentials: Arc<ClientCredentials>,
     weak_self: Weak<Self>,
@@ -79,9 +114,11 @@ struct LinkHandle {
 }
 
 impl LinkOwner for LinkHandle {
-    fn report(&self, report: LinkReport) {
+    fn report_all(&self, reports: impl Iterator<Item = LinkReport>) {
         if let Some(driver) = self.driver.upgrade() {
-            driver.report(self.node, self.id, report);
+            driver.locked(|state, finished| {
+                reports.for_each(|it| driver.report(state, self, it, finished))
+            });
         }
     }
 
@@ -93,8 +130,9 @@ impl LinkOwner for LinkHandle {
 impl Driver {
     pub fn start(map: Arc<ClusterMap>, credentials: Arc<ClientCredentials>) -> Arc<Self> {
         let (timer, deadlines) = watch::channel(None);
+        let (deferred, deferred_calls) = mpsc::unbounded_channel();
         let state = State {
-            dispatcher: Dispatcher::new(map, rand::random()),
+            dispatcher: Dispatcher::new(map.clone(), rand::random()),
             links: SmallMap::default(),
             last_link: LinkId(0),
             failed: BTreeSet::new(),
@@ -104,11 +142,14 @@ impl Driver {
         let origin = tokio::time::Instant::now();
         Arc::new_cyclic(|weak_self| Self {
             state: Mutex::new(state),
+            for_ids: RwLock::new((map, IdClock::default())),
+            deferred,
+            deferred_count: AtomicUsize::new(0),
             origin,
             credentials,
             weak_self: weak_self.clone(),
         })
-        .spawn_timer_task(deadlines)
+        .spawn_timer_task(deadlines, deferred_calls)
     }
 
     pub fn set_seeds(&self, builder: ClientBuilder, seeds: Vec<String>) {
@@ -130,15 +171,46 @@ impl Driver {
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
         prefetch(self);
         let (waiter, response) = oneshot::channel();
-        self.step(
-            &mut self.state.lock(),
-            Input::Submit { waiter, task, timeout, wall_time: wall_time() },
-        );
+        self.submit(waiter, task, timeout);
         response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
     }
 
+    fn submit(&self, waiter: Waiter, task: ClientTask, timeout: Duration) {
+        let finished = &mut Finished::default();
+        if self.deferred_count.load(Relaxed) == 0
+            && let Some(mut state) = self.state.try_lock()
+        {
+            let input = Input::Submit { waiter, task, timeout, wall_time: wall_time() };
+            return self.step(&mut state, input, finished);
+        }
+        self.deferred_count.fetch_add(1, Relaxed);
+        let call = DeferredCall { waiter, task, timeout, since: self.now() };
+        // The task has ended if its runtime has, though the client may live on in another.
+        if let Err(unsent) = self.deferred.send(call.into()) {
+            self.submit_deferred([unsent.0]);
+        }
+    }
+
+    fn submit_deferred(&self, calls: impl IntoIterator<Item = Box<DeferredCall>>) {
+        self.locked(|state, finished| {
+            for call in calls {
+                let DeferredCall { waiter, task, timeout, since } = *call;
+                let timeout = timeout.saturating_sub(self.now() - since);
+                let input = Input::Submit { waiter, task, timeout, wall_time: wall_time() };
+                self.step(state, input, finished);
+                self.deferred_count.fetch_sub(1, Relaxed);
+            }
+        });
+    }
+
+    /// Runs `action` under the lock, and then wakes the callers whose calls it has ended.
+    fn locked(&self, action: impl FnOnce(&mut State, &mut Finished)) {
+        let mut finished = Finished::default();
+        action(&mut self.state.lock(), &mut finished);
+    }
+
     pub fn expire(&self, groups: Arc<BTreeSet<kore_control::GroupId>>) {
-        self.step(&mut self.state.lock(), Input::Expire(groups));
+        self.locked(|state, finished| self.step(state, Input::Expire(groups), finished));
     }
 
     /// Fetches from one node, with no retry. Returns `None` if the connection fails.
@@ -157,22 +229,37 @@ impl Driver {
     pub fn with<T>(&self, action: impl FnOnce(&mut Dispatcher<Waiter>) -> T) -> T {
         let mut state = self.state.lock();
         let result = action(&mut state.dispatcher);
-        state.set_timer();
+        self.publish(&mut state);
         result
+    }
+
+    pub fn generate_id(&self, batch: &Batch) -> RequestId {
+        let (map, clock) = &*self.for_ids.read();
+        new_id(&map.catalog, batch, clock.creation_time(self.now(), wall_time()), rand::random())
+    }
+
+    /// Passes on what has changed in the dispatcher, before any caller hears of it.
+    fn publish(&self, state: &mut State) {
+        state.set_timer();
+        let (map, clock) = (state.dispatcher.map(), state.dispatcher.id_clock());
+        let is_current = |old: &(_, IdClock)| Arc::ptr_eq(&old.0, map) && old.1 == clock;
+        if !is_current(&self.for_ids.read()) {
+            *self.for_ids.write() = (map.clone(), clock);
+        }
     }
 
     pub fn now(&self) -> Instant {
         Instant(0) + self.origin.elapsed()
     }
 
-    fn step(&self, state: &mut State, input: Input<Waiter>) {
+    fn step(&self, state: &mut State, input: Input<Waiter>, finished: &mut Finished) {
         let now = self.now();
         let mut effects = EFFECTS.take();
         let mut immediate_reports = VecDeque::new();
         state.dispatcher.step(now, input, &mut effects);
         loop {
             for effect in effects.drain(..) {
-                if let Some(report) = self.perform(state, now, effect) {
+                if let Some(report) = self.perform(state, now, effect, finished) {
                     immediate_reports.push_back(report);
                 }
             }
@@ -181,7 +268,7 @@ impl Driver {
             state.dispatcher.step(now, input, &mut effects);
         }
         EFFECTS.set(effects);
-        state.set_timer();
+        self.publish(state);
     }
 
     /// Performs one effect. Returns a report if the link gave one at once, as it does when its
@@ -191,6 +278,7 @@ impl Driver {
         state: &mut State,
         now: Instant,
         effect: Effect<Waiter>,
+        finished: &mut Finished,
     ) -> Option<(NodeId, LinkReport)> {
         let (node, report) = match effect {
             Effect::Call { node, call } => (node, self.link(state, node).call(now, call)),
@@ -210,7 +298,7 @@ impl Driver {
                 return None;
             }
             Effect::Finish { waiter, response, .. } => {
-                let _caller_may_have_left = waiter.send(response);
+                finished.0.push((waiter, response));
                 return None;
             }
         };
@@ -230,16 +318,22 @@ impl Driver {
         &mut open.link
     }
 
-    fn report(&self, node: NodeId, link: LinkId, report: LinkReport) {
-        let mut state = self.state.lock();
+    fn report(
+        &self,
+        state: &mut State,
+        from: &LinkHandle,
+        report: LinkReport,
+        finished: &mut Finished,
+    ) {
+        let LinkHandle { node, id: link, .. } = *from;
         if state.links.get(&node).is_some_and(|current| current.id == link) {
             let has_time = matches!(&report, LinkReport::Described(it) if it.time.is_some())
                 && state.dispatcher.is_refresh_prompt(self.now(), node);
             let input = state.input(node, report);
             let has_failed = matches!(input, Input::Broken(_) | Input::Unreachable(_));
-            self.step(&mut state, input);
+            self.step(state, input, finished);
             if has_failed {
-                self.rebootstrap_if_lost(&mut state, node);
+                self.rebootstrap_if_lost(state, node);
             }
             if has_time {
                 state.dispatcher.compare_clocks(self.now(), wall_time());
@@ -269,19 +363,25 @@ impl Driver {
         });
     }
 
-    /// Starts the task that delivers [`Input::Timer`]. The task ends when the driver is dropped.
+    /// Starts the task that delivers [`Input::Timer`] and deferred calls. It ends when the driver is dropped.
     fn spawn_timer_task(
         self: Arc<Self>,
         mut deadlines: watch::Receiver<Option<Instant>>,
+        mut deferred: mpsc::UnboundedReceiver<Box<DeferredCall>>,
     ) -> Arc<Self> {
         let (driver, origin) = (self.weak_self.clone(), self.origin);
         tokio::spawn(async move {
             let first = origin + IDLE_REFRESH_INTERVAL.mul_f64(rand::random_range(0.5..1.5));
             let mut idle_refresh = tokio::time::interval_at(first, IDLE_REFRESH_INTERVAL);
+            let mut calls = Vec::new();
             loop {
                 let due = deadlines.borrow_and_update().map(|at| origin + (at - Instant(0)));
                 tokio::select! {
                     changed = deadlines.changed() => if changed.is_err() { return },
+                    _ = deferred.recv_many(&mut calls, DEFERRED_PER_TURN) => {
+                        let Some(driver) = driver.upgrade() else { return };
+                        driver.submit_deferred(calls.drain(..));
+                    }
                     _ = idle_refresh.tick() => {
                         let Some(driver) = driver.upgrade() else { return };
                         driver.state.lock().close_idle_links();
@@ -289,7 +389,7 @@ impl Driver {
                     }
                     () = tokio::time::sleep_until(due.unwrap_or(origin)), if due.is_some() => {
                         let Some(driver) = driver.upgrade() else { return };
-                        driver.step(&mut driver.state.lock(), Input::Timer);
+                        driver.locked(|state, finished| driver.step(state, Input::Timer, finished));
                     }
                 }
             }

@@ -38,13 +38,13 @@ pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
     match state {
         ClockState::Unconfirmed => write!(
             f,
-            "Every machine has rebooted, and most clocks were not synchronised before that, or are not now.\n  \
+            "Every machine has rebooted, or the cluster was restored. Most clocks were not synchronised before that, or are not now.\n  \
              Writes go on, but keys that may have expired in the stop wait, and events are dated too early.\n  \
              Wait for NTP, or check the clocks and see {ACCEPT}."
         ),
         ClockState::Behind => write!(
             f,
-            "Every machine has rebooted, and older keys with a TTL wait until the time is known.\n  \
+            "Every machine has rebooted, or the cluster was restored. Older keys with a TTL wait until the time is known.\n  \
              Correct the clocks, or if they are right, see {ACCEPT}."
         ),
         _ => write!(

@@ -299,7 +299,10 @@ impl Display for Problem {
                  Further nodes will add little. `kore restore --raft-groups` makes a cluster with more."
             ),
             ProblemCause::SmallRack { rack, replicas_each, others_each } => {
-                write!(f, "Rack {rack} is small: its nodes hold {replicas_each} replicas each, ")?;
+                write!(
+                    f,
+                    "Rack {rack} is small: its nodes hold {replicas_each} Raft groups each, "
+                )?;
                 write!(f, "and others {others_each}.\n  They will fill up first. Add nodes to it.")
             }
             ProblemCause::NearLimit { node, resource } => {
@@ -355,7 +358,9 @@ impl Display for Problem {
                 )?;
                 write!(
                     f,
-                    "Move the clients to it. If it has not been promoted, `kore standby cancel` lifts the fence."
+                    "Move the clients to it. If it has not been promoted, `kore standby cancel` lifts the fence.\n  \
+                     After a restart of the cluster this is assumed, until `kore backup follow` has read the store \
+                     or you run `kore standby forget`."
                 )
             }
             ProblemCause::TornBatches => {

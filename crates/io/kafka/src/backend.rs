@@ -12,7 +12,7 @@ use kore_model::{
 };
 use kore_wire::{Leadership, Page, Start};
 
-use crate::TopicPartition;
+use crate::{StagingAnswer, StagingRequest, TopicPartition};
 
 /// The node, acting for one user.
 ///
@@ -109,6 +109,9 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// The size of this node's data directory, and the limit on it.
     fn disk_usage(&self) -> (u64, u64);
 
+    /// Takes room for a transaction's record batch in the memory of the partition's replicas.
+    fn take_staging_room(&self, to: &TopicPartition, request: StagingRequest) -> StagingAnswer;
+
     /// The earliest offset that can be fetched. If this replica has a hole at its log start, it
     /// first asks the other replicas how much of it retention has deleted.
     fn earliest(
@@ -132,6 +135,15 @@ pub trait BrokerBackend: Send + Sync + 'static {
         from: Start,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Page, NotAttempted>> + Send;
+
+    /// Reads a page from this node's disk into its cache, for a later [`Self::read`]. Returns its size,
+    /// or `None` if there is no such page, or the node has no time to spare.
+    fn read_ahead(
+        &self,
+        topic_partition: &TopicPartition,
+        from: Offset,
+        max_bytes: usize,
+    ) -> impl Future<Output = Option<usize>> + Send;
 
     /// Returns the page at `from` from the tail cache of the watcher's `nth` partition, or `None`
     /// if `from` is too far behind.

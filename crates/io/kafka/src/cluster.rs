@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
 use kafka_protocol::messages::describe_log_dirs_response::*;
+use kafka_protocol::messages::elect_leaders_response::*;
 use kafka_protocol::messages::list_partition_reassignments_response::*;
 use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use kafka_protocol::messages::{
     DescribeAclsRequest, DescribeAclsResponse, DescribeClusterRequest, DescribeClusterResponse,
-    DescribeLogDirsRequest, ListPartitionReassignmentsRequest, TopicName,
+    DescribeLogDirsRequest, ElectLeadersRequest, ListPartitionReassignmentsRequest, TopicName,
 };
 use kore_control::{ClusterMap, Right, Scope};
 use tokio::io::AsyncWrite;
@@ -111,6 +112,36 @@ impl<H: BrokerBackend> Broker<H> {
         });
         let response = ListPartitionReassignmentsResponse::default().with_error_message(None);
         out.send(topics, |it| response.clone().with_topics(it)).await
+    }
+
+    /// The cluster elects and balances its leaders by itself, so this only says whether each partition
+    /// has one. As in Kafka, a request for all partitions is told of none that needs no election.
+    pub(crate) async fn elect_leaders(&self, request: ElectLeadersRequest) -> ElectLeadersResponse {
+        let topics = request.topic_partitions.unwrap_or_default();
+        let (map, allowed) =
+            (self.map_satisfying(|_| false).await, self.authorize_cluster(Right::Admin));
+        let find = |topic: &str, partition| {
+            allowed.and(TopicPartition::find(&map, topic, partition)).map(|it| it.raft_partition)
+        };
+        let mut found = BTreeSet::new();
+        for topic in &topics {
+            found.extend(topic.partitions.iter().flat_map(|&it| find(&topic.topic, it)));
+        }
+        let leaders = self.leaders(&map, found).await;
+        let results = topics.into_iter().map(|topic| {
+            let results = topic.partitions.iter().map(|&partition| {
+                let code = match find(&topic.topic, partition) {
+                    Ok(it) if leaders.contains_key(&it) => Code::ElectionNotNeeded,
+                    Ok(_) => Code::EligibleLeadersNotAvailable,
+                    Err(code) => code,
+                };
+                let result = PartitionResult::default().with_partition_id(partition);
+                result.with_error_code(code.code()).with_error_message(None)
+            });
+            let result = ReplicaElectionResult::default().with_partition_result(results.collect());
+            result.with_topic(topic.topic)
+        });
+        ElectLeadersResponse::default().with_replica_election_results(results.collect())
     }
 
     /// Describes the selected partitions of the topics that the user may see, and leaves out a topic

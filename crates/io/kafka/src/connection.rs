@@ -172,7 +172,12 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::DescribeTransactions(it) => {
                 EncodedResponse::new(head, &Box::pin(broker.describe_transactions(it)).await)
             }
-            RequestBody::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
+            RequestBody::Fetch(it) => {
+                let response = self.session.fetch(broker, head, it, claim).await?;
+                response.send(&mut self.outgoing, &mut self.unsent).await?;
+                self.session.read_ahead(broker).await;
+                return Ok(());
+            }
             RequestBody::ListOffsets(it) => {
                 EncodedResponse::new(head, &broker.list_offsets(it).await)
             }
@@ -204,6 +209,12 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
             RequestBody::DescribeLogDirs(it) => return broker.describe_log_dirs(it, listing).await,
             RequestBody::ListPartitionReassignments(it) => {
                 return broker.list_partition_reassignments(it, listing).await;
+            }
+            RequestBody::ElectLeaders(it) => {
+                EncodedResponse::new(head, &broker.elect_leaders(it).await)
+            }
+            RequestBody::UpdateFeatures(it) => {
+                EncodedResponse::new(head, &broker.update_features(head, it))
             }
             RequestBody::DescribeAcls(it) => {
                 EncodedResponse::new(head, &cluster::describe_acls(it))

@@ -47,7 +47,9 @@ use tokio::sync::Semaphore;
 
 pub use self::backend::{BrokerBackend, PartitionWatcher};
 use self::leaders::LeaderCache;
-pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};
+pub use self::produce::{
+    ProducedBatch, StagingAnswer, StagingRequest, UnknownOffset, UnpackedBatch,
+};
 use self::produce::{ProducerIdIssuer, RoutingKeys};
 pub use self::sasl::log_in;
 use self::session_budget::SessionBudget;

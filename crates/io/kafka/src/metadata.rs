@@ -15,6 +15,7 @@ use kore_model::NodeId;
 use tokio::io::AsyncWrite;
 
 use crate::error::CloseReason;
+use crate::groups::OFFSETS_TOPIC;
 use crate::leaders::{Leaders, live_replicas};
 use crate::listing::ListingWriter;
 use crate::topic_partition::{Topic, text};
@@ -34,8 +35,9 @@ impl<H: BrokerBackend> Broker<H> {
             (map, is_sure) = (latest, true);
         }
         let mut if_missing = BTreeMap::new();
-        if is_sure && request.allow_auto_topic_creation && self.config.auto_create {
-            if_missing = self.create_missing(&map, asked.iter().flatten()).await;
+        if is_sure && self.config.auto_create {
+            let is_allowed = request.allow_auto_topic_creation;
+            if_missing = self.create_missing(&map, asked.iter().flatten(), is_allowed).await;
             if !if_missing.is_empty() {
                 map = self
                     .map_satisfying(|map| if_missing.keys().all(|it| Topic::named(map, it).is_ok()))
@@ -95,14 +97,17 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Creates those of the topics that do not exist, and that the user may create. Returns for each
-    /// the error to report if it is still missing afterwards.
+    /// the error to report if it is still missing afterwards. Kafka always has its topic of offsets, so
+    /// no client allows that one's creation, and it needs no such leave.
     async fn create_missing(
         &self,
         map: &ClusterMap,
         asked: impl Iterator<Item = &MetadataRequestTopic>,
+        is_allowed: bool,
     ) -> BTreeMap<String, Code> {
         let missing = asked.filter(|it| it.topic_id.is_nil() && find(map, it).is_err());
         let names = missing.filter_map(|it| Some(it.name.as_ref()?.as_str())).unique();
+        let names = names.filter(|&name| is_allowed || name == OFFSETS_TOPIC);
         let names =
             names.filter(|name| self.backend.allows(Permission::stream(Right::Admin, name)));
         let names = names.map(String::from).collect_vec();
@@ -159,5 +164,6 @@ fn describe(map: &ClusterMap, topic: Topic, leaders: &Leaders) -> MetadataRespon
     MetadataResponseTopic::default()
         .with_name(Some(text(topic.name)))
         .with_topic_id(topic.id())
+        .with_is_internal(topic.name.as_str() == OFFSETS_TOPIC)
         .with_partitions(topic.topic_partitions().map(partition).collect())
 }

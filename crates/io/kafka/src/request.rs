@@ -94,6 +94,8 @@ served! {
     DescribeLogDirs(DescribeLogDirsRequest) 1..=4,
     DescribeAcls(DescribeAclsRequest) 1..=3,
     ListPartitionReassignments(ListPartitionReassignmentsRequest) 0..=0,
+    ElectLeaders(ElectLeadersRequest) 0..=2,
+    UpdateFeatures(UpdateFeaturesRequest) 0..=2,
     FindCoordinator(FindCoordinatorRequest) 0..=4,
     JoinGroup(JoinGroupRequest) 0..=9,
     SyncGroup(SyncGroupRequest) 0..=5,

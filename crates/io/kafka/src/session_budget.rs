@@ -81,7 +81,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_large_leave_room_for_the_usual_and_the_usual_for_the_small() {
+    fn larger_fetch_sessions_leave_room_for_smaller_ones() {
         let budget = SessionBudget::new(4 * TYPICAL_BYTES);
         let claim = |bytes| {
             let mut claim = SessionClaim::default();

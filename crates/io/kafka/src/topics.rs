@@ -1,28 +1,30 @@
 //! Creating and deleting topics, and adding partitions to them.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
-use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::create_topics_response::{
     CreatableTopicConfigs, CreatableTopicResult,
 };
 use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::describe_configs_response::DescribeConfigsResourceResult;
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
-    DeleteTopicsRequest, DeleteTopicsResponse,
+    BrokerId, CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest,
+    CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
 use kore_control::{ClusterMap, MetadataChange, Right, StreamChange};
-use kore_model::{Invalid, NotAttempted, Response, TopicConfigs, limits};
+use kore_model::{Invalid, NodeId, NotAttempted, Response, TopicConfigs, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::error::KafkaError;
+use crate::groups::{OFFSETS_TOPIC, POLL_PAUSE};
 use crate::request::millis;
 use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, configs};
@@ -33,11 +35,9 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 const CONCURRENT_CHANGES: usize = 16;
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(50);
 const NAMED_TWICE: &str = "the topic is named twice";
-const PLACES_REPLICAS: &str = "the cluster chooses where replicas go";
 
-/// A tool that reads one of these would take an ordinary, empty topic for a cluster with no groups.
-const KAFKAS_OWN_TOPICS: [&str; 3] =
-    ["__consumer_offsets", "__transaction_state", "__share_group_state"];
+/// A tool that reads one of these would take an ordinary, empty topic for a cluster with no such state.
+const KAFKAS_OWN_TOPICS: [&str; 2] = ["__transaction_state", "__share_group_state"];
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
@@ -69,8 +69,15 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_on_first_use(&self, names: Vec<String>) -> Vec<Result<(), Code>> {
         let deadline = deadline(0);
         let create = |name: String| async move {
-            let topic = CreatableTopic::default().with_name(text(name)).with_num_partitions(-1);
+            let mut topic =
+                CreatableTopic::default().with_name(text(&name)).with_num_partitions(-1);
+            if name == OFFSETS_TOPIC {
+                let policy = CreatableTopicConfig::default().with_name(text("cleanup.policy"));
+                topic.configs.push(policy.with_value(Some(text("compact"))));
+            }
             match self.create_topic(&topic.with_replication_factor(-1), false, deadline).await {
+                // A monitor would take an empty topic for a cluster with no groups.
+                Ok(_) if name == OFFSETS_TOPIC => sleep(2 * POLL_PAUSE).map(Ok).await,
                 Ok(_) | Err(KafkaError { code: Code::TopicAlreadyExists, .. }) => Ok(()),
                 Err(error) => Err(error.code),
             }
@@ -79,7 +86,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Returns the topic's number of partitions, and its settings. A topic that asks for fewer
-    /// replicas than the cluster keeps still gets them all.
+    /// replicas than the cluster keeps still gets them all, and the cluster chooses where they go.
     async fn create_topic(
         &self,
         topic: &CreatableTopic,
@@ -87,7 +94,7 @@ impl<H: BrokerBackend> Broker<H> {
         deadline: Instant,
     ) -> Result<(u32, TopicConfigs), KafkaError> {
         if KAFKAS_OWN_TOPICS.contains(&topic.name.as_str()) {
-            let why = "Kore keeps no such topic; ask a group's coordinator for its offsets";
+            let why = "Kore keeps no such topic";
             return Err(KafkaError::new(Code::InvalidTopicException, why));
         }
         self.authorize(Right::Admin, &topic.name)?;
@@ -96,6 +103,7 @@ impl<H: BrokerBackend> Broker<H> {
         let map = self.backend.map();
         let (all, replicas) = (map.settings.partitions, replication_factor(&map));
         let partitions = match topic.num_partitions {
+            -1 if !topic.assignments.is_empty() => topic.assignments.len() as u32,
             -1 => self.default_partitions(&map),
             asked => asked as u32,
         };
@@ -107,9 +115,10 @@ impl<H: BrokerBackend> Broker<H> {
         {
             let why = format!("every topic of this cluster has {replicas} replicas");
             return Err(KafkaError::new(Code::InvalidReplicationFactor, why));
-        } else if !topic.assignments.is_empty() {
-            return Err(KafkaError::new(Code::InvalidReplicaAssignment, PLACES_REPLICAS));
         }
+        let assigned =
+            topic.assignments.iter().map(|it| (it.partition_index as u32, &it.broker_ids));
+        check_assignments(&map, assigned.collect(), 0..partitions)?;
         let asked = topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref()));
         let configs = configs::topic::check_all(&map, asked)?;
         if validate_only {
@@ -263,10 +272,31 @@ fn growth(
     if !(now + 1..=all).contains(&(asked.count as u32)) {
         let why = format!("the topic has {now} partitions, and can only grow, to {all} at most");
         return Err(KafkaError::new(Code::InvalidPartitions, why));
-    } else if asked.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
-        return Err(KafkaError::new(Code::InvalidReplicaAssignment, PLACES_REPLICAS));
     }
+    let assigned = (now..).zip(asked.assignments.iter().flatten().map(|it| &it.broker_ids));
+    check_assignments(map, assigned.collect(), now..asked.count as u32)?;
     Ok(StreamChange { partitions: Some(asked.count as u32), ..StreamChange::default() })
+}
+
+/// Checks that each of the `new` partitions is assigned, if any is, and that none asks for more
+/// replicas than it will get.
+fn check_assignments(
+    map: &ClusterMap,
+    assigned: Vec<(u32, &Vec<BrokerId>)>,
+    new: Range<u32>,
+) -> Result<(), KafkaError> {
+    let most = replication_factor(map) as usize;
+    let is_valid = |brokers: &Vec<BrokerId>| {
+        (1..=most).contains(&brokers.len())
+            && brokers.iter().all_unique()
+            && brokers.iter().all(|it| map.members.contains_key(&NodeId(it.0 as _)))
+    };
+    let is_whole = assigned.iter().map(|it| it.0).sorted().eq(new);
+    if assigned.is_empty() || (is_whole && assigned.iter().all(|it| is_valid(it.1))) {
+        return Ok(());
+    }
+    let why = format!("each new partition needs 1 to {most} different brokers of this cluster");
+    Err(KafkaError::new(Code::InvalidReplicaAssignment, why))
 }
 
 fn creatable(config: DescribeConfigsResourceResult) -> CreatableTopicConfigs {

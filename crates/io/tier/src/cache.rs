@@ -4,11 +4,11 @@
 //! use. So with more readers than the cache can serve, they stop reading ahead, and do not evict
 //! each other's chunks before those are read.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::time::{Duration, Instant};
 
-/// A part counts as at least this large, which keeps the search for one to evict short.
+/// A part counts as at least this large, which bounds the number of requests ahead.
 const BYTES_MIN: u64 = 64 << 10;
 /// A part that has waited this long for its reader is taken to be abandoned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
@@ -17,6 +17,9 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct PartCache<K, T> {
     parts: HashMap<K, Part<T>>,
+    /// The keys in order of use: first of the parts that are not read yet, and then of those that are.
+    by_use: [BTreeMap<u64, K>; 2],
+    uses: u64,
     free_bytes: i64,
 }
 
@@ -25,13 +28,20 @@ struct Part<T> {
     value: T,
     bytes: i64,
     last_used: Instant,
+    /// The number of that use.
+    place: u64,
     /// A reader has reached its end.
     is_read: bool,
 }
 
 impl<K: Copy + Eq + Hash, T: Clone> PartCache<K, T> {
     pub fn new(bytes: u64) -> Self {
-        Self { parts: HashMap::new(), free_bytes: bytes as i64 }
+        Self {
+            parts: HashMap::new(),
+            by_use: Default::default(),
+            uses: 0,
+            free_bytes: bytes as i64,
+        }
     }
 
     /// Returns the part, or else the result of `start`, which is kept. With `is_ahead`, it returns
@@ -44,15 +54,19 @@ impl<K: Copy + Eq + Hash, T: Clone> PartCache<K, T> {
         now: Instant,
         start: impl FnOnce() -> T,
     ) -> Option<T> {
+        self.uses += 1;
         if let Some(part) = self.parts.get_mut(&key) {
-            part.last_used = now;
+            let order = &mut self.by_use[usize::from(part.is_read)];
+            order.remove(&part.place);
+            order.insert(self.uses, key);
+            (part.last_used, part.place) = (now, self.uses);
             return Some(part.value.clone());
         }
         let bytes = bytes.max(BYTES_MIN) as i64;
         let is_wanted = |it: &Part<T>| !it.is_read && now < it.last_used + ABANDONED_AFTER;
         while self.free_bytes < bytes
-            && let Some((&oldest, part)) =
-                self.parts.iter().min_by_key(|(_, it)| (is_wanted(it), it.last_used))
+            && let Some((oldest, part)) =
+                self.oldest().min_by_key(|(_, it)| (is_wanted(it), it.place))
         {
             if is_ahead && is_wanted(part) {
                 return None;
@@ -61,17 +75,32 @@ impl<K: Copy + Eq + Hash, T: Clone> PartCache<K, T> {
         }
         let value = start();
         self.free_bytes -= bytes;
-        let part = Part { value: value.clone(), bytes, last_used: now, is_read: false };
-        self.parts.insert(key, part);
+        let (place, is_read) = (self.uses, false);
+        self.parts
+            .insert(key, Part { value: value.clone(), bytes, last_used: now, place, is_read });
+        self.by_use[0].insert(place, key);
         Some(value)
     }
 
     pub fn mark_read(&mut self, key: K) {
-        self.parts.entry(key).and_modify(|part| part.is_read = true);
+        if let Some(part) = self.parts.get_mut(&key) {
+            part.is_read = true;
+            self.by_use[0].remove(&part.place);
+            self.by_use[1].insert(part.place, key);
+        }
     }
 
     pub fn remove(&mut self, key: K) {
-        self.free_bytes += self.parts.remove(&key).map_or(0, |part| part.bytes);
+        if let Some(part) = self.parts.remove(&key) {
+            self.by_use[usize::from(part.is_read)].remove(&part.place);
+            self.free_bytes += part.bytes;
+        }
+    }
+
+    /// The least recently used part of each kind.
+    fn oldest(&self) -> impl Iterator<Item = (K, &Part<T>)> {
+        let keys = self.by_use.iter().filter_map(|order| order.values().next());
+        keys.map(|key| (*key, &self.parts[key]))
     }
 }
 

@@ -6,7 +6,7 @@
 //!
 //! A request may be carried out at any later time, whatever has become of its node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::{
@@ -61,6 +61,9 @@ pub struct LogKeeper {
     /// The list's [`ObjectList::kept_from`] when this leader last looked for garbage.
     swept_at: Option<Offset>,
     garbage: Vec<ObjectName>,
+    /// This leader's uploads that may yet be listed. A second try may have more events than the first, and
+    /// only one of the two is listed.
+    unlisted: BTreeSet<ObjectName>,
     inventoried: Option<Instant>,
     /// This replica cannot make the absent objects before this offset, as of the last inventory.
     unrepairable_to: Offset,
@@ -169,6 +172,11 @@ impl LogKeeper {
     ) -> Result<Option<(Term, TierCommand)>> {
         let (work, awaited) = self.awaited.take().expect("a request is under way");
         let (stream, partition) = (cx.log.stream, cx.log.partition);
+        if let Awaited::Upload(object, _) = &awaited
+            && self.unlisted.len() < DELETES_MAX
+        {
+            self.unlisted.insert(object.into());
+        }
         let Some(found) = answer else {
             self.retry_at.insert(work, cx.now + RETRY_PAUSE);
             return Ok(None);
@@ -184,7 +192,8 @@ impl LogKeeper {
                 note(&objects);
                 (self.inventoried, self.unrepairable_to) = (Some(cx.now), Offset(0));
                 if let Some(term) = self.term {
-                    (self.swept_at, self.garbage) = (Some(start), garbage(cx, term, found));
+                    (self.swept_at, self.garbage) =
+                        (Some(start), garbage(cx, term, found.into_keys()));
                 }
             }
             Awaited::Verify(objects) => note(&objects),
@@ -207,6 +216,10 @@ impl LogKeeper {
     fn next_work(&mut self, cx: &LogContext) -> Option<Work> {
         if self.term != cx.term {
             *self = Self { term: cx.term, inventoried: self.inventoried, ..Self::default() };
+        }
+        if let Some(term) = self.term.filter(|_| !self.unlisted.is_empty()) {
+            self.garbage.extend(garbage(cx, term, self.unlisted.iter().copied()));
+            cx.with_objects(|list| self.unlisted.retain(|it| may_be_listed(list, it)));
         }
         let since_inventory = cx.now - *self.inventoried.get_or_insert(cx.now);
         let is_behind = self.uploader.may_be_due(cx);
@@ -276,7 +289,11 @@ fn may_be_listed(list: &ObjectList, name: &ObjectName) -> bool {
 /// An object of a later epoch is of a history that this replica has not heard of, and may have any
 /// offsets. One of an earlier epoch stays until it has expired, because an operator may yet go back
 /// to the history that lists it.
-fn garbage(cx: &LogContext, term: Term, found: Found) -> Vec<ObjectName> {
+fn garbage(
+    cx: &LogContext,
+    term: Term,
+    names: impl Iterator<Item = ObjectName>,
+) -> Vec<ObjectName> {
     let ours = cx.events.first_term(cx.log.partition);
     let is_garbage = |name: &ObjectName| {
         cx.with_objects(|list| {
@@ -285,5 +302,5 @@ fn garbage(cx: &LogContext, term: Term, found: Found) -> Vec<ObjectName> {
             !is_kept && name.first_term <= term.0 && (is_rival || name.end <= list.start())
         })
     };
-    found.into_keys().filter(is_garbage).collect()
+    names.filter(is_garbage).collect()
 }

@@ -35,12 +35,13 @@ const SOON: Timestamp = Timestamp(50_000);
 const AFTER_SPANS: Timestamp = Timestamp(200_000);
 const LATER: Timestamp = Timestamp(1_000_000);
 
-/// A leader whose log accepts every command at once, and its store.
+/// A leader whose log accepts a command at once or never, and its store.
 struct Replica {
     events: EventStore,
     keeper: LogKeeper,
     store: BTreeMap<ObjectName, NewObject>,
     now: Instant,
+    logs_commands: bool,
 }
 
 impl Replica {
@@ -63,7 +64,13 @@ impl Replica {
             events.append(STREAM, PARTITION, Offset(n), Timestamp(1000 * n), &[event]).unwrap();
         }
         events.sync(STREAM, PARTITION).unwrap();
-        Self { events, keeper: LogKeeper::default(), store: BTreeMap::new(), now: Instant(0) }
+        Self {
+            events,
+            keeper: LogKeeper::default(),
+            store: BTreeMap::new(),
+            now: Instant(0),
+            logs_commands: true,
+        }
     }
 
     /// Does all that falls due within a few seconds.
@@ -85,7 +92,7 @@ impl Replica {
             let found = self.store.iter().filter(|(_, it)| !reads || it.is_intact());
             let found: Found = found.map(|(&name, it)| (name, it.contents.len() as u64)).collect();
             let command = self.keeper.finish(&cx, Some(found)).unwrap();
-            command.into_iter().for_each(|it| self.apply(it));
+            command.into_iter().filter(|_| self.logs_commands).for_each(|it| self.apply(it));
         }
     }
 
@@ -170,6 +177,21 @@ fn an_object_is_deleted_only_if_it_can_never_be_listed() {
     replica.events.delete_before(STREAM, PARTITION, Offset(10));
     replica.work(SOON);
     assert_eq!(replica.stored(), [(0, 7), (10, 20), (20, 25)]);
+}
+
+#[test]
+fn a_leader_deletes_its_own_upload_as_soon_as_a_rival_is_listed() {
+    let mut replica = Replica::with(0..15, 4000);
+    replica.work(SOON);
+    replica.logs_commands = false;
+    replica.work(AFTER_SPANS);
+    assert_eq!((replica.stored(), replica.listed().len()), (vec![(0, 10), (10, 15)], 1));
+    let event = [Event::new("key", "value")];
+    replica.events.append(STREAM, PARTITION, Offset(15), Timestamp(15_000), &event).unwrap();
+    replica.events.sync(STREAM, PARTITION).unwrap();
+    replica.logs_commands = true;
+    replica.work(AFTER_SPANS);
+    assert_eq!(replica.stored(), [(0, 10), (10, 16)]);
 }
 
 #[test]

@@ -36,6 +36,20 @@ pub struct CallOptions {
     pub checks_id_age: bool,
 }
 
+impl CallOptions {
+    /// For a plain request, which any node takes and forwards.
+    pub const fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            direct: false,
+            coordinator: None,
+            unconfirmed: false,
+            date: None,
+            checks_id_age: false,
+        }
+    }
+}
+
 /// One request on a pipeline. A client uses `Arc<Request>` for `R`, to keep the request for a
 /// retry.
 #[derive(Clone, Debug, PartialEq, Eq)]

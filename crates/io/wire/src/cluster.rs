@@ -81,6 +81,10 @@ pub struct NodeStatus {
     pub silent_peers: Vec<NodeId>,
     /// Set while the node leads nothing because it has been much slower than its peers.
     pub slowness: Option<Slowness>,
+    /// About how long one step of a commit has lately waited on the node: its round trip to its nearest
+    /// peer, a shard's queue and a sync.
+    #[serde(skip)]
+    pub delay: Duration,
     /// The version of its map, or 0 while a power cut could still take that map from it.
     #[serde(skip)]
     pub synced_map_version: u64,
@@ -276,6 +280,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::FreeName { .. }
             | MetadataChange::ReportKey { .. }
             | MetadataChange::EnableTier(_)
+            | MetadataChange::Standby(_)
             | MetadataChange::RecordTear { .. }
             | MetadataChange::Restore(_)
             | MetadataChange::Supersede(_)
@@ -449,6 +454,7 @@ impl From<NodeStatus> for pb::NodeStatus {
         Self {
             node: status.node.0,
             replicas: each(status.replicas),
+            delay_us: status.delay.as_micros().try_into().unwrap_or(u32::MAX),
             cpu_us: status.cpu.as_micros().try_into().unwrap_or(u64::MAX),
             peak_rss_bytes: status.peak_rss_bytes,
             memory: Some(status.memory.into()),
@@ -477,6 +483,7 @@ impl From<pb::NodeStatus> for NodeStatus {
             node: NodeId(status.node),
             replicas: each(status.replicas),
             cpu: Duration::from_micros(status.cpu_us),
+            delay: Duration::from_micros(status.delay_us.into()),
             peak_rss_bytes: status.peak_rss_bytes,
             memory: status.memory.unwrap_or_default().into(),
             disk: status.disk.unwrap_or_default().into(),

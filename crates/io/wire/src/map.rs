@@ -101,6 +101,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             first_addresses: Default::default(),
             node_keys: Default::default(),
             tears: Default::default(),
+            standby: Default::default(),
             tier: map.tier.map(kore_control::TierId),
             lost: map.lost.into_iter().map(NodeId).collect(),
             cluster_version: ClusterVersion(map.cluster_version),

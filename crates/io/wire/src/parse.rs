@@ -225,12 +225,9 @@ mod tests {
         for request in [Request::Batch(batch), Request::Get(key)] {
             let (options, mut ours) = (
                 CallOptions {
-                    timeout: DEFAULT_TIMEOUT,
                     direct: true,
-                    coordinator: None,
-                    unconfirmed: false,
                     date: Some(kore_model::CopyDate(7)),
-                    checks_id_age: false,
+                    ..CallOptions::new(DEFAULT_TIMEOUT)
                 },
                 vec![],
             );

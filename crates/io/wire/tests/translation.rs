@@ -15,12 +15,9 @@ use proptest::prelude::*;
 use prost::Message;
 
 const OPTIONS: CallOptions = CallOptions {
-    timeout: Duration::from_secs(1),
     direct: true,
-    coordinator: None,
-    unconfirmed: false,
     date: Some(kore_model::CopyDate(7)),
-    checks_id_age: false,
+    ..CallOptions::new(Duration::from_secs(1))
 };
 
 fn encode<M: Message + From<T>, T>(value: T) -> Vec<u8> {
@@ -442,7 +439,7 @@ fn a_page_yields_the_offsets_that_it_claims_or_an_error() {
 
 proptest! {
     #[test]
-    fn damage_never_panics(damage: [(prop::sample::Index, u8); 2]) {
+    fn decoding_a_damaged_message_never_panics(damage: [(prop::sample::Index, u8); 2]) {
         let damaged = |mut bytes: Vec<u8>| {
             damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
             bytes

@@ -12,7 +12,7 @@ type SnippetResult = Result<(), Box<dyn std::error::Error>>;
 include!(concat!(env!("OUT_DIR"), "/snippets.rs"));
 
 #[test]
-fn json_is_valid() {
+fn every_json_block_in_the_docs_parses() {
     for block in kore_docs::blocks().iter().filter(|block| block.language == "json") {
         for value in
             serde_json::Deserializer::from_str(&block.code).into_iter::<serde_json::Value>()

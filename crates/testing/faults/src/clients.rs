@@ -66,6 +66,8 @@ pub struct Names {
     /// A table and its change stream. Each recorder has its own, and checks them itself.
     pub timers: Name,
     pub timer_changes: Name,
+    /// The events of the payments on that table's hot balance.
+    pub balance_events: Name,
     /// Likewise a table of transfers that is scanned, and the stream of their events.
     pub bank: Name,
     pub bank_events: Name,
@@ -107,6 +109,7 @@ impl Names {
             ledger,
             timers,
             timer_changes,
+            balance_events: own("balance-events"),
             bank,
             bank_events,
             relayed: own("relayed"),
@@ -134,9 +137,9 @@ impl Names {
         unless_taken(client.create_ordered_table(self.ordered_bank(), None).await)?;
         let (table, stream) = (self.timers.clone(), self.timer_changes.clone());
         unless_taken(client.create_table_with_changes(table, stream, Retention::default()).await)?;
-        unless_taken(
-            client.create_stream(self.bank_events.clone(), None, Retention::default()).await,
-        )?;
+        for stream in [&self.balance_events, &self.bank_events] {
+            unless_taken(client.create_stream(stream.clone(), None, Retention::default()).await)?;
+        }
         let most = client.map().settings.partitions;
         let relayed = self.relayed.clone();
         unless_taken(client.create_stream(relayed, Some(most.min(4)), Retention::default()).await)?;
@@ -221,17 +224,7 @@ impl Clients {
             }
             Route::Node { node, direct, coordinator } => {
                 let response = self.nodes[node]
-                    .call(
-                        request,
-                        CallOptions {
-                            timeout,
-                            direct,
-                            coordinator,
-                            unconfirmed: false,
-                            date: None,
-                            checks_id_age: false,
-                        },
-                    )
+                    .call(request, CallOptions { direct, coordinator, ..CallOptions::new(timeout) })
                     .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)
             }

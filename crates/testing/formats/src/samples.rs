@@ -28,7 +28,12 @@ pub fn entries() -> Vec<String> {
         (4, BatchPart::Write(key(b"e"), ChangeRef::Escrow(bounded))),
     ];
     let mut sub_batch = Vec::new();
-    SubBatchHeader::default().encode(&parts, kore_partition::AddLocking::Shared, &mut sub_batch);
+    SubBatchHeader::default().encode(
+        &parts,
+        kore_partition::AddLocking::Shared,
+        kore_partition::Role::Participant,
+        &mut sub_batch,
+    );
     let entry = EntryBuilder::new(&PartitionCommand::Expire).finish(time);
     vec![line("an entry", &entry), line("a sub-batch", &sub_batch)]
 }

@@ -37,14 +37,7 @@ pub fn run(bytes: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let options = CallOptions {
-        timeout: Duration::from_secs(1),
-        direct: false,
-        coordinator: None,
-        unconfirmed: false,
-        date: None,
-        checks_id_age: false,
-    };
+    let options = CallOptions::new(Duration::from_secs(1));
     let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
     let (stream, from) = (STREAM.into(), vec![fetch.from]);
     let tail = TailRequest { stream, stream_id: None, from, decoded: true, role: TailRole::Leader };

@@ -83,6 +83,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1 << 20,
+        transfer_window: 1,
         backlog_bytes: 1 << 20,
     };
     Worker::all(&config, first_map(nodes))

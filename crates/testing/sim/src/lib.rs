@@ -37,7 +37,7 @@ mod transactions;
 mod workload;
 mod world;
 
-pub use backup::{back_up, back_up_across_a_rollback};
+pub use backup::{back_up, back_up_across_a_rollback, count_backups};
 pub use cluster::{
     Cluster, Delivery, DiskCopy, DiskDamage, Endpoint, Host, HostId, Network, NetworkConditions,
     Packet, Process,
@@ -47,8 +47,9 @@ pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
     Report, run, run_with_backups, run_with_bundles, run_with_compaction, run_with_follower,
-    run_with_little_memory, run_with_moves, run_with_recovery, run_with_snapshots, run_with_switch,
-    run_with_tier, run_with_timers, run_with_timers_in_doubt, run_with_transactions,
+    run_with_hot_balance, run_with_little_memory, run_with_moves, run_with_recovery,
+    run_with_snapshots, run_with_switch, run_with_tier, run_with_timers, run_with_timers_in_doubt,
+    run_with_transactions,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::{Ntp, Shape};

@@ -35,6 +35,9 @@ struct Args {
     /// Set the first timers while a stop is in doubt
     #[arg(long, requires = "timers")]
     doubt: bool,
+    /// Add payments on a hot balance to the timers' table
+    #[arg(long, requires = "timers", conflicts_with = "doubt")]
+    balance: bool,
     /// Add a compacted stream to every run
     #[arg(long, conflicts_with = "timers")]
     compaction: bool,
@@ -93,6 +96,7 @@ fn main() -> ExitCode {
         _ if args.recovery => (kore_sim::run_with_recovery, " --recovery"),
         _ if args.memory => (kore_sim::run_with_little_memory, " --memory"),
         true if args.doubt => (kore_sim::run_with_timers_in_doubt, " --timers --doubt"),
+        true if args.balance => (kore_sim::run_with_hot_balance, " --timers --balance"),
         _ if args.moves => (kore_sim::run_with_moves, " --moves"),
         true => (kore_sim::run_with_timers, " --timers"),
         false if args.compaction => (kore_sim::run_with_compaction, " --compaction"),

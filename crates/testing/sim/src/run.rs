@@ -43,6 +43,8 @@ enum Extra {
     Timers,
     /// The same, after a stop that is in doubt for a while.
     TimersInDoubt,
+    /// Like [`Self::Timers`], with payments on a hot balance.
+    HotBalance,
     Bundles,
     Compaction,
     Snapshots,
@@ -113,6 +115,11 @@ pub fn run_with_timers(seed: u64, trace: Option<Level>) -> Judgement<Report> {
 /// Like [`run_with_timers`], but the first timers are set while a stop is in doubt.
 pub fn run_with_timers_in_doubt(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |subscriber| simulate(seed, Extra::TimersInDoubt, subscriber))
+}
+
+/// Like [`run_with_timers`], with payments on a hot balance as well.
+pub fn run_with_hot_balance(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    run_traced(trace, |subscriber| simulate(seed, Extra::HotBalance, subscriber))
 }
 
 /// Like [`run`], but many batches go through the log as bundles.
@@ -223,14 +230,13 @@ fn simulate(seed: u64, extra: Extra, subscriber: &TraceSubscriber) -> Judgement<
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?}");
-    if shape.has_perfect_clocks() {
-        // Until each node has saved that, a stop is in doubt.
-        world.run_for(Duration::from_secs(2))?;
-    }
-    let has_timers = matches!(extra, Extra::Timers | Extra::TimersInDoubt);
+    let has_timers = matches!(extra, Extra::Timers | Extra::TimersInDoubt | Extra::HotBalance);
     let mut timers = has_timers.then(|| Timers::new(seed, &mut world)).transpose()?;
     if let Some(timers) = timers.as_mut().filter(|_| extra == Extra::TimersInDoubt) {
         timers.run_through_a_doubt(&mut world)?;
+    }
+    if let Some(timers) = timers.as_mut().filter(|_| extra == Extra::HotBalance) {
+        timers.add_payments(&mut world)?;
     }
     let scans = (extra == Extra::Snapshots).then(|| SnapshotScans::new(seed, &mut world));
     let mut scans = scans.transpose()?;

@@ -25,6 +25,7 @@ pub struct Shape {
     pub log_cache_bytes: usize,
     pub log_bytes: u64,
     pub slice_bytes: usize,
+    pub transfer_window: usize,
     pub backlog_bytes: usize,
     pub scrubs_log: bool,
     /// Whether nodes reuse their checkpoint files, as a server does while it has plenty of room.
@@ -93,6 +94,7 @@ impl Shape {
             log_cache_bytes: 1 << 20,
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
+            transfer_window: 32,
             backlog_bytes: 512 << 20,
             scrubs_log: false,
             reuses_files: false,

@@ -14,6 +14,7 @@ use kore_model::{
     ScanDetail, ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, limits,
 };
 use kore_node::{Caller, CutProgress, SnapshotCut};
+use tracing::debug;
 
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
@@ -40,6 +41,10 @@ pub struct SnapshotScans {
     requests: u64,
     pub completed: u64,
     acknowledged: u64,
+    /// Some leader would refuse a cut before this.
+    rests_until: Time,
+    /// Once the faults are over, the one reader that may begin a scan.
+    turn: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +105,8 @@ impl SnapshotScans {
             requests: 0,
             completed: 0,
             acknowledged: 0,
+            rests_until: Time::ZERO,
+            turn: None,
         })
     }
 
@@ -128,11 +135,14 @@ impl SnapshotScans {
     }
 
     /// Every fault is over, so each reader must finish another scan while the transfers go on.
+    /// They take turns, and wait out the leaders' rests, as the node does. A cut that one leader refuses makes
+    /// the others rest, so readers that never wait can keep some leader resting for ever.
     pub fn judge(&mut self, world: &mut World) -> Judgement {
         self.readers.iter_mut().for_each(|reader| reader.completed = 0);
         let deadline = world.now() + SETTLE_TIMEOUT;
         while let Some(late) = self.readers.iter().position(|reader| reader.completed == 0) {
             require!(world.now() < deadline, "reader {late} can finish no scan");
+            self.turn = Some(late);
             world.step()?;
             self.act(world)?;
         }
@@ -193,6 +203,11 @@ impl SnapshotScans {
             answers.contains(&Some(Response::NotAttempted(Invalid::SnapshotExpired.into())));
         reader.stage = match std::mem::take(&mut reader.stage) {
             _ if is_expired => Stage::Resting,
+            Stage::Resting
+                if self.turn.is_some_and(|it| it != number || world.now() < self.rests_until) =>
+            {
+                Stage::Resting
+            }
             Stage::Resting => {
                 (reader.began, reader.rows) = (world.now(), Vec::new());
                 match &first_page.routing_key {
@@ -209,7 +224,12 @@ impl SnapshotScans {
                 }
             }
             Stage::Cutting(cut) => {
-                match cut.advance(&Vec::from_iter(answers.into_iter().map(step_answer))) {
+                let progress = cut.advance(&Vec::from_iter(answers.into_iter().map(step_answer)));
+                if let CutProgress::Ended { snapshot, rest } = progress {
+                    debug!("reader {number}'s cut gives {snapshot:?}, and a rest of {rest:?}");
+                    self.rests_until = self.rests_until.max(world.now() + rest);
+                }
+                match progress {
                     CutProgress::Next(cut) => Stage::Cutting(cut),
                     CutProgress::Ended { snapshot: Some(id), .. } if first_page.to.is_some() => {
                         merging(Scan { view: ScanView::Snapshot(id), ..first_page })

@@ -17,6 +17,7 @@ use crate::{CALL_TIMEOUT, Time, World, wall_clock};
 
 const TABLE: &str = "timers";
 const STREAM: &str = "timer-changes";
+const PAYMENTS: &str = "balance-payments";
 /// The longest TTL is a second. This also covers the wait for a corrected clock to be trusted.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ pub struct Timers {
     rng: SimRng,
     workload: Workload,
     next: Time,
+    has_payments: bool,
 }
 
 impl Timers {
@@ -38,7 +40,19 @@ impl Timers {
         require!(matches!(response, Response::Changed { .. }), "no change stream: {response:?}");
         let partitions = world.cluster.map().settings.partitions;
         let workload = Workload::new(TABLE.into(), STREAM.into(), partitions);
-        Ok(Self { rng: SimRng::new(seed.rotate_left(48) ^ 3), workload, next: Time::ZERO })
+        let rng = SimRng::new(seed.rotate_left(48) ^ 3);
+        Ok(Self { rng, workload, next: Time::ZERO, has_payments: false })
+    }
+
+    /// Adds bursts of payments on a hot balance.
+    pub fn add_payments(&mut self, world: &mut World) -> Judgement {
+        let (name, retention) = (PAYMENTS.into(), Retention::default());
+        let create = MetadataChange::CreateStream { name, partitions: None, retention };
+        let response = world.alter_cluster(create, CALL_TIMEOUT)?;
+        require!(matches!(response, Response::Changed { .. }), "no stream: {response:?}");
+        world.changes.other_stream = Some(world.cluster.map().catalog.streams[PAYMENTS].id);
+        self.has_payments = true;
+        Ok(())
     }
 
     /// Follows every step of the world.
@@ -47,6 +61,11 @@ impl Timers {
         if world.now() >= self.next {
             let call = self.workload.draw(world.now(), self.rng.inner());
             self.send(call, world);
+            if self.has_payments {
+                let (stream, rng) = (PAYMENTS.into(), self.rng.inner());
+                let burst = self.workload.draw_payments(&stream, world.now(), rng);
+                burst.into_iter().for_each(|call| self.send(call, world));
+            }
             self.next = world.now() + self.rng.micros(100..300_000);
             world.set_timer(self.next);
         }
@@ -88,10 +107,14 @@ impl Timers {
             let open = self.workload.settle(world.now());
             open.iter().for_each(|&call| self.send(call, world));
             if open.is_empty() {
-                let (stream, table) = (read_stream(world), self.read_table(world)?);
+                let (stream, table) = (read_stream(world, STREAM), self.read_table(world)?);
                 let is_due = |it: &ScannedRow| it.row.expires.is_some();
-                let is_settled = !table.iter().any(is_due) && read_stream(world) == stream;
+                let is_settled = !table.iter().any(is_due) && read_stream(world, STREAM) == stream;
                 if is_settled || world.now() > deadline {
+                    if self.has_payments {
+                        let payments = read_stream(world, PAYMENTS);
+                        self.workload.history.check_payments(&payments).map_err(Violation)?;
+                    }
                     let leaps = |partition, offset| leap_max(world, partition, offset);
                     let summary = self.workload.history.check(&stream, &table, leaps);
                     // This requires that every replica has stored the same events.
@@ -152,14 +175,24 @@ fn leap_max(world: &World, partition: PartitionId, offset: Offset) -> Duration {
     let logged = world.changes.events(of)[offset.0 as usize].0 - wall_clock(Time::ZERO);
     let last_gap = world.cluster.last_gap;
     let is_behind = !world.history.lags.in_doubt(logged..=published).is_zero();
-    let may_lack_gap =
-        logged <= last_gap + REJOINING && !world.cluster.shape().has_perfect_clocks();
-    if is_behind || may_lack_gap { last_gap } else { Duration::ZERO }
+    let may_move = !world.cluster.shape().has_perfect_clocks();
+    let mut later = world
+        .changes
+        .events(of)
+        .iter()
+        .zip(&world.changes.published_at[&of])
+        .skip(offset.0 as usize);
+    let ((_, set), _) = later.next().expect("it was published");
+    let fired = later.find(|((_, it), _)| it.key == set.key).map_or(published, |(_, &at)| at);
+    let has_gap = may_move && world.cluster.has_many_returns(logged.saturating_sub(SECOND)..fired);
+    let by_own_gap = if has_gap { fired.saturating_sub(logged) } else { Duration::ZERO };
+    let may_lack_gap = logged <= last_gap + REJOINING && may_move;
+    if is_behind || may_lack_gap { last_gap.max(by_own_gap) } else { by_own_gap }
 }
 
 /// All that any replica has published.
-fn read_stream(world: &World) -> Vec<Vec<(Timestamp, Event)>> {
+fn read_stream(world: &World, stream: &str) -> Vec<Vec<(Timestamp, Event)>> {
     let catalog = &world.cluster.map().catalog;
-    let (id, partitions) = (catalog.streams[STREAM].id, (0..catalog.partitions).map(PartitionId));
+    let (id, partitions) = (catalog.streams[stream].id, (0..catalog.partitions).map(PartitionId));
     partitions.map(|partition| world.changes.events((id, partition)).to_vec()).collect()
 }

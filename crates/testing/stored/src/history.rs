@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kafka_protocol::records::Record;
 use kore_local::{Cluster, Host, Options};
 use serde_json::json;
 
@@ -47,6 +48,9 @@ pub struct Recipe {
     /// Write only a brief history, on so many nodes, and end with SIGKILL
     #[arg(long, value_name = "NODES")]
     brief: Option<usize>,
+    /// Have so many partitions share the three Raft groups. This needs cluster version 6
+    #[arg(long, value_name = "PARTITIONS")]
+    shared: Option<u32>,
     /// Secure the cluster
     #[arg(long, requires = "brief")]
     secure: bool,
@@ -100,7 +104,8 @@ impl Recipe {
         let id_window = humantime::parse_duration(if self.kill { LONG } else { "2s" })?;
         let small = ["--log-size=1MiB", "--http-listen=off"].map(String::from);
         Ok(Options {
-            partitions: PARTITIONS,
+            partitions: self.shared.unwrap_or(PARTITIONS),
+            raft_groups: self.shared.map(|_| PARTITIONS),
             shards: Some(2),
             hosts: (1..=NODES).map(host).collect(),
             id_window: Some(id_window),
@@ -212,6 +217,10 @@ impl History {
         self.write_request_ids(era)?;
         self.write_streams(era)?;
         self.write_groups(era)?;
+        if self.version()? >= 6 {
+            self.write_ordered_table(era)?;
+            self.write_compressed_events(era)?;
+        }
         self.write_names_and_users(era)
     }
 
@@ -284,6 +293,44 @@ impl History {
         }
         kafka::produce(shell, "compacted", &[record(era, Some("new"))])?;
         self.producers.push(Producer::run(shell, self.version()? >= 3)?);
+        Ok(())
+    }
+
+    fn write_ordered_table(&mut self, era: &str) -> Result<()> {
+        let (table, changes) = (format!("{era}-ordered"), format!("{era}-ordered-changes"));
+        self.shell.run(&format!(
+            "table create {table} --ordered --changes {changes} --retention {LONG}"
+        ))?;
+        for n in [5, 1, 7, 3, 2, 8] {
+            self.shell.run(&format!(
+                "batch --put {table} order/{n} paid --put {table} entry/{n} {n} \
+                 --routing-key {table} entry/{n} merchant/1"
+            ))?;
+        }
+        self.shell.run(&format!("table delete {table} order/3"))?;
+        let scans = ["", "--from order/2 --to order/8", "--routing-key merchant/1 --reverse"];
+        self.reads.extend(scans.map(|flags| format!("table scan {table} {flags}")));
+        self.reads.push(format!("stream fetch {changes}"));
+        Ok(())
+    }
+
+    /// The stream has a quota. Its large record batch is logged as a bundle, and its other events are
+    /// compressed in their segments.
+    fn write_compressed_events(&mut self, era: &str) -> Result<()> {
+        let (stream, value) =
+            (format!("{era}-packed"), |n| format!("{era} {n} paid. ").repeat(200));
+        self.shell.run(&format!("stream create {stream} --retention forever --quota 1GiB"))?;
+        let bundled = |n: i32| Record {
+            offset: n.into(),
+            sequence: n - 1,
+            key: None,
+            ..record("", Some(&value(n)))
+        };
+        kafka::produce(&self.shell, &stream, &Vec::from_iter((0..8).map(bundled)))?;
+        let append = |n| json!({"append": {"stream": stream, "value": value(n)}});
+        let batch = json!({"parts": Vec::from_iter((0..16).map(append))});
+        self.shell.run(&format!("batch --file - < {batch}"))?;
+        self.reads.extend(["fetch", "end"].map(|verb| format!("stream {verb} {stream}")));
         Ok(())
     }
 

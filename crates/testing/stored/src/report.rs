@@ -1,6 +1,7 @@
 //! What the old release printed for each command that reads, and how a later one may differ.
 //!
 //! - It may add fields, and word its errors differently.
+//! - It may list other sizes for tables and streams, which include what was written after the report.
 //! - It may report a cancelled ID of the caller's own as too old.
 //! - It may end a TTL later, by up to the time since the report, but never sooner.
 
@@ -13,7 +14,7 @@ use serde_json::Value;
 
 use crate::shell::{ABORTED, NOT_ATTEMPTED, Printed, Shell};
 
-const WORDING: [&str; 2] = ["error", "advice"];
+const MAY_DIFFER: [&str; 3] = ["error", "advice", "size_bytes"];
 /// An expiry is given by the cluster's time, which may be this far from the machine's.
 const CLOCK_ERROR: Duration = Duration::from_secs(10);
 /// How far behind the writer's clock the cluster's was at most, with some slack.
@@ -98,7 +99,7 @@ fn agrees(old: &Value, new: &Value, late_max: Duration) -> bool {
         (Value::Object(old), Value::Object(new)) => old.iter().all(|(name, old)| {
             let Some(new) = new.get(name) else { return false };
             match (name.as_str(), date(old), date(new)) {
-                (name, ..) if WORDING.contains(&name) => true,
+                (name, ..) if MAY_DIFFER.contains(&name) => true,
                 ("expires", Some(old), Some(new)) => {
                     (old - CLOCK_ERROR..=old + late_max).contains(&new)
                 }
@@ -123,7 +124,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_new_field_other_wording_or_a_later_expiry_is_allowed() {
+    fn only_a_new_field_other_wording_another_size_or_a_later_expiry_is_allowed() {
         let row = |value, expires| json!({"rows": [{"value": value, "expires": expires}]});
         let old = row("1", json!("2077-01-08T01:00:00Z"));
         let is_allowed = |new: Value| agrees(&old, &new, Duration::from_secs(3600));
@@ -133,6 +134,7 @@ mod tests {
         assert!(!is_allowed(row("1", Value::Null)));
         assert!(!is_allowed(row("2", json!("2077-01-08T01:00:00Z"))));
         assert!(!is_allowed(json!({"rows": []})) && !is_allowed(json!({})));
+        assert!(agrees(&json!({"size_bytes": 1}), &json!({"size_bytes": 2}), Duration::ZERO));
         assert!(agrees(&json!({"error": "a"}), &json!({"error": "b", "new": 1}), Duration::ZERO));
     }
 }

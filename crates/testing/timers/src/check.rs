@@ -163,7 +163,7 @@ impl History {
             for (write, result) in sent.batch.writes.iter().zip(&receipt.writes) {
                 let key = (write.key.bytes.clone(), write.key.routing_key.clone());
                 let (mutation, span) = (&write.mutation, sent.sent..=*acknowledged);
-                if let Mutation::Add(add) = mutation {
+                if let Mutation::Add(add) | Mutation::Escrow(add) = mutation {
                     expected.adds.insert((key, add.delta), span);
                 } else if let WriteResult::Version(version) = *result {
                     let is_conditional = !sent.batch.conditions.is_empty();
@@ -176,9 +176,9 @@ impl History {
     }
 }
 
-/// A node whose map is behind may not know the table yet.
+/// A node whose map is behind may not know a name yet.
 fn is_new_name(why: &NotAttempted) -> bool {
-    matches!(why, NotAttempted::Invalid(Invalid::UnknownTable(_)))
+    matches!(why, NotAttempted::Invalid(Invalid::UnknownTable(_) | Invalid::UnknownStream(_)))
 }
 
 /// Returns the row after a change, if the change could follow `before`. An expiry must name the row

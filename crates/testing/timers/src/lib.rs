@@ -14,7 +14,10 @@
 //! - all answers for one request ID agree, at most one is not a replay, and none is "no outcome"
 //!   once another has been final;
 //! - each page of a scan, and each end offset, covers all that was acknowledged before it.
+//!
+//! A driver may add [payments on a hot balance](Workload::draw_payments) to the same table.
 
+mod balance;
 mod check;
 mod history;
 mod reads;

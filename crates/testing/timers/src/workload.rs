@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 
 use crate::history::SentBatch;
 use crate::short_ids::ShortId;
-use crate::{CallId, History};
+use crate::{CallId, History, balance};
 
 const KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const SHORT_KEEPS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(3)];
@@ -66,6 +66,22 @@ impl Workload {
         }
     }
 
+    /// Draws a burst of payments, whose events go to `stream`. The driver must send them now, and
+    /// in the end call [`History::check_payments`].
+    pub fn draw_payments(
+        &mut self,
+        stream: &Name,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Vec<CallId> {
+        let burst = 0..rng.random_range(1..=RECENT);
+        let send = |_| {
+            let payment = balance::payment(&self.table, stream, self.history.batches.len(), rng);
+            self.send(payment, now)
+        };
+        burst.map(send).collect()
+    }
+
     fn send(&mut self, batch: Batch, now: Duration) -> CallId {
         let number = self.history.batches.len();
         let id = RequestId::chosen(format!("{}/{number}", self.table).into(), KEEP);
@@ -109,6 +125,10 @@ impl Workload {
         {
             let add = Add::unbounded(self.history.batches.len() as i64 + 1);
             return Some(self.send(Batch::new().add(key.clone(), add), now));
+        }
+        // A payment is answered before its outcome is stored, so this copy may find it still in flight.
+        if !self.history.batches[number].batch.events.is_empty() && rng.random() {
+            return Some(self.ask(number, now, Request::Batch));
         }
         let key = &self.history.batches[number].batch.writes.last()?.key;
         let partition = self.catalog.partition_of_row(key);

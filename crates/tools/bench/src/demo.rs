@@ -52,6 +52,7 @@ impl Demo {
             export_every: None,
             preload: 0,
             is_preloaded: false,
+            is_ordered: false,
             uniform: false,
             hot_share: crate::job::HOT_SHARE,
             hot_moves: None,

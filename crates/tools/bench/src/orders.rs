@@ -82,6 +82,9 @@ pub struct Orders {
     /// Make all merchants alike, rather than give one 30% of the updates
     #[arg(long)]
     uniform: bool,
+    /// Create the table as an ordered one
+    #[arg(long, conflicts_with = "preloaded")]
+    ordered: bool,
     /// The hot merchant's share of the updates
     #[arg(long, value_name = "PERCENT", default_value_t = (HOT_SHARE * 100.0).round() as u8)]
     #[arg(value_parser = value_parser!(u8).range(1..=100), conflicts_with = "uniform")]
@@ -175,6 +178,7 @@ impl Orders {
             export_every: self.export_every,
             preload: self.preload,
             is_preloaded: self.preloaded,
+            is_ordered: self.ordered,
             uniform: self.uniform,
             hot_share: f64::from(self.hot_share) / 100.0,
             hot_moves: self.hot_moves,

@@ -32,6 +32,8 @@ pub struct Plan {
     pub preload: u64,
     /// By an earlier run.
     pub is_preloaded: bool,
+    /// Whether the table is ordered, if this run creates it.
+    pub is_ordered: bool,
     pub uniform: bool,
     pub hot_share: f64,
     pub hot_moves: Option<Duration>,

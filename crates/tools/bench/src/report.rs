@@ -2,6 +2,7 @@
 //!
 //! A figure that was not measured is `None`, never zero.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub struct Report {
     pub(crate) p999_ms: Option<Millis>,
     pub(crate) max_ms: Option<Millis>,
     pub(crate) failed: u64,
+    pub(crate) failures: BTreeMap<String, u64>,
     /// Of the updates that were not the hot merchant's.
     pub(crate) others_failed: u64,
     pub(crate) others_p99_ms: Option<Millis>,
@@ -47,6 +49,7 @@ pub struct Report {
     /// back within its limit.
     pub(crate) majority_current_s: Option<f64>,
     pub(crate) recovery_after_majority_s: Option<f64>,
+    pub(crate) consumer_recovery_s: Option<f64>,
     pub(crate) attempts_per_commit_after_fault: Option<f64>,
     pub(crate) catch_up_s: Option<f64>,
     #[serde(flatten)]
@@ -68,6 +71,7 @@ pub struct Report {
     pub(crate) setting: Setting,
     pub(crate) seconds: Vec<Moment>,
     pub(crate) p99_ms_by_second: Vec<Option<Millis>>,
+    pub(crate) write_pause_ms_by_second: Vec<Millis>,
     pub(crate) around_fault: Option<Vec<Moment>>,
     /// Those that came from outside.
     pub(crate) faults: Vec<FaultImpact>,
@@ -117,6 +121,10 @@ pub enum Limit {
 pub struct Millis(pub f64);
 
 impl Millis {
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self(self.0.max(other.0))
+    }
+
     pub fn is_within(self, limit: Duration) -> bool {
         self.0 <= Self::from(limit).0
     }
@@ -216,6 +224,9 @@ impl Display for Report {
         } = self.setting;
         let (commits, attempts) = (or_dash(self.updates_per_s), or_dash(self.attempts_per_commit));
         writeln!(f, "updates     {commits}/s of {rate} offered; {} failed", self.failed)?;
+        self.failures
+            .iter()
+            .try_for_each(|(why, count)| writeln!(f, "            {count} {why}"))?;
         writeln!(f, "attempts    {attempts} per commit; {} elections", or_dash(self.elections))?;
         let [p50, p99, p999, max] =
             [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(or_dash);

@@ -216,6 +216,20 @@ mod tests {
     }
 
     #[test]
+    fn every_usage_line_has_its_arguments_in_the_order_that_is_parsed() {
+        let mut commands = vec![Cli::command()];
+        while let Some(mut command) = commands.pop() {
+            let usage = command.render_usage().to_string();
+            let place = |argument: &clap::Arg| {
+                let name = argument.get_value_names()?.first()?;
+                usage.rfind(&format!("<{name}")).or_else(|| usage.rfind(&format!("[{name}")))
+            };
+            assert!(command.get_positionals().filter_map(place).is_sorted(), "{usage}");
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
+
+    #[test]
     fn every_help_page_has_examples_that_parse() {
         let mut commands = vec![Cli::command()];
         while let Some(command) = commands.pop() {

@@ -28,6 +28,9 @@ Examples:
     --nodes 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 --into 10.0.0.2:7420=/var/lib/kore
   kore restore backups --at latest --nodes 127.0.0.1:7420 --into 127.0.0.1:7420=data")]
 #[command(group(clap::ArgGroup::new("cut").args(["name", "at"]).required(true)))]
+// Clap's own line would put the group before the location, in an order that does not work.
+#[command(override_usage = "kore restore [OPTIONS] <LOCATION> <NAME|--at <TIME>> \
+    --nodes <HOST:PORT[@RACK],...> --into <HOST:PORT=DIR>")]
 pub struct Args {
     #[command(flatten)]
     location: Location,

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::iter::repeat_n;
+use std::mem::take;
 
 use bytes::Bytes;
 use csv::{ByteRecord, ReaderBuilder};
@@ -13,6 +14,7 @@ use crate::text::Text;
 use crate::{BadLine, Cause, Columns, Sink};
 
 const DELIMITERS: [u8; 4] = *b"|\t;,";
+const TOTAL_LABELS: [&[u8]; 4] = [b"total", b"totals", b"subtotal", b"grand total"];
 /// Follows the file. The parser lets the file's end close a quote, and that field then ends in this.
 const END: &[u8] = b"\n\xff\0";
 
@@ -22,8 +24,9 @@ struct Line<'a> {
 }
 
 pub(crate) fn read(text: &mut Text, columns: &Columns, sink: Sink) -> Result<(), BadLine> {
-    let delimiter =
-        columns.delimiter.unwrap_or_else(|| delimiter_of(text.first_line(), columns.key_name()));
+    let declared = declared_delimiter(text.first_line());
+    let delimiter = (columns.delimiter.or(declared))
+        .unwrap_or_else(|| delimiter_of(text.first_line(), columns.key_name()));
     let place = text.place.clone();
     let mut parser = parser(delimiter, text.chain(END));
     let mut next = |fields: &mut ByteRecord| loop {
@@ -42,6 +45,9 @@ pub(crate) fn read(text: &mut Text, columns: &Columns, sink: Sink) -> Result<(),
         }
     };
     let (mut header, mut fields) = (ByteRecord::new(), ByteRecord::new());
+    if declared.is_some() {
+        next(&mut header)?;
+    }
     let Some(line) = next(&mut header)? else { return Ok(()) };
     let names = names_of(&header, columns).map_err(|why| {
         let cause =
@@ -49,8 +55,10 @@ pub(crate) fn read(text: &mut Text, columns: &Columns, sink: Sink) -> Result<(),
         BadLine { line, cause: cause.into() }
     })?;
     let is_padded = header.len() > 1 && header.iter().skip(1).all(|it| it.starts_with(b" "));
+    let mut always_filled = Vec::new();
     while let Some(line) = next(&mut fields)? {
-        let checked = check(&fields, &header);
+        let checked =
+            check(&fields, &header).and_then(|()| check_total(&fields, &mut always_filled));
         if is_padded {
             fields.trim();
         }
@@ -63,6 +71,12 @@ pub(crate) fn read(text: &mut Text, columns: &Columns, sink: Sink) -> Result<(),
 
 fn parser<R: Read>(delimiter: u8, text: R) -> csv::Reader<R> {
     ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text)
+}
+
+/// The delimiter of a first line such as `sep=;`, which files for Excel have.
+fn declared_delimiter(line: &[u8]) -> Option<u8> {
+    let &[delimiter, b'\r' | b'\n', ..] = line.strip_prefix(b"sep=")? else { return None };
+    Some(delimiter)
 }
 
 /// The one with which the header has the key's column, or else the most columns.
@@ -98,6 +112,25 @@ fn check(fields: &ByteRecord, header: &ByteRecord) -> Result<(), Cause> {
     } else {
         Ok(())
     }
+}
+
+/// Refuses a spreadsheet's line of sums. `Total` may be a real key, so the line must also leave a
+/// column empty that every earlier one has filled.
+fn check_total(fields: &ByteRecord, always_filled: &mut Vec<bool>) -> Result<(), Cause> {
+    let is_label = |label: &&[u8]| fields[0].trim_ascii().eq_ignore_ascii_case(label);
+    let mut has_new_gap = false;
+    for (was_filled, field) in always_filled.iter_mut().zip(fields) {
+        has_new_gap |= field.is_empty() && take(was_filled);
+    }
+    if has_new_gap && TOTAL_LABELS.iter().any(is_label) {
+        return Err(
+            "it looks like a line of sums; remove it, or put it first if it is a row".into()
+        );
+    }
+    if always_filled.is_empty() {
+        always_filled.extend(fields.iter().map(|it| !it.is_empty()));
+    }
+    Ok(())
 }
 
 /// Whether the record's text spells its fields exactly. The parser reads on after a closing quote, so

@@ -57,7 +57,8 @@ fn pass_on(object: &RawValue, place: &Place, sink: Sink) -> Result<(), BadLine> 
 /// The parser's words, without its own count of lines.
 fn cause(error: &serde_json::Error) -> Cause {
     let place = format!(" at line {} column {}", error.line(), error.column());
-    format!("{:.200}", error.to_string().trim_end_matches(&place)).into()
+    let kind = if error.is_syntax() { "it is not valid JSON: " } else { "" };
+    format!("{kind}{:.200}", error.to_string().trim_end_matches(&place)).into()
 }
 
 impl Record for Object<'_> {

@@ -44,6 +44,7 @@ fn every_form_of_a_file_gives_the_same_rows() {
     for text in [
         CSV.into(),
         CSV.trim_end().into(),
+        format!("sep=,\n{CSV}"),
         format!("\n  \n{}", CSV.replace('\n', "\n\n,\n")),
         CSV.replace('\n', ",,\n"),
         "id; note\n007;\"Café, \"\"paid\"\"\"\n8;\n".into(),
@@ -102,7 +103,10 @@ fn named_columns_give_the_value_routing_key_and_expiry() {
 
 #[test]
 fn a_bad_line_is_named_with_its_cause_after_the_rows_before_it() {
-    let cases: [(&[u8], usize, u64, &str); 16] = [
+    let cases: [(&[u8], usize, u64, &str); 19] = [
+        (b"key,value\na,1\ntotal,2\nGrand Total,\n", 2, 4, "a line of sums"),
+        (b"sep=;\nkey;value\na;1\nb\n", 1, 4, "the header has 2 fields"),
+        (b"{\"key\":1,\"value\":NaN}", 0, 1, "not valid JSON"),
         (b"key,value\na,\"1\n2\"\n\nb,12,50\n", 1, 5, "the header has 2 fields, and it has 3"),
         (b"key,value\na,1\nb,\"2\nc,3\n", 1, 3, "never closed"),
         (b"key,value\na,1\nb,\"2\nc,3", 1, 3, "never closed"),

@@ -4,27 +4,16 @@
 //! those neighbours may all have one fewer than it has, while a node further on has two fewer. In a
 //! chain, each node in between takes one group and passes another on. See `journal/placement.md`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use kore_model::NodeId;
 
-use super::view::PlannerView;
-use crate::GroupId;
+use super::loads::{LeaderLoads, Transfers as Chain};
 
 /// The most transfers in one chain.
 const LINKS_MAX: usize = 12;
 
-/// Groups, each with its next leader.
-type Chain = Vec<(GroupId, NodeId)>;
-
-/// The loads of the nodes that may lead, and the groups that each could pass on, with their weights.
-pub(super) struct ChainSearch<'a> {
-    pub view: &'a PlannerView<'a>,
-    pub loads: BTreeMap<NodeId, f64>,
-    pub led: BTreeMap<NodeId, Vec<(GroupId, f64)>>,
-}
-
-impl ChainSearch<'_> {
+impl LeaderLoads<'_> {
     /// Chains that share no node, from the busiest nodes first. Each leaves every node that it gives a
     /// group to lighter, by `gap`, than its first node was. So balancing terminates.
     pub fn chains(&self, gap: f64) -> impl Iterator<Item = Chain> {
@@ -36,6 +25,21 @@ impl ChainSearch<'_> {
             used.extend(chain.iter().map(|&(_, node)| node).chain([source]));
             Some(chain)
         })
+    }
+
+    /// Finds a chain from `source` that leaves all its other nodes under `ceiling`, and counts it as done.
+    /// Its groups cannot be passed on again.
+    pub fn take_chain(&mut self, source: NodeId, ceiling: f64) -> Option<Chain> {
+        let (chain, mut from) = (self.shortest_from(source, ceiling, &BTreeSet::new())?, source);
+        for &(group, to) in &chain {
+            for (_, weight) in self.led.entry(from).or_default().extract_if(.., |it| it.0 == group)
+            {
+                self.loads.entry(from).and_modify(|load| *load -= weight);
+                self.loads.entry(to).and_modify(|load| *load += weight);
+            }
+            from = to;
+        }
+        Some(chain)
     }
 
     fn shortest_from(
@@ -51,13 +55,12 @@ impl ChainSearch<'_> {
         while let Some((node, excess, chain)) = queue.pop_front() {
             let groups = self.led.get(&node).into_iter().flatten();
             for &(group, weight) in groups.filter(|(_, weight)| *weight > excess) {
-                for &target in &self.view.placement(group).replicas {
-                    let Some(load) = self.loads.get(&target) else { continue };
+                for (target, load) in self.targets(group) {
                     if used.contains(&target) || !seen.insert(target) {
                         continue;
                     }
                     let chain = [&chain[..], &[(group, target)]].concat();
-                    if load + weight < ceiling {
+                    if load + weight < ceiling && self.can_carry(target, load + weight) {
                         return Some(chain);
                     } else if chain.len() < LINKS_MAX {
                         queue.push_back((target, load + weight - ceiling, chain));

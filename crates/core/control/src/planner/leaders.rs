@@ -5,14 +5,16 @@
 //! goes on until it is narrow.
 //!
 //! A slow node transfers its leaders away by itself. The map then follows, so that loads are
-//! counted where they really are, and the node's leaders do not all return at once.
+//! counted where they really are, and the node's leaders do not all return at once. A node that is
+//! down or catching up stays preferred, but its groups count for the nodes that lead them meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId, RaftGroupId};
 
-use super::chains::ChainSearch;
+use super::loads::{LeaderLoads, Transfers};
+use super::strain::StrainRelief;
 use super::view::PlannerView;
 use crate::{GroupId, PlacementChange};
 
@@ -35,11 +37,9 @@ const REPLICA_COST: f64 = 0.5;
 /// How long a gap must stay above [`GAP_START`]. One above [`GAP_URGENT`] need only show in two
 /// polls in a row.
 const IMBALANCE_DELAY: Duration = Duration::from_secs(4);
-const TRANSFERS_MAX: usize = 32;
 const CHAINS_MAX: usize = 4;
-/// The most leaders that one node is given in one plan. Each transfer delays its partition's
-/// requests.
-const TRANSFERS_TO_ONE_MAX: usize = 16;
+/// A preferred leader that is ready takes over within this time.
+const TAKEOVER_TIME: Duration = Duration::from_secs(4);
 
 /// Measures each partition's load, and plans changes of preferred leader.
 #[derive(Debug, Default)]
@@ -49,6 +49,9 @@ pub(super) struct LeaderBalancer {
     counts: BTreeMap<(RaftGroupId, NodeId), u64>,
     /// Requests a second, by partition.
     rates: Vec<f64>,
+    /// The groups that their preferred leaders do not lead, with those nodes, and since when.
+    displaced: BTreeMap<(GroupId, NodeId), Instant>,
+    pub strain: StrainRelief,
     uneven_since: Option<Instant>,
     /// Whether to balance without waiting for [`IMBALANCE_DELAY`].
     is_urgent: bool,
@@ -71,6 +74,10 @@ impl LeaderBalancer {
             }
             *rate += (served as f64 - *rate * span) / (RATE_TIME_CONSTANT.as_secs_f64() + span);
         }
+        let preferred = view.map.groups().map(|(group, placement)| (group, placement.replicas[0]));
+        let displaced = preferred.filter(|&(group, node)| view.leader(group) != Some(node));
+        self.displaced =
+            displaced.map(|it| (it, *self.displaced.get(&it).unwrap_or(&now))).collect();
     }
 
     pub fn plan(&mut self, now: Instant, view: &PlannerView) -> Vec<PlacementChange> {
@@ -80,19 +87,35 @@ impl LeaderBalancer {
             self.is_urgent = true;
             return moves;
         }
-        let has_urgent_gap = !self.transfers(GAP_URGENT, view).is_empty();
+        if view.map.is_mass_silence() {
+            (self.is_urgent, self.had_urgent_gap, self.uneven_since) = (false, false, None);
+            return Vec::new();
+        }
+        let mut loads = self.loads(now, view);
+        self.strain.protect(now, &mut loads);
+        if self.mean_rate(view) > IDLE_RATE {
+            let relief = self.strain.plan(now, loads.clone());
+            if !relief.is_empty() {
+                return changes(relief, view);
+            }
+        }
+        self.balance(now, &loads)
+    }
+
+    fn balance(&mut self, now: Instant, loads: &LeaderLoads) -> Vec<PlacementChange> {
+        let has_urgent_gap = !transfers(GAP_URGENT, loads).is_empty();
         self.is_urgent |=
             std::mem::replace(&mut self.had_urgent_gap, has_urgent_gap) && has_urgent_gap;
         // The imbalance that an absent node causes will end when it returns, so correct only the
         // worst of it.
-        if !view.all_holders_answer() {
-            let moves = if self.is_urgent { self.transfers(GAP_START, view) } else { Vec::new() };
+        if !loads.view.all_holders_answer() {
+            let moves = if self.is_urgent { transfers(GAP_START, loads) } else { Vec::new() };
             (self.is_urgent, self.uneven_since) = (!moves.is_empty(), None);
             return moves;
         }
         let is_due =
             self.is_urgent || self.uneven_since.is_some_and(|it| now - it >= IMBALANCE_DELAY);
-        let moves = self.transfers(if is_due { GAP_STOP } else { GAP_START }, view);
+        let moves = transfers(if is_due { GAP_STOP } else { GAP_START }, loads);
         self.uneven_since = (!moves.is_empty()).then(|| self.uneven_since.unwrap_or(now));
         self.is_urgent &= !moves.is_empty();
         if is_due { moves } else { Vec::new() }
@@ -102,7 +125,7 @@ impl LeaderBalancer {
     /// only absent stays preferred, except for a hot partition: that one stays with its new leader,
     /// from which other leaders are then moved away.
     fn follow_takeovers(&self, view: &PlannerView) -> Vec<PlacementChange> {
-        let mean = self.rates.iter().sum::<f64>() / view.available.len().max(1) as f64;
+        let mean = self.mean_rate(view);
         let follow = |(partition, &rate): (u32, &f64)| {
             let group = RaftGroupId(partition).into();
             let preferred = view.placement(group).replicas[0];
@@ -110,69 +133,59 @@ impl LeaderBalancer {
             if !(view.is_demoted(preferred) || (is_hot && view.is_silent(preferred))) {
                 return None;
             }
-            let leader = view.leader(group).filter(|&it| !view.is_demoted(it))?;
+            let leader = view
+                .leader(group)
+                .filter(|&it| !view.is_demoted(it) && view.may_lead(it, group))?;
             view.may_change_leader(group).then(|| prefer(leader, group, view))?
         };
         (0..).zip(&self.rates).filter_map(follow).collect()
     }
 
-    /// The transfers after which the source is still busier than the target was, by `gap` times the
-    /// mean load. If there are none, it looks for [chains](super::chains) of transfers.
-    fn transfers(&self, gap: f64, view: &PlannerView) -> Vec<PlacementChange> {
-        if view.map.is_mass_silence() {
-            return Vec::new();
-        }
+    fn mean_rate(&self, view: &PlannerView) -> f64 {
+        self.rates.iter().sum::<f64>() / view.available.len().max(1) as f64
+    }
+
+    fn loads<'a>(&self, now: Instant, view: &'a PlannerView) -> LeaderLoads<'a> {
         let idle = IDLE_RATE * view.available.len() as f64 / self.rates.len() as f64;
         let may_lead = view.available.iter().filter(|&&node| !view.is_demoted(node));
         let mut loads: BTreeMap<_, _> = may_lead.map(|&it| (it, 0.0)).collect();
-        let (mut weighed, mut total) = (Vec::new(), 0.0);
+        let (mut led, mut closed, mut total) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), 0.0);
         for (partition, &rate) in (0..).map(RaftGroupId).zip(&self.rates) {
             let (group, weight) = (partition.into(), rate + idle);
             let replicas = &view.placement(group).replicas;
             for &node in replicas {
                 loads.entry(node).and_modify(|load| *load += REPLICA_COST * rate);
             }
-            let is_absent = view.is_silent(replicas[0]);
-            let leader = if is_absent { view.leader(group) } else { Some(replicas[0]) };
+            let (preferred, since) = (replicas[0], self.displaced.get(&(group, replicas[0])));
+            let is_away = view.report(preferred, group).is_none()
+                || since.is_some_and(|&since| now - since >= TAKEOVER_TIME);
+            let leader = if is_away { view.leader(group) } else { Some(preferred) };
+            closed.extend(leader.and(is_away.then_some(preferred)));
             if let Some((leader, load)) = leader.and_then(|it| Some((it, loads.get_mut(&it)?))) {
                 (*load, total) = (*load + weight, total + weight);
-                weighed.push((group, leader, weight));
+                if view.may_change_leader(group) {
+                    led.entry(leader).or_default().push((group, weight));
+                }
             }
         }
-        let [gap, chain_gap] = [gap, gap.max(GAP_CHAIN)].map(|it| it * total / loads.len() as f64);
-
-        // Move the lightest first, so that a hot partition stays where it is and the others leave
-        // its node.
-        weighed.sort_by(|a, b| a.2.total_cmp(&b.2));
-        let mut given: BTreeMap<NodeId, usize> = BTreeMap::new();
-        let transfer = |(group, source, weight): (GroupId, NodeId, f64)| {
-            let replicas = &view.placement(group).replicas;
-            let targets = replicas.iter().filter_map(|it| Some((*it, *loads.get(it)?)));
-            let (target, least) = targets.min_by(|a, b| a.1.total_cmp(&b.1))?;
-            let (left, taken) = (loads[&source] - weight, given.entry(target).or_default());
-            if left <= least + gap
-                || *taken == TRANSFERS_TO_ONE_MAX
-                || !view.may_change_leader(group)
-            {
-                return None;
-            }
-            *taken += 1;
-            loads.extend([(source, left), (target, least + weight)]);
-            prefer(target, group, view)
-        };
-        let direct: Vec<_> =
-            weighed.iter().copied().filter_map(transfer).take(TRANSFERS_MAX).collect();
-        if !direct.is_empty() {
-            return direct;
-        }
-        let mut search = ChainSearch { view, loads, led: BTreeMap::new() };
-        for (group, leader, weight) in weighed.into_iter().filter(|it| view.may_change_leader(it.0))
-        {
-            search.led.entry(leader).or_default().push((group, weight));
-        }
-        let links = search.chains(chain_gap).take(CHAINS_MAX).flatten();
-        links.filter_map(|(group, target)| prefer(target, group, view)).collect()
+        led.values_mut().for_each(|groups| groups.sort_by(|a, b| a.1.total_cmp(&b.1)));
+        let mean = total / loads.len() as f64;
+        LeaderLoads { view, loads, led, mean, closed, limits: BTreeMap::new() }
     }
+}
+
+/// The transfers after which the source is still busier than the target was, by `gap` times the
+/// mean load. If there are none, it looks for [chains](super::chains) of transfers.
+fn transfers(gap: f64, loads: &LeaderLoads) -> Vec<PlacementChange> {
+    let mut transfers = loads.clone().direct_transfers(gap * loads.mean);
+    if transfers.is_empty() {
+        transfers.extend(loads.chains(gap.max(GAP_CHAIN) * loads.mean).take(CHAINS_MAX).flatten());
+    }
+    changes(transfers, loads.view)
+}
+
+fn changes(transfers: Transfers, view: &PlannerView) -> Vec<PlacementChange> {
+    transfers.into_iter().filter_map(|(group, target)| prefer(target, group, view)).collect()
 }
 
 /// The move that makes one of the group's replicas its preferred leader.

@@ -8,7 +8,9 @@
 mod capacity;
 mod chains;
 mod leaders;
+mod loads;
 mod replicas;
+mod strain;
 mod view;
 mod voters;
 
@@ -63,6 +65,11 @@ impl Planner {
     /// Takes what the nodes said of their memory and disks, in the poll for the next plan.
     pub fn set_capacities(&mut self, capacities: BTreeMap<NodeId, NodeCapacity>) {
         self.capacities = capacities;
+    }
+
+    /// Takes how long each node says that a step of a commit waits there, in the poll for the next plan.
+    pub fn set_delays(&mut self, delays: BTreeMap<NodeId, Duration>) {
+        self.leaders.strain.set_delays(delays);
     }
 
     /// The partitions whose repair or drain a planner would leave waiting, because no node has room.

@@ -60,17 +60,21 @@ impl<'a> PlannerView<'a> {
         self.map.members[&node].silent_since.is_some() && !self.reports.contains_key(&node)
     }
 
-    /// Whether no replica is moving, the group has a leader, and every replica that is not silent
-    /// is complete and on an available node.
+    /// Whether no replica is moving, the group has a leader, and the preferred leader is not just
+    /// restarting or catching up. Such a node gets its groups back by itself.
     pub fn may_change_leader(&self, group: GroupId) -> bool {
-        let placement = self.placement(group);
-        let is_ready = |node: NodeId| {
-            self.available.contains(&node)
-                && self.report(node, group).is_some_and(|it| matches_placement(it, placement))
-        };
-        placement.leaving.is_empty()
-            && placement.replicas.iter().all(|&node| self.is_silent(node) || is_ready(node))
+        let Placement { replicas, leaving, .. } = self.placement(group);
+        leaving.is_empty()
+            && (self.is_silent(replicas[0]) || self.may_lead(replicas[0], group))
             && self.has_leader(group)
+    }
+
+    /// Whether the node is available, and its replica of the group is complete.
+    pub fn may_lead(&self, node: NodeId, group: GroupId) -> bool {
+        self.map.members[&node].is_available()
+            && self
+                .report(node, group)
+                .is_some_and(|it| matches_placement(it, self.placement(group)))
     }
 
     /// A replica that says it leads the group.

@@ -16,4 +16,4 @@ pub(crate) use self::system::{
     MapChanges, MapDigest, MapQuestion, NodeHeartbeat, Pressure, SpeedReport,
 };
 pub use self::transfer::CheckpointCursor;
-pub(crate) use self::transfer::{TransferCursor, TransferMessage};
+pub(crate) use self::transfer::{ChunkWindow, TransferCursor, TransferMessage};

@@ -49,6 +49,12 @@ impl SpeedReport {
     pub fn round_trip(&self) -> Duration {
         Duration::from_micros(self.figures[Bottleneck::Link as usize].into())
     }
+
+    /// About how long one step of a commit waits on the node: for the network, a shard and the disk.
+    pub fn delay(&self) -> Duration {
+        let waits = [Bottleneck::Link, Bottleneck::Cpu, Bottleneck::Disk];
+        Duration::from_micros(waits.map(|it| u64::from(self.figures[it as usize])).iter().sum())
+    }
 }
 
 /// How a node stands with its limits.
@@ -61,6 +67,8 @@ pub(crate) struct Pressure {
     pub full_partitions: BTreeSet<RaftGroupId>,
     /// The streams that have reached this node's share of their quotas.
     pub full_streams: BTreeSet<StreamId>,
+    /// See [`crate::Input::StagingRoom`].
+    pub staging_room: Option<u64>,
 }
 
 /// Consecutive changes to the map, of which the first applies to the version `after`.

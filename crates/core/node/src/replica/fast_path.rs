@@ -186,6 +186,7 @@ mod tests {
             queued_bytes: 128 << 20,
             hot_batches_per_second: 1,
             transfer_bytes_per_second: 1,
+            transfer_window: 1,
             backlog_bytes: 1 << 20,
         };
         let now =

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId};
 
 use super::RaftGroup;
@@ -41,9 +42,11 @@ impl InSync {
         self.answered.get(&follower).is_some_and(|&answered| now - answered <= WINDOW)
     }
 
-    /// Whether the log has lately grown by more than elections alone would explain.
-    pub fn is_busy(&self, log_end: u64) -> bool {
-        self.log_ends[0] > 0 && log_end >= self.log_ends[0] + BUSY_ENTRIES
+    /// Whether the log has lately grown by more than elections alone would explain. In a large cluster it
+    /// must have grown by so much that most nodes have been sending to it, and so need not be dialled.
+    pub fn is_busy(&self, log_end: u64, map: &ClusterMap) -> bool {
+        let entries = if map.is_large() { map.ring.len() as u64 / 4 } else { BUSY_ENTRIES };
+        self.log_ends[0] > 0 && log_end >= self.log_ends[0] + entries
     }
 
     /// Whether we have led for a whole window, in which the follower has not answered.

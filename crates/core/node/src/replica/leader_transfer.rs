@@ -13,19 +13,25 @@ use std::ops::Range;
 
 use kore_model::{NodeId, Resource};
 use kore_partition::rare;
+use raft::Progress;
 use raft::eraftpb::MessageType;
 use rand::Rng;
 
 use super::RaftGroup;
-use super::election::CHECK_TICKS;
+use super::election::{CHECK_TICKS, RAFT_TICK};
 use crate::context::Context;
 use crate::message::Eligibility;
 
 /// The preferred leader takes over after it has been ready at this many checks in a row. The number
-/// is random, so that a returning node does not get all its groups at once.
+/// is random, so that a returning node does not get all its groups at once. One that the planner has
+/// just chosen in our place is tried at once, because we may be overloaded.
 const CHECKS_BEFORE_TRANSFER: Range<usize> = 5..15;
 /// How long a leader waits for its log to drain, and then again for the transferee to be elected.
 const TRANSFER_TIMEOUT_TICKS: usize = 2;
+/// Unless the transfer is forced, it also waits for so many round trips, up to so many ticks. Otherwise a
+/// node whose packets queue could never pass on the load that queues them.
+const DRAIN_ROUND_TRIPS: u32 = 5;
+const DRAIN_TICKS_MAX: usize = 8;
 
 /// What a leader knows of possible transferees, and the transfer that is under way.
 #[derive(Debug, Default)]
@@ -36,6 +42,8 @@ pub(super) struct LeaderTransfer {
     peers: BTreeMap<NodeId, (Eligibility, usize)>,
     /// At how many checks in a row the preferred leader has been ready.
     good_checks: usize,
+    /// Whether we have been the preferred leader since we were elected, or last tried a transfer.
+    was_preferred: bool,
     pending: Option<PendingTransfer>,
 }
 
@@ -48,19 +56,20 @@ struct PendingTransfer {
     /// Whether Raft's own transfer has been started.
     is_with_raft: bool,
     ticks: usize,
+    timeout_ticks: usize,
 }
 
 impl LeaderTransfer {
     /// Ends any transfer, because a leader has been elected.
     pub fn finish(&mut self) {
-        self.pending = None;
+        (self.pending, self.was_preferred) = (None, false);
     }
 
     /// Must be called every Raft tick. Abandons a transfer that has timed out.
     pub fn tick(&mut self, is_with_raft: bool) {
         self.pending.take_if(|pending| {
             pending.ticks += 1;
-            pending.ticks > TRANSFER_TIMEOUT_TICKS && !is_with_raft
+            pending.ticks > pending.timeout_ticks && !is_with_raft
         });
     }
 
@@ -77,7 +86,7 @@ impl RaftGroup {
 
     /// Starts Raft's transfer once the log has drained. `is_idle` says that the caller has no more
     /// work that needs this leader.
-    pub fn advance_leader_transfer(&mut self, is_idle: bool) {
+    pub fn advance_leader_transfer(&mut self, is_idle: bool, cx: &Context) {
         let Some(pending) = self.leader_transfer.pending.filter(|it| !it.is_with_raft) else {
             return;
         };
@@ -91,6 +100,14 @@ impl RaftGroup {
             self.leader_transfer.pending =
                 Some(PendingTransfer { is_with_raft: true, ticks: 0, ..pending });
             self.step_local(MessageType::MsgTransferLeader, transferee);
+            // Raft waits for the transferee to acknowledge the last entry. A slow node may not read that
+            // for seconds, and by then the transfer has timed out. The entries arrive first anyway.
+            let is_in_flight = |it: &Progress| it.matched < last && it.next_idx > last;
+            if self.eligibility(cx) == Eligibility::Slow
+                && self.raft.prs().get(transferee).is_some_and(is_in_flight)
+            {
+                self.raft.send_timeout_now(transferee);
+            }
         }
     }
 
@@ -133,7 +150,7 @@ impl RaftGroup {
         let best = candidates.rev().max_by_key(|&(_, eligibility)| eligibility);
         if let Some((transferee, _)) = best.filter(|&(_, theirs)| is_leaving || theirs > ours) {
             rare!("a leader transferred to a more eligible replica");
-            self.begin_transfer(transferee, true);
+            self.begin_transfer(transferee, true, cx);
         }
     }
 
@@ -145,20 +162,25 @@ impl RaftGroup {
         });
         self.leader_transfer.good_checks =
             ready.map_or(0, |_| self.leader_transfer.good_checks + 1);
+        let LeaderTransfer { good_checks, was_preferred, .. } = &mut self.leader_transfer;
+        *was_preferred |= preferred == Some(cx.id());
         if let Some(preferred) = ready
-            && self.leader_transfer.good_checks >= cx.state.rng.random_range(CHECKS_BEFORE_TRANSFER)
+            && (*good_checks >= cx.state.rng.random_range(CHECKS_BEFORE_TRANSFER) || *was_preferred)
         {
-            self.leader_transfer.good_checks = 0;
-            self.begin_transfer(preferred, false);
+            (*good_checks, *was_preferred) = (0, false);
+            self.begin_transfer(preferred, false, cx);
         }
     }
 
-    fn begin_transfer(&mut self, transferee: NodeId, is_forced: bool) {
+    fn begin_transfer(&mut self, transferee: NodeId, is_forced: bool, cx: &Context) {
+        let drain = (DRAIN_ROUND_TRIPS * cx.state.health.round_trip).div_duration_f64(RAFT_TICK);
+        let drain_ticks = if is_forced { 0 } else { DRAIN_TICKS_MAX.min(drain as usize) };
         self.leader_transfer.pending.get_or_insert(PendingTransfer {
             transferee,
             is_forced,
             is_with_raft: false,
             ticks: 0,
+            timeout_ticks: TRANSFER_TIMEOUT_TICKS + drain_ticks,
         });
     }
 

@@ -286,6 +286,7 @@ impl LogStorage {
             | WalRecord::MarkScope(_)
             | WalRecord::Clock(_)
             | WalRecord::Companions(_)
+            | WalRecord::CompanionsMet(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)
             | WalRecord::TimeOrigin(_)

@@ -527,7 +527,9 @@ impl RaftGroup {
             cx.effects.push(Effect::Leader { group: self.group, leader, term });
             if let Some((partition, leader)) = self.group.data_group().zip(leader) {
                 self.leader_transfer.finish();
-                if leader == cx.id() && self.in_sync.is_busy(self.last_log_id().index) {
+                if leader == cx.id()
+                    && self.in_sync.is_busy(self.last_log_id().index, &cx.state.map)
+                {
                     self.broadcast_election(cx);
                 }
                 cx.send_to_shards(&LocalMessage::Elected(partition, leader));

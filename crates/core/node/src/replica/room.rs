@@ -140,9 +140,14 @@ impl RaftGroup {
 
     /// Whether the voters that are up, whole and below their limits are no quorum without this one.
     pub(super) fn needs(&self, follower: NodeId, cx: &Context) -> bool {
+        // The map goes on calling a node silent for as long as the control group cannot commit.
+        let is_back = |node| {
+            self.in_sync.has_answered(node, cx.now.instant)
+                && !cx.state.health.silent_peers.contains(&node)
+        };
         let is_sound = |node: NodeId| {
             node == cx.id()
-                || !(cx.is_down(node)
+                || !((cx.is_down(node) && !is_back(node))
                     || self.in_sync.is_unanswered(node, cx.now.instant)
                     || self.restoring_peers.contains_key(&node)
                     || self.limits.peers_at_limit.contains_key(&node))

@@ -3,6 +3,7 @@
 //! - It gives out only the entries between two restore points that it has applied, with none missing.
 //!   Their IDs are random, so no other history has the same first point.
 //! - It starts over at a snapshot, and at a new epoch, before which entries may have been lost.
+//! - A restart rebuilds it from the write-ahead log, as far back as that reaches.
 //! - It never holds up a write. If it has no room it drops entries, and the backup takes a new base.
 //!
 //! See `journal/continuous-backup.md`.
@@ -13,7 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{CutId, CutResponse, Instant, RestorePoint};
+use kore_partition::restore_point_in;
 
+use crate::context::WorkerState;
 use crate::record::{LogEntry, LogId, epoch};
 
 /// Nothing is kept for a series that has had no point for this long.
@@ -26,6 +29,8 @@ const ANSWER_BYTES: usize = 1 << 20;
 /// The bounds on what one replica may keep, whatever memory is free.
 const BYTES_MIN: usize = 256 << 10;
 const BYTES_MAX: usize = 1 << 30;
+/// During replay all groups together may keep this many times the log cache, which follows the memory limit.
+const REPLAY_CACHES: usize = 2;
 
 /// The entries since the oldest restore point that a backup may go on from.
 #[derive(Debug, Default)]
@@ -40,8 +45,25 @@ pub(super) struct BackupLog {
 }
 
 impl BackupLog {
-    /// Takes the next committed entry, and the point that it holds.
-    pub fn push(&mut self, entry: &LogEntry, point: Option<RestorePoint>, now: Instant) {
+    /// Takes the next committed entry, even if the state has it from a checkpoint already.
+    pub fn take(&mut self, entry: &LogEntry, now: Instant) {
+        self.push(entry, entry.command_bytes().and_then(restore_point_in), now);
+    }
+
+    /// The same during replay, which does not know yet how much memory is free.
+    pub fn replay(&mut self, entry: &LogEntry, state: &WorkerState) {
+        let room = REPLAY_CACHES * state.config.log_cache_bytes * state.config.shards;
+        self.take(entry, Instant::default());
+        self.trim(room / state.map.layout().group_count() as usize, Instant::default());
+    }
+
+    /// Begins the leases anew, because replay has no clock.
+    pub fn after_replay(mut self, now: Instant) -> Self {
+        self.series.iter_mut().for_each(|(_, expires)| *expires = now + LEASE);
+        self
+    }
+
+    fn push(&mut self, entry: &LogEntry, point: Option<RestorePoint>, now: Instant) {
         if !self.spans.is_empty() {
             self.append(entry, point.is_some());
         }

@@ -16,8 +16,8 @@ use kore_model::{CutId, Instant, LogIndex, RaftGroupId};
 use kore_partition::{Partition, rare};
 use rand::Rng;
 
+use super::chunk_streams::ChunkStreams;
 use super::cut::HeldCut;
-use super::snapshot_transfer::ChunkReads;
 use super::tier::SavedLists;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
@@ -76,7 +76,7 @@ pub(super) struct CheckpointScheduler {
     /// The state at a backup's cut. It begins with the file, so it pins the file, and is dropped
     /// with it.
     pub cut: Option<Box<HeldCut>>,
-    pub reads: ChunkReads,
+    pub streams: ChunkStreams,
 }
 
 /// A checkpoint that is under way. One of its slices is being written, or room is being reserved.
@@ -119,7 +119,7 @@ impl CheckpointScheduler {
             fetched_until: Instant::default(),
             kept_until: Instant::default(),
             cut: None,
-            reads: ChunkReads::default(),
+            streams: ChunkStreams::default(),
         }
     }
 
@@ -182,7 +182,7 @@ impl CheckpointScheduler {
         self.is_too_large_for_peer && !cx.state.limits.is_disk_full
     }
 
-    fn has_whole_file(&self) -> bool {
+    pub fn has_whole_file(&self) -> bool {
         !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
     }
 
@@ -318,6 +318,7 @@ impl CheckpointScheduler {
             growth_max,
             overhead,
             cut: self.cut.take(),
+            streams: std::mem::take(&mut self.streams),
             ..next
         };
         raft.set_checkpoint_index(index);

@@ -6,11 +6,11 @@ use kore_partition::rare;
 
 use super::applier::Applier;
 use super::partition_replica::PartitionReplica;
-use super::snapshot_transfer::{CHUNK_SLICES_MAX, SnapshotTransfer, TransferThrottle};
+use super::snapshot_transfer::{SnapshotTransfer, TransferThrottle};
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::memory::MemoryBudget;
-use crate::message::{StateSummary, TransferCursor, TransferMessage};
+use crate::message::{ChunkWindow, StateSummary, TransferCursor, TransferMessage};
 use crate::record::{LogId, SnapshotMeta};
 use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 
@@ -249,12 +249,12 @@ impl PartitionReplica {
         if self.raft.has_diverged() {
             return;
         }
-        if let TransferMessage::Fetch { min_entry, from, slices, room, must_keep } = message {
+        if let TransferMessage::Fetch { min_entry, from, window, room, must_keep } = message {
             self.raft.learn_committed(min_entry);
             if must_keep && from.is_some_and(|it| it.incarnation == cx.state.config.incarnation) {
                 self.checkpoints.keep_file_for_peer(self.applier.partition.id(), cx);
             }
-            return self.serve_snapshot(peer, min_entry.index(), from, slices, room, cx);
+            return self.serve_snapshot(peer, min_entry.index(), from, window, room, cx);
         }
         let entry = self.entry_to_fetch();
         let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) else { return };
@@ -276,7 +276,15 @@ impl PartitionReplica {
         }
     }
 
-    /// Sends a peer what the driver has read for it from our checkpoint file.
+    /// Asks the driver for a peer's next chunk, if its window has room.
+    fn read_snapshot_chunk(&mut self, to: NodeId, cx: &mut Context) {
+        if let Some(from) = self.checkpoints.streams.begin_read(to, cx.now.instant) {
+            let task = CheckpointTask::Read { to, from, max_bytes: cx.state.config.slice_bytes };
+            cx.effects.push(Effect::Checkpoint { partition: self.id(), task });
+        }
+    }
+
+    /// Sends a peer what the driver has read for it from our checkpoint file, and reads ahead.
     pub fn send_snapshot_chunk(
         &mut self,
         to: NodeId,
@@ -284,7 +292,13 @@ impl PartitionReplica {
         chunk: Option<SnapshotChunk>,
         cx: &mut Context,
     ) {
-        self.checkpoints.reads.end(to, from);
+        let end = chunk.as_ref().filter(|it| !it.blocks.is_empty()).map(|it| it.next);
+        if self.checkpoints.streams.end_read(to, from, end)
+            && self.checkpoints.has_whole_file()
+            && !self.raft.has_diverged()
+        {
+            self.read_snapshot_chunk(to, cx);
+        }
         let incarnation = cx.state.config.incarnation;
         let position = |cursor| TransferCursor { incarnation, cursor };
         let message = match (chunk, from.map(position)) {
@@ -304,7 +318,7 @@ impl PartitionReplica {
         to: NodeId,
         index: LogIndex,
         from: Option<TransferCursor>,
-        slices: usize,
+        window: ChunkWindow,
         room: usize,
         cx: &mut Context,
     ) {
@@ -327,13 +341,8 @@ impl PartitionReplica {
         } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.partition, cx) {
             TransferMessage::NotReady
         } else if self.checkpoints.pin_file_for_peer(cx.now.instant) {
-            let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
-            let from = from.map(|it| it.cursor);
-            if self.checkpoints.reads.begin(to, from, cx.now.instant) {
-                let task = CheckpointTask::Read { to, from, max_bytes };
-                cx.effects.push(Effect::Checkpoint { partition, task });
-            }
-            return;
+            self.checkpoints.streams.acknowledge(to, from.map(|it| it.cursor), window);
+            return self.read_snapshot_chunk(to, cx);
         } else {
             TransferMessage::NotReady
         };

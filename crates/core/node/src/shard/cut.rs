@@ -21,6 +21,11 @@ use crate::record::LogId;
 
 /// The longest that a backup may hold up a partition's writes.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The same for a user who may only read. Such pauses take at most one part in `RATION_SHARE` of the
+/// time, beyond a first `RATION_BURST`.
+const RATIONED_PAUSE_MAX: Duration = Duration::from_millis(400);
+const RATION_SHARE: u32 = 100;
+const RATION_BURST: Duration = Duration::from_secs(1);
 /// The state at a cut is dropped if nobody asks about it for this long, because the backup has
 /// probably died.
 const LEASE: Duration = Duration::from_secs(60);
@@ -42,6 +47,9 @@ pub(super) struct HeldCut {
 pub(super) struct CutPause {
     began: Instant,
     ends: Instant,
+    is_rationed: bool,
+    /// When writes will have had their share of the time after the earlier rationed pauses.
+    repaid: Instant,
 }
 
 impl CutPause {
@@ -50,10 +58,32 @@ impl CutPause {
     fn ask_for(&mut self, span: Duration, now: Instant) -> Instant {
         if span.is_zero() {
             self.ends = self.ends.min(now);
-        } else if now >= self.ends + (self.ends - self.began) {
-            *self = Self { began: now, ends: now + span.min(PAUSE_MAX) };
+        } else if self.may_begin(now) {
+            let (ends, repaid) = (now + span.min(PAUSE_MAX), self.all_repaid());
+            *self = Self { began: now, ends, is_rationed: false, repaid };
         }
         self.ends
+    }
+
+    /// The same for a user who may only read, unless the ration is spent. A span of zero is refused then
+    /// too, so that a backup pauses no group until all have some ration left.
+    fn ask_for_rationed(&mut self, span: Duration, now: Instant) -> Option<Instant> {
+        if now >= self.ends && self.all_repaid() > now + RATION_BURST * RATION_SHARE {
+            return None;
+        }
+        let begins = !span.is_zero() && self.may_begin(now);
+        self.ask_for(span.min(RATIONED_PAUSE_MAX), now);
+        self.is_rationed |= begins;
+        Some(self.ends)
+    }
+
+    fn may_begin(&self, now: Instant) -> bool {
+        now >= self.ends + (self.ends - self.began)
+    }
+
+    fn all_repaid(&self) -> Instant {
+        let share = if self.is_rationed { RATION_SHARE } else { 0 };
+        self.repaid.max(self.began) + (self.ends - self.began) * share
     }
 }
 
@@ -89,7 +119,14 @@ impl PartitionReplica {
                 self.pause_for_cut(span, now);
                 CutResponse::Paused(self.raft.log_end())
             }
-            CutRequest::Pause(_) => CutResponse::Refused,
+            CutRequest::RationedPause(span) if self.can_cut() && !has_foreign_map => {
+                let Some(end) = self.cut_pause.ask_for_rationed(span, now) else {
+                    return CutResponse::Rationed;
+                };
+                self.set_pause(end.max(now));
+                CutResponse::Paused(self.raft.log_end())
+            }
+            CutRequest::Pause(_) | CutRequest::RationedPause(_) => CutResponse::Refused,
             CutRequest::Cut { id, after } => self.append_cut(&PartitionCommand::Cut(id), after, cx),
             CutRequest::Mark { point, .. } if self.applier.partition.delays_point(point) => {
                 self.pause_for_cut(Duration::ZERO, now);
@@ -195,5 +232,13 @@ mod tests {
         let times = (0..12_000).map(|millis| Instant::default() + Duration::from_millis(millis));
         let paused = times.filter(|&now| now < pause.ask_for(Duration::MAX, now));
         assert_eq!(paused.count(), 6000);
+    }
+
+    #[test]
+    fn a_reader_that_keeps_asking_for_pauses_gets_a_hundredth_of_the_time() {
+        let mut pause = CutPause::default();
+        let times = (0..1_000_000).map(|millis| Instant::default() + Duration::from_millis(millis));
+        let paused = times.filter(|&now| Some(now) < pause.ask_for_rationed(Duration::MAX, now));
+        assert!((10_000..=11_400).contains(&paused.count()));
     }
 }

@@ -118,6 +118,7 @@ impl LeaderState {
             }
             JobBody::Batch(plan) => {
                 match (partition.is_fenced().then(Partition::refusal_of_fenced))
+                    .or_else(|| cx.state.map.standby.refusal(cx.state.promotion_check))
                     .or_else(|| cx.refusal_for_limits(&plan))
                     // The plan's map is from before the drop, and the name may have been made again since.
                     .or_else(|| plan.uses_dropped(partition).then_some(BUSY))

@@ -110,7 +110,7 @@ impl PartitionReplica {
         let is_ending = self.raft.transferee().is_some();
         let Some(leader_state) = &mut self.leadership.state else {
             if is_ending {
-                self.raft.advance_leader_transfer(true);
+                self.raft.advance_leader_transfer(true, cx);
             }
             return;
         };
@@ -133,7 +133,7 @@ impl PartitionReplica {
         }
         // The successor must get every command, and some wait for the end of the round.
         if is_ending && !cx.state.is_mid_round {
-            self.raft.advance_leader_transfer(!leader_state.rounds.is_open());
+            self.raft.advance_leader_transfer(!leader_state.rounds.is_open(), cx);
         }
     }
 

@@ -21,6 +21,7 @@ mod applier;
 mod backup_log;
 mod checkpoint_scheduler;
 mod checkpoints;
+mod chunk_streams;
 mod cut;
 mod drop_check;
 pub(crate) mod entry;
@@ -123,6 +124,7 @@ struct RecoveredPartition {
     /// The checkpoint's log index, and the size of its blocks.
     checkpoint: Option<(LogIndex, usize)>,
     salvage: Salvage,
+    backup_log: backup_log::BackupLog,
     /// The entries since a discard, for as long as the state from a checkpoint has taken none.
     skipped: Option<Vec<LogEntry>>,
 }
@@ -136,6 +138,7 @@ impl RecoveredPartition {
             log: LogStorage::default(),
             checkpoint: None,
             salvage: Salvage::default(),
+            backup_log: Default::default(),
             skipped: None,
         }
     }
@@ -322,6 +325,10 @@ impl Shard {
                 let status = WorkerStatus { unsettled, ..WorkerStatus::default() };
                 cx.effects.push(Effect::Status { caller, status });
             }
+            Input::MemoryRoom(_) => {
+                let bytes = self.replicas.iter().map(|it| it.applier.partition.staged_bytes());
+                cx.effects.push(Effect::StagedBytes(bytes.sum()));
+            }
             Input::MigrateOut { to, is_overloaded } => self.migrate_out(to, is_overloaded, cx),
             Input::MigrateIn(migration) => self.migrate_in(migration, cx),
             Input::Local(envelope) => self.receive_local(envelope.0, cx),
@@ -330,7 +337,8 @@ impl Shard {
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
             | Input::AtDiskLimit(_)
-            | Input::MemoryRoom(_)
+            | Input::PromotionCheck(_)
+            | Input::StagingRoom(_)
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
             | Input::NearLimit(_)
@@ -573,7 +581,9 @@ impl Shard {
         if std::mem::replace(&mut self.reserved_memory, bytes) != bytes {
             cx.effects.push(Effect::ReserveMemory { bytes: bytes as u64 });
         }
-        let is_fetching = self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
+        let transfers = self.replicas.iter().filter(|it| it.is_fetching_snapshot()).count();
+        self.throttle.transfers = transfers;
+        let is_fetching = transfers > 0;
         if std::mem::replace(&mut cx.state.is_fetching_snapshot, is_fetching) != is_fetching {
             cx.send_to_shards(&LocalMessage::Fetching(cx.state.worker, is_fetching));
         }

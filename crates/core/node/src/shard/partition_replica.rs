@@ -55,7 +55,7 @@ pub(super) struct PartitionReplica {
 
 impl PartitionReplica {
     pub fn new(
-        RecoveredPartition { mut applier, log, checkpoint, salvage, .. }: RecoveredPartition,
+        RecoveredPartition { mut applier, log, checkpoint, salvage, backup_log, .. }: RecoveredPartition,
         cx: &mut Context,
     ) -> Self {
         let id = applier.partition.id();
@@ -74,7 +74,7 @@ impl PartitionReplica {
             raft,
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
-            backup_log: BackupLog::default(),
+            backup_log: backup_log.after_replay(cx.now.instant),
             transfer: None,
             own_file_read: None,
             smaller_state: None,
@@ -186,7 +186,7 @@ impl PartitionReplica {
             if let Some(transfer) = &mut self.transfer {
                 transfer.note_committed(entry.payload.len(), cx);
             }
-            let (mut cut, mut snapshot, mut point) = (None, None, None);
+            let (mut cut, mut snapshot) = (None, None);
             let observe = |output, partition: &Partition| {
                 if let ApplyOutput::Cut(id) = output {
                     if entry.index() <= self.recovered_to {
@@ -198,8 +198,6 @@ impl PartitionReplica {
                     cut = Some(ends.map(move |(partition, next_offsets)| {
                         Effect::Events(EventsChange::Cut { id, partition, next_offsets })
                     }));
-                } else if let ApplyOutput::RestorePoint(applied) = output {
-                    point = Some(applied);
                 } else if let ApplyOutput::Snapshot(command) = output {
                     snapshot = Some(command);
                 } else if let Some(leader_state) = &mut self.leadership.state {
@@ -208,7 +206,7 @@ impl PartitionReplica {
             };
             self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
             cx.effects.extend(cut.into_iter().flatten());
-            self.backup_log.push(entry, point, now);
+            self.backup_log.take(entry, now);
             if let Some(command) = snapshot {
                 self.on_snapshot_command(&command, cx);
             }
@@ -236,7 +234,13 @@ impl PartitionReplica {
             } else {
                 0
             },
-            is_fenced: partition.is_fenced(),
+            is_fenced: partition.is_fenced()
+                || cx
+                    .state
+                    .map
+                    .standby
+                    .refusal(cx.state.promotion_check)
+                    .is_some_and(|it| !it.is_retryable()),
             records: stats.records as u64,
             bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.leadership.requests,

@@ -1,10 +1,10 @@
-//! Fetches a snapshot of a partition, which is a peer's checkpoint file, one chunk at a time. See
+//! Fetches a snapshot of a partition, which is a peer's checkpoint file, in chunks. See
 //! `journal/catch-up.md`.
 //!
 //! `shard/checkpoints.rs` has the sender's side, and installs the result.
 //!
-//! The receiver asks for each chunk. So it sets the pace, a lost message costs one chunk, and the
-//! sender keeps no position. Followers are asked before the leader, which has other work.
+//! The receiver grants a [window](super::chunk_streams) of chunks. So it sets the pace, and a lost
+//! message costs one window. Followers are asked before the leader, which has other work.
 //!
 //! - The sender's file grows with the partition's writes, so a transfer must outrun those. It may
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
@@ -18,14 +18,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_model::{Instant, LogIndex, NodeId, RaftGroupId};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
-use crate::CheckpointCursor;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
-use crate::message::{TransferCursor, TransferMessage};
+use crate::message::{ChunkWindow, TransferCursor, TransferMessage};
 use crate::record::LogId;
 
 /// A request that has had no answer for this long is sent again.
@@ -35,15 +35,17 @@ const POLL_PERIOD: Duration = Duration::from_millis(40);
 /// A sender that has been silent for this long is replaced by the next. The time doubles whenever
 /// a chunk comes from one that was replaced, because the senders' disks are then only slow.
 const SENDER_TIMEOUT: Duration = Duration::from_secs(2);
-const SENDER_TIMEOUT_MAX: Duration = Duration::from_secs(32);
+pub(super) const SENDER_TIMEOUT_MAX: Duration = Duration::from_secs(32);
 /// A sender that has sent all its checkpoints gets this much longer to write the next, because
 /// another sender would start from the first byte. It doubles with each sender that was replaced.
 const CHECKPOINT_WAIT: Duration = Duration::from_secs(5);
 const CHECKPOINT_WAIT_DOUBLINGS_MAX: usize = 4;
 /// The bytes that may be fetched, whatever the rate, for each byte that is committed.
 const EARNED_PER_BYTE: usize = 2;
-/// A chunk grows to this many slices if round trips keep the transfer from outrunning the writes.
-pub(super) const CHUNK_SLICES_MAX: usize = 8;
+/// The most chunks that one transfer has in flight: 2 MiB, or 100 MB/s at a round trip of 20 ms.
+pub(super) const WINDOW_MAX: usize = 8;
+/// A node's windows together take at most the memory that is left divided by this.
+const ROOM_PER_WINDOW: usize = 8;
 /// A transfer counts as stuck once this many senders have failed it.
 const STUCK_AFTER_TRIES: usize = 2;
 /// How long a transfer that has run out of memory keeps what it has loaded. It is drawn at random, so
@@ -71,6 +73,8 @@ pub(super) struct SnapshotTransfer {
     /// The bytes fetched from this sender, less those committed meanwhile.
     gained: isize,
     cursor: Option<TransferCursor>,
+    /// The chunks that have overtaken the one at `cursor`.
+    arrived: Vec<Chunk>,
     /// When the sender last sent a chunk, or we last held back.
     last_progress: Instant,
     /// When it last gave an answer that we accept in place of a chunk, if that is later.
@@ -78,29 +82,21 @@ pub(super) struct SnapshotTransfer {
     next_request_at: Instant,
     /// The bytes that may be fetched whatever the throttle says.
     earned: usize,
-    chunk_slices: usize,
+    /// How many chunks may be in flight. It grows while round trips alone hold the transfer back.
+    window: usize,
+    /// The window that it needs to outrun the writes, whatever its share of the node's.
+    window_min: usize,
+    /// Whether no chunk has come since the last request.
+    is_unanswered: bool,
     /// When to give up what is loaded, if memory has run out.
     gives_up_at: Option<Instant>,
     is_too_large: bool,
 }
 
-/// The chunks that a sender's disk is reading, and since when. If each request that is sent again
-/// were read again, a slow disk's queue would grow until every receiver gave up and started afresh.
-#[derive(Debug, Default)]
-pub(super) struct ChunkReads(Vec<(NodeId, Option<CheckpointCursor>, Instant)>);
-
-impl ChunkReads {
-    /// Notes a read, and returns false if the same one is under way.
-    pub fn begin(&mut self, to: NodeId, from: Option<CheckpointCursor>, now: Instant) -> bool {
-        self.0.retain(|&(.., since)| now - since < SENDER_TIMEOUT_MAX);
-        let is_new = !self.0.iter().any(|it| (it.0, it.1) == (to, from));
-        self.0.extend(is_new.then_some((to, from, now)));
-        is_new
-    }
-
-    pub fn end(&mut self, to: NodeId, from: Option<CheckpointCursor>) {
-        self.0.retain(|it| (it.0, it.1) != (to, from));
-    }
+struct Chunk {
+    from: Option<TransferCursor>,
+    blocks: Vec<Bytes>,
+    next: TransferCursor,
 }
 
 /// Limits all of a shard's transfers together to its share of the node's rate, which the shards
@@ -109,9 +105,18 @@ impl ChunkReads {
 pub(super) struct TransferThrottle {
     /// When the rate allows the next request, given the bytes received so far.
     clear_at: Instant,
+    /// How many transfers the shard has under way.
+    pub transfers: usize,
 }
 
 impl TransferThrottle {
+    /// One transfer's share of the node's window, with `room` bytes of memory left.
+    fn window_share(&self, room: usize, cx: &Context) -> usize {
+        let config = &cx.state.config;
+        let chunks = config.transfer_window.min(room / ROOM_PER_WINDOW / config.slice_bytes);
+        WINDOW_MAX.min(chunks / (cx.state.fetching_shards.len() * self.transfers).max(1))
+    }
+
     fn charge(&mut self, bytes: usize, cx: &Context) {
         let shards = cx.state.fetching_shards.len().max(1);
         let seconds = (bytes * shards) as f64 / cx.state.config.transfer_bytes_per_second as f64;
@@ -139,11 +144,14 @@ impl SnapshotTransfer {
             fetched: 0,
             gained: 0,
             cursor: None,
+            arrived: Vec::new(),
             last_progress: now,
             last_heard: now,
             next_request_at: now,
             earned: 0,
-            chunk_slices: 1,
+            window: 1,
+            window_min: 1,
+            is_unanswered: true,
             gives_up_at: None,
             is_too_large: false,
         }
@@ -151,7 +159,7 @@ impl SnapshotTransfer {
 
     /// Notes that the partition has committed an entry of this size.
     pub fn note_committed(&mut self, bytes: usize, cx: &Context) {
-        let unused_max = 2 * CHUNK_SLICES_MAX * cx.state.config.slice_bytes;
+        let unused_max = 2 * WINDOW_MAX * cx.state.config.slice_bytes;
         self.earned = self.earned.min(unused_max) + EARNED_PER_BYTE * bytes;
         self.gained -= if self.cursor.is_some() { bytes as isize } else { 0 };
     }
@@ -170,7 +178,7 @@ impl SnapshotTransfer {
         self.is_too_large || self.gives_up_at.is_some()
     }
 
-    /// Asks for the next chunk, if the throttle, the timers and `room` bytes of memory allow.
+    /// Asks for the next chunks, if the throttle, the timers and `room` bytes of memory allow.
     pub fn request_next_chunk(
         &mut self,
         min_entry: LogId,
@@ -191,10 +199,9 @@ impl SnapshotTransfer {
         if self.time_at_last_rate().is_some_and(|time| now - self.first_chunk_at > time)
             && self.must_keep(now)
         {
-            self.earned = self.earned.max(self.chunk_slices * cx.state.config.slice_bytes);
+            self.earned = self.earned.max(self.window * cx.state.config.slice_bytes);
         }
-        if (now < throttle.clear_at && self.earned == 0) || !cx.state.limits.memory.may_spend(room)
-        {
+        if self.is_throttled(throttle, now) || !cx.state.limits.memory.may_spend(room) {
             // We are the ones holding back, so the sender's silence does not count against it.
             (self.last_progress, self.last_heard) = (now, now);
             return;
@@ -213,10 +220,18 @@ impl SnapshotTransfer {
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
             self.next_request_at = now + RESEND_TIMEOUT;
-            let (from, slices, must_keep) = (self.cursor, self.chunk_slices, self.must_keep(now));
-            let fetch = TransferMessage::Fetch { min_entry, from, slices, room, must_keep };
+            let is_repeat = std::mem::replace(&mut self.is_unanswered, true);
+            let wanted = if is_repeat { self.window / 2 } else { self.window };
+            self.window = wanted.min(throttle.window_share(room, cx)).max(self.window_min);
+            let window = ChunkWindow { chunks: self.window, is_repeat };
+            let (from, must_keep) = (self.cursor, self.must_keep(now));
+            let fetch = TransferMessage::Fetch { min_entry, from, window, room, must_keep };
             cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
+    }
+
+    fn is_throttled(&self, throttle: &TransferThrottle, now: Instant) -> bool {
+        now < throttle.clear_at && self.earned == 0
     }
 
     /// Whether to ask the sender to keep its file, though that may hold up writes.
@@ -247,30 +262,11 @@ impl SnapshotTransfer {
         }
         match message {
             _ if self.sender != Some(sender) => {}
-            TransferMessage::Chunk { from, blocks, next } if from == self.cursor => {
-                // A chunk must not take so long that its request is sent again.
-                if now - self.last_progress > RESEND_TIMEOUT {
-                    self.chunk_slices = self.chunk_slices.div_ceil(2);
+            TransferMessage::Chunk { from, blocks, next } => {
+                if from == self.cursor || self.arrived.len() < WINDOW_MAX {
+                    self.arrived.push(Chunk { from, blocks, next });
                 }
-                if from.is_none() {
-                    self.first_chunk_at = now;
-                }
-                (self.last_progress, self.last_heard) = (now, now);
-                (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
-                for block in blocks {
-                    cx.state.limits.memory.spend(block.len());
-                    self.fetched += block.len();
-                    self.gained += block.len() as isize;
-                    throttle.charge(block.len().saturating_sub(self.earned), cx);
-                    self.earned = self.earned.saturating_sub(block.len());
-                    cx.state.transfer_stats.bytes += block.len() as u64;
-                    self.loader.load(&block).expect("a peer saved it, and checked it");
-                    if self.loader.index() >= Some(index) {
-                        cx.state.transfer_stats.finished += 1;
-                        let next = Self { tries: self.tries, ..Self::new(self.id, cx) };
-                        return std::mem::replace(self, next).loader.finish();
-                    }
-                }
+                return self.load_arrived(index, throttle, cx);
             }
             TransferMessage::NotReady => {
                 let wait = CHECKPOINT_WAIT * (1 << self.tries.min(CHECKPOINT_WAIT_DOUBLINGS_MAX));
@@ -301,15 +297,50 @@ impl SnapshotTransfer {
             }
             TransferMessage::Fetch { .. }
             | TransferMessage::TooLarge
-            | TransferMessage::Chunk { .. }
             | TransferMessage::FileReplaced(_) => {}
         }
         None
     }
 
-    /// Asks for larger chunks from now on, because the writes have outrun the transfer.
+    /// Loads the chunks that follow the cursor. Returns the partition once it has reached `index`.
+    fn load_arrived(
+        &mut self,
+        index: LogIndex,
+        throttle: &mut TransferThrottle,
+        cx: &mut Context,
+    ) -> Option<Partition> {
+        let now = cx.now.instant;
+        while let Some(at) = self.arrived.iter().position(|it| it.from == self.cursor) {
+            let Chunk { from, blocks, next } = self.arrived.swap_remove(at);
+            if from.is_none() {
+                self.first_chunk_at = now;
+            }
+            (self.last_progress, self.last_heard, self.is_unanswered) = (now, now, false);
+            (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
+            for block in blocks {
+                cx.state.limits.memory.spend(block.len());
+                self.fetched += block.len();
+                self.gained += block.len() as isize;
+                throttle.charge(block.len().saturating_sub(self.earned), cx);
+                self.earned = self.earned.saturating_sub(block.len());
+                cx.state.transfer_stats.bytes += block.len() as u64;
+                self.loader.load(&block).expect("a peer saved it, and checked it");
+                if self.loader.index() >= Some(index) {
+                    cx.state.transfer_stats.finished += 1;
+                    let next = Self { tries: self.tries, ..Self::new(self.id, cx) };
+                    return std::mem::replace(self, next).loader.finish();
+                }
+            }
+            self.window += usize::from(!self.is_throttled(throttle, now));
+        }
+        let in_file = |position: Option<TransferCursor>| position.map(|it| it.cursor);
+        self.arrived.retain(|it| in_file(it.from) > in_file(self.cursor));
+        None
+    }
+
+    /// Keeps a larger window from now on, because the writes have outrun the transfer.
     pub fn speed_up(&mut self) {
-        self.chunk_slices = CHUNK_SLICES_MAX.min(2 * self.chunk_slices);
+        self.window_min = WINDOW_MAX.min(2 * self.window_min);
     }
 
     pub fn try_another(&mut self, cx: &mut Context) {
@@ -324,8 +355,8 @@ impl SnapshotTransfer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::WorkerId;
     use crate::fixture::{NOW, worker_state};
+    use crate::{CheckpointCursor, WorkerId};
 
     /// The pass has fetched a second's worth at its last rate, and the throttle allows nothing.
     #[test]
@@ -345,7 +376,8 @@ mod tests {
                 ..SnapshotTransfer::new(RaftGroupId(0), cx)
             };
             cx.now.instant = NOW.instant + Duration::from_millis(millis);
-            let throttle = TransferThrottle { clear_at: NOW.instant + Duration::from_secs(60) };
+            let throttle =
+                TransferThrottle { clear_at: NOW.instant + Duration::from_secs(60), transfers: 1 };
             transfer.request_next_chunk(LogId::default(), None, usize::MAX, &throttle, cx);
             assert_eq!(!cx.effects.is_empty(), asks, "after {millis} ms");
         }

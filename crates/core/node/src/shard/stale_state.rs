@@ -19,7 +19,7 @@ use crate::{Corrupt, Effect};
 impl RecoveredPartition {
     /// Takes the record of a discard.
     pub(super) fn replay_discard(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
-        self.log = LogStorage::default();
+        (self.log, self.backup_log) = (LogStorage::default(), Default::default());
         self.applier.drop_backlog_through(LogIndex::MAX);
         self.applier.partition.set_former_history(Vec::new());
         let has_checkpoint = self.checkpoint.is_some_and(|(index, _)| index > LogIndex(0));
@@ -46,6 +46,7 @@ impl RecoveredPartition {
         for entry in entries {
             let before = self.applier.partition.index();
             self.applier.apply(&entry, effects, |_, _| {})?;
+            self.backup_log.replay(&entry, state);
             self.skipped.take_if(|_| self.applier.partition.index() > before);
             // They are of use only from the first on. Otherwise a snapshot must make up for them.
             let is_next = |it: &&mut Vec<_>| entry.index().0 == it.len() as u64 + 1;

@@ -142,15 +142,14 @@ impl LeaderTime {
         if confirmed > before && !self.unchecked.is_empty() {
             self.unchecked.retain(|_, round| *round > confirmed);
         }
-        if self.settling.take_if(|round| *round <= confirmed && is_applied).is_some() {
+        if self.settling.is_some_and(|round| round <= confirmed && is_applied) {
             let (log_time, starts) = (partition.time_bounds().latest, partition.starts());
-            let leap = self.keeper.settle(
-                log_time,
-                starts,
-                raft.checkers(),
-                node_time(cx),
-                cx.now.instant,
-            );
+            let (checkers, node, now) = (raft.checkers(), node_time(cx), cx.now.instant);
+            if self.keeper.awaits_answers(log_time, starts, checkers, node, now) {
+                return;
+            }
+            self.settling = None;
+            let leap = self.keeper.settle(log_time, starts, checkers, node, now);
             if leap.is_some() {
                 rare!("a leader logged a leap");
             }

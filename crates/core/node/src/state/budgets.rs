@@ -9,8 +9,9 @@ use crate::NodeConfig;
 
 /// The size of the token bucket, which is a few milliseconds of work.
 const BURST_BYTES: i64 = 2 << 20;
-/// Each proposed byte adds this many to the budget, so that a follower gains on any rate of writes.
-const EARNED_PER_BYTE: i64 = 2;
+/// Each proposed byte adds this many to the budget, so that a follower catches up in at most a
+/// third of the time that it was away, whatever the rate of writes.
+const EARNED_PER_BYTE: i64 = 4;
 /// The budget also refills at the configured catch-up rate divided by this, because a returning
 /// node has about four leaders' nodes sending to it.
 const SENDERS: u64 = 4;
@@ -60,5 +61,30 @@ impl CatchUpBudget {
         let earned = seconds * per_node as f64 / config.shards as f64;
         self.bytes = BURST_BYTES.min(self.bytes.saturating_add(earned as i64));
         self.bytes > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::{NOW, worker_state};
+
+    #[test]
+    fn a_follower_of_a_hot_group_catches_up_in_a_third_of_the_time_that_it_was_away() {
+        const BYTES_PER_MILLI: usize = 100_000;
+        const MESSAGE_BYTES: usize = 1 << 20;
+        let (config, mut budget) = (worker_state(WorkerId(1)).config, CatchUpBudget::default());
+        let mut backlog = 9000 * BYTES_PER_MILLI;
+        for millis in 0..3000 {
+            budget.note_proposed(BYTES_PER_MILLI);
+            backlog += BYTES_PER_MILLI;
+            let now = NOW.instant + Duration::from_millis(millis);
+            while backlog >= MESSAGE_BYTES && budget.has_room(&config, now) {
+                budget.spend(MESSAGE_BYTES);
+                backlog -= MESSAGE_BYTES;
+            }
+        }
+        assert!(backlog < MESSAGE_BYTES, "{backlog} bytes are left");
     }
 }

@@ -6,7 +6,7 @@ use kore_control::GroupId;
 use kore_model::{Instant, LeapSums};
 use kore_partition::rare;
 use kore_time::legacy::SavedTime;
-use kore_time::{ClockReport, ClusterClock, Heard, Leaps, LoggedTime, SavedClock};
+use kore_time::{ClockReport, ClusterClock, Heard, Leaps, LoggedTime, SavedClock, SavedCompanions};
 
 use super::announce;
 use crate::context::{Context, Interval};
@@ -24,7 +24,7 @@ pub(super) struct NodeClock {
     saved: Option<SavedClock>,
     legacy: Option<(SavedTime, LeapSums)>,
     /// Those that the WAL names for that time.
-    companions: Option<Vec<u64>>,
+    companions: SavedCompanions,
     /// When an operator asked us to accept the wall clocks, and whether after a pause of all machines.
     accept_asked: Option<(Instant, bool)>,
     has_had_time: bool,
@@ -39,8 +39,9 @@ impl NodeClock {
         match *record {
             WalRecord::Time(time) => self.legacy = Some((time, LeapSums::default())),
             WalRecord::Leaps(sums) => self.legacy = self.legacy.map(|(time, _)| (time, sums)),
-            WalRecord::Clock(_) => self.companions = None,
-            WalRecord::Companions(ref boots) => self.companions = Some(boots.clone()),
+            WalRecord::Clock(_) => self.companions = SavedCompanions::default(),
+            WalRecord::Companions(ref boots) => self.companions.only = Some(boots.clone()),
+            WalRecord::CompanionsMet(since) => self.companions.met_since = since,
             _ => {}
         }
         let upgrade = |standing| self.legacy.map(|(time, sums)| time.upgrade(sums, standing));
@@ -55,19 +56,24 @@ impl NodeClock {
 
     pub fn start(&mut self, cx: &Context) {
         self.clock = match self.saved {
-            Some(it) => {
-                ClusterClock::restore(it, self.companions.take(), uptime(cx), cx.now.instant)
-            }
+            Some(it) => ClusterClock::restore(
+                it,
+                std::mem::take(&mut self.companions),
+                uptime(cx),
+                cx.now.instant,
+            ),
             None => ClusterClock::new(uptime(cx)),
         };
     }
 
     pub fn save(&mut self, cx: &mut Context) {
         self.saved = self.clock.save(uptime(cx), cx.now.instant);
+        let SavedCompanions { only, met_since } = self.clock.companions();
         if let Some(saved) = self.saved {
             cx.state.wal.append(GroupId::Control, &WalRecord::Clock(saved.into()));
+            cx.state.wal.append(GroupId::Control, &WalRecord::CompanionsMet(met_since));
         }
-        if let Some(boots) = self.clock.companions() {
+        if let Some(boots) = only {
             cx.state.wal.append(GroupId::Control, &WalRecord::Companions(boots));
         }
     }
@@ -105,7 +111,7 @@ impl NodeClock {
             if time.is_in_doubt() {
                 rare!("the length of a stop was in doubt");
             }
-            if self.saved.is_some_and(|it| self.clock.has_outdated(&it)) {
+            if self.clock.has_outdated(self.saved.as_ref()) {
                 self.save(cx);
             }
             announce(LocalMessage::Clock(time.into()), cx);

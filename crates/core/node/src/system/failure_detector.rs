@@ -11,6 +11,7 @@
 //! running and can be reached.
 //!
 //! Silence is counted in our own ticks of 10 ms, so a node that was itself paused suspects nobody.
+//! An idle node ticks a fifth as often. It pings as soon, and then waits five times as long.
 //!
 //! See `journal/failover.md`.
 
@@ -22,9 +23,11 @@ use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
 use super::announce;
+use crate::TICK;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
+use crate::replica::RAFT_TICK;
 
 /// After how many ticks of silence a peer is pinged. Heartbeats are ten ticks apart.
 const PING_TICKS: [u32; 2] = [12, 16];
@@ -40,6 +43,7 @@ const FALSE_ALARM_BACKOFF: Duration = Duration::from_secs(30);
 pub(super) struct FailureDetector {
     /// The neighbours that this incarnation has heard from.
     peers: BTreeMap<NodeId, Peer>,
+    last_tick: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -63,8 +67,11 @@ impl FailureDetector {
 
     pub fn tick(&mut self, is_neighbour: impl Fn(NodeId) -> bool, cx: &mut Context) {
         self.peers.retain(|&node, _| is_neighbour(node));
+        let span = cx.now.instant - std::mem::replace(&mut self.last_tick, cx.now.instant);
+        let ticks = span.min(RAFT_TICK).div_duration_f64(TICK) as u32;
         for (&node, peer) in &mut self.peers {
-            peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
+            let until_ping = PING_TICKS[0].saturating_sub(peer.quiet_ticks);
+            peer.quiet_ticks = peer.quiet_ticks.saturating_add(ticks.min(until_ping).max(1));
             if PING_TICKS.contains(&peer.quiet_ticks) {
                 cx.send(node, GroupId::Control, PeerMessage::Ping);
             } else if peer.quiet_ticks == SILENT_TICKS && cx.now.instant >= peer.ignored_until {

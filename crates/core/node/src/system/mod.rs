@@ -152,6 +152,7 @@ impl SystemWorker {
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
             WalRecord::Clock(_)
             | WalRecord::Companions(_)
+            | WalRecord::CompanionsMet(_)
             | WalRecord::TimeOrigin(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)
@@ -275,6 +276,7 @@ impl SystemWorker {
                 let status = WorkerStatus {
                     silent_peers,
                     slowness,
+                    delay: Some(self.slow_node.report().delay()),
                     synced_map_version,
                     ..cx.status(replicas)
                 };
@@ -286,6 +288,8 @@ impl SystemWorker {
             }
             Input::NearLimit(resource) => self.pressure.broadcast(resource, cx),
             Input::FullStreams(streams) => self.pressure.set_full_streams(streams, cx),
+            Input::PromotionCheck(_) => {}
+            Input::StagingRoom(room) => self.pressure.set_staging_room(room, cx),
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
             Input::TrustDisk => {
@@ -478,13 +482,14 @@ impl SystemWorker {
     }
 
     fn tick(&mut self, cx: &mut Context) {
+        self.gauges.tick(cx.now.instant);
         self.failure_detector.tick(|node| self.neighbours.is_placed(node), cx);
         self.with_raft_group(|replica| _ = replica.tick_fast_election(cx));
         self.map_log.relay(self.control.replica.as_ref().is_some_and(RaftGroup::is_leader), cx);
         if self.raft_ticks.is_due(cx.now.instant, RAFT_TICK) {
             self.with_raft_group(|replica| {
                 replica.tick(false, cx);
-                replica.advance_leader_transfer(true);
+                replica.advance_leader_transfer(true, cx);
             });
             self.clock.update(self.neighbours.clocks(cx), cx);
             self.confirm_map(cx);

@@ -56,6 +56,8 @@ const RELAPSE_WINDOW: Duration = Duration::from_secs(60);
 pub(super) struct SpeedSample {
     pub sync: Duration,
     pub shard_delay: Duration,
+    /// For how long the whole process stood still.
+    pub stalled: Duration,
     pub loss_ppm: u32,
     pub work_per_second: u32,
 }
@@ -65,6 +67,9 @@ pub(super) struct SpeedSample {
 pub(super) struct SlowNodeDetector {
     syncs: Window,
     shard_delays: Window,
+    stalls: Window,
+    /// The figure of `stalls`. No extra work excuses it.
+    stalled: u32,
     losses: Window,
     work: Window,
     peers: BTreeMap<NodeId, Peer>,
@@ -103,7 +108,8 @@ fn floor(bottleneck: Bottleneck, round_trip: u32) -> u64 {
         Bottleneck::Disk => 20_000 + network,
         Bottleneck::Link => 25_000 + network,
         Bottleneck::Cpu => 30_000 + network,
-        Bottleneck::Loss => 4_000,
+        // Where all links have queues, TCP often retransmits packets that were only delayed.
+        Bottleneck::Loss => 4_000 + if round_trip > QUEUE_MICROS { 2 * network } else { 0 },
     }
 }
 
@@ -148,9 +154,10 @@ impl SlowNodeDetector {
     fn measure(&mut self, sample: SpeedSample) {
         let links = self.peers.values_mut();
         let links = links.filter_map(|it| Some(it.round_trips.push(micros(it.round_trip?))));
+        self.stalled = self.stalls.push(micros(sample.stalled));
         self.report.figures = [
             self.syncs.push(micros(sample.sync)),
-            self.shard_delays.push(micros(sample.shard_delay)),
+            self.shard_delays.push(micros(sample.shard_delay)).max(self.stalled),
             // A slow peer spoils one of our links, but only our own slowness spoils them all.
             links.min().unwrap_or(0),
             self.losses.push(sample.loss_ppm),
@@ -188,7 +195,8 @@ impl SlowNodeDetector {
             let limit = match bottleneck {
                 // The busiest node's queues would only move with its leaders. Balancing load is the
                 // planner's job.
-                Bottleneck::Cpu if is_busier => return None,
+                Bottleneck::Cpu if is_busier && u64::from(self.stalled) < limit => return None,
+                Bottleneck::Cpu => limit,
                 // TCP retransmits what a queue only delays. The round trip judges such a node.
                 Bottleneck::Loss if has_queue => return None,
                 Bottleneck::Link if is_a_little_busier => 2 * limit,
@@ -264,8 +272,13 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const SOUND: SpeedSample =
-        SpeedSample { sync: MS, shard_delay: MS, loss_ppm: 0, work_per_second: 1000 };
+    const SOUND: SpeedSample = SpeedSample {
+        sync: MS,
+        shard_delay: MS,
+        stalled: Duration::ZERO,
+        loss_ppm: 0,
+        work_per_second: 1000,
+    };
     const SLOW_DISK: SpeedSample = SpeedSample { sync: Duration::from_millis(150), ..SOUND };
     const STARVED: SpeedSample = SpeedSample { shard_delay: Duration::from_millis(200), ..SOUND };
 
@@ -321,6 +334,14 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_often_stands_still_is_demoted_even_if_it_is_the_busiest() {
+        for work_per_second in [1000, 2000] {
+            let stalled = SpeedSample { stalled: 60 * MS, work_per_second, ..SOUND };
+            assert_eq!(Nodes::default().run(2, &[stalled]), [0]);
+        }
+    }
+
+    #[test]
     fn a_node_whose_extra_work_queues_its_packets_keeps_its_leaders() {
         let queued = || Nodes { queue: 35 * MS, ..Nodes::default() };
         let busier = SpeedSample { work_per_second: 1330, loss_ppm: 7000, ..SOUND };
@@ -335,6 +356,14 @@ mod tests {
         let mut nodes = Nodes { delay: 10 * MS, ..Nodes::default() };
         assert_eq!(nodes.run(5, &a_little_slow), [0; 0]);
         assert_eq!(nodes.run(2, &[SLOW_DISK]), [0]);
+    }
+
+    #[test]
+    fn on_a_network_full_of_queues_some_retransmissions_demote_nobody() {
+        let lossy = |loss_ppm| [SpeedSample { loss_ppm, ..SOUND }];
+        let mut nodes = Nodes { delay: 4 * MS, ..Nodes::default() };
+        assert_eq!(nodes.run(5, &lossy(20_000)), [0; 0]);
+        assert_eq!(nodes.run(2, &lossy(100_000)), [0]);
     }
 
     #[test]

@@ -1,14 +1,14 @@
 //! Measures this node for the [slow-node detector](super::slow_node): how long a sync takes, how
-//! long a shard takes to answer, and how many packets are lost.
+//! long a shard takes to answer, how long the whole process stands still, and how many packets are lost.
 
 use std::time::Duration;
 
 use kore_model::Instant;
 
 use super::slow_node::SpeedSample;
-use crate::WorkerId;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
+use crate::{TICK, WorkerId};
 
 /// The shards of a node that has logged nothing for this long are not timed, so that they can
 /// sleep.
@@ -20,6 +20,9 @@ pub(super) struct SpeedGauges {
     pub sync: Duration,
     pub loss_ppm: u32,
     shard_delay: Duration,
+    /// By how much the system worker's ticks have been late since the last sample.
+    stalled: Duration,
+    last_tick: Option<Instant>,
     /// When we sent the timed probe that no shard has answered yet.
     probed: Option<Instant>,
     /// When a shard was last found to have logged anything.
@@ -43,10 +46,21 @@ impl SpeedGauges {
             sync: Duration::ZERO,
             loss_ppm: 0,
             shard_delay: Duration::ZERO,
+            stalled: Duration::ZERO,
+            last_tick: None,
             probed: None,
             last_logged: None,
             next_shard: 0,
             shards: vec![ShardWork::default(); shards],
+        }
+    }
+
+    /// Must be called every [`TICK`]. A probe is sent while the process runs, and is usually answered before
+    /// it next stops. So only missed ticks show a host that takes most of the CPU in short spells.
+    pub fn tick(&mut self, now: Instant) {
+        let gap = self.last_tick.replace(now).map_or(TICK, |last| now - last);
+        if gap > 2 * TICK {
+            self.stalled += gap - TICK;
         }
     }
 
@@ -61,7 +75,9 @@ impl SpeedGauges {
         // A full disk does not count as slow. It already makes its leaders transfer, and it
         // recovers as soon as it has room.
         let sync = self.sync.max(cx.state.wal.oldest_unsynced_wait(now));
+        let stalled = std::mem::take(&mut self.stalled);
         SpeedSample {
+            stalled: if self.probed.is_some() { stalled } else { Duration::ZERO },
             sync: if cx.state.limits.is_disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,
@@ -109,6 +125,28 @@ impl SpeedGauges {
                 WorkerId(self.next_shard + 1),
                 LocalMessage::LoadProbe { sent, is_timed },
             );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{NOW, worker_state};
+
+    #[test]
+    fn a_process_that_stops_between_its_probes_is_found_to_stall() {
+        let (mut gauges, state) = (SpeedGauges::new(1), &mut worker_state(WorkerId::SYSTEM));
+        let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+        gauges.tick(NOW.instant);
+        for (logged, ticks_apart, stalled_ticks) in [(1, 1, 0), (2, 5, 8), (3, 1, 0)] {
+            gauges.note_answer(WorkerId(1), cx.now.instant, 0, logged, cx.now.instant);
+            for _ in 0..10 / ticks_apart {
+                cx.now.instant = cx.now.instant + ticks_apart * TICK;
+                gauges.tick(cx.now.instant);
+            }
+            let SpeedSample { shard_delay, stalled, .. } = gauges.sample(cx);
+            assert_eq!((shard_delay, stalled), (Duration::ZERO, stalled_ticks * TICK));
         }
     }
 }

@@ -122,7 +122,7 @@ impl Machine {
             let wall = (self.wall(now), self.is_synchronised());
             let heard = Heard { now: instant, wall, peers, voters: 3, nodes: 3 };
             self.time = self.clock.update(&heard, || self.is_founder).or(self.time);
-            if self.saved.is_some_and(|it| self.clock.has_outdated(&it)) {
+            if self.clock.has_outdated(self.saved.as_ref()) {
                 self.save();
             }
         }

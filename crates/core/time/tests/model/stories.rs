@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kore_time::{LoggedTime, TimeBasis};
+use kore_model::{Instant, Timestamp};
+use kore_time::{ClusterClock, Heard, LoggedTime, TimeBasis};
 
 use crate::faults::Fault::{self, Heal, Isolate, Jump, Set, Wake};
 use crate::faults::Faults;
@@ -25,6 +26,9 @@ fn a_stop_that_only_a_log_remembers_is_taken_over_by_its_node() {
             machines[to].update(Duration::ZERO);
         }
     };
+    exchange(&mut machines);
+    // They wait a moment for the third machine to get the time too.
+    machines.iter_mut().for_each(|it| it.pass(Duration::from_secs(1)));
     exchange(&mut machines);
     let basis = TimeBasis {
         epoch: 1,
@@ -115,4 +119,42 @@ fn a_second_stop_is_seen_though_the_node_with_the_highest_floor_missed_it() {
             (Heal, &[2], 5000),
         ],
     );
+}
+
+fn at(uptime_ms: u64) -> Instant {
+    Instant(0) + Duration::from_millis(uptime_ms)
+}
+
+/// Three of five synchronised clocks, after a pause of all machines. One heartbeat was slow on its way
+/// to us, and ours was as slow to the other peer.
+fn hear(ms: u64, transit_ms: u64, pause_ms: u64) -> Heard {
+    let wall = |ms| Timestamp((1 << 40) + pause_ms + ms);
+    let report = |made| ClusterClock::default().report(wall(made), true, at(made));
+    let peers = [ms - transit_ms, ms].map(|made| report(made).read(at(ms - transit_ms), at(ms)));
+    Heard { now: at(ms), wall: (wall(ms), true), peers: peers.into(), voters: 5, nodes: 5 }
+}
+
+/// A founder that heard this just before the power went, and has waited for its peers since the reboot.
+fn rebooted_after(last: &Heard) -> ClusterClock {
+    let mut clock = ClusterClock::default();
+    clock.update(&hear(1000, 0, 0), || true);
+    clock.update(last, || true);
+    let saved = clock.save(None, last.now).unwrap();
+    let mut clock = ClusterClock::restore(saved, clock.companions(), None, at(60_000));
+    clock.update(&Heard { peers: Vec::new(), ..hear(60_000, 0, 0) }, || true);
+    clock
+}
+
+#[test]
+fn slow_heartbeats_just_before_a_stop_do_not_put_it_in_doubt() {
+    let mut clock = rebooted_after(&hear(3000, 900, 0));
+    assert!(!clock.update(&hear(64_000, 0, 0), || true).unwrap().is_in_doubt());
+}
+
+#[test]
+fn slow_heartbeats_after_a_stop_add_no_earlier_pause_to_it() {
+    let mut clock = rebooted_after(&hear(3000, 0, 700));
+    assert!(!clock.update(&hear(64_000, 720, 700), || true).unwrap().is_in_doubt());
+    let time = clock.update(&hear(65_000, 0, 700), || true).unwrap();
+    assert_eq!(time.at(at(65_000)).earliest, hear(65_000, 0, 0).wall.0);
 }

@@ -309,7 +309,11 @@ impl World {
             let by_ms = if is_key { moves.of_row(it.version) } else { moves.irreplaceable_ms };
             (it.expires, it.grace) = (it.expires.moved(by_ms), it.grace + DOUBT_MIN);
         }
-        self.delays.leap(&moves, self.lifetimes.iter().map(|it| (it.expires, it.version)));
+        self.delays.leap(
+            &moves,
+            self.lifetimes.iter().map(|it| (it.expires, it.version)),
+            std::iter::empty(),
+        );
         self.note(format!("leap of {} ms", moves.irreplaceable_ms));
     }
 

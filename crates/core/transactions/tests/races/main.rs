@@ -33,7 +33,7 @@ impl<'a> Producer<'a> {
         let (target, first_sequence) = ([self.host.target(partition)], first_sequence as u32);
         let open = run(self.coordinator.add_partitions(self.epoch, &target))?;
         let events = SequencedEvents { first_sequence, digest: 0, events: events.into() };
-        run(open.stage(self.host, &target[0], events, |_| Ok(()))).map(drop)
+        run(open.stage(self.host, &target[0], events, |_, _| Ok(()))).map(drop)
     }
 
     /// Sends numbered events of this size to each partition, in ten record batches.

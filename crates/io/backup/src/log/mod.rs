@@ -22,5 +22,5 @@ pub use find::Window;
 pub use follow::{Schedule, follow};
 pub(crate) use point::LogSinceBase;
 pub use point::LogStart;
-pub use promotion::{ChosenCut, Promotion};
+pub use promotion::{ChosenCut, Promotion, forget_standby};
 pub(crate) use replay::replay;

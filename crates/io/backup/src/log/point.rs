@@ -69,7 +69,7 @@ pub(crate) struct Slice {
 /// Which points a base leads to. None of them needs an object from before `from`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogStart {
-    pub(super) series: SeriesId,
+    pub(crate) series: SeriesId,
     pub(super) from: Timestamp,
 }
 

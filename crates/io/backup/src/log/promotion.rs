@@ -8,13 +8,18 @@
 //! No machine is ever past it, because each looks for a request *after* it has listed the points that it
 //! is about to apply. That needs a store whose listings show every finished write, as S3's do.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{FenceChange, LogEnd, PromotionId, Timestamp};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::point::ROOT;
 use crate::manifest::{seal, unseal};
-use crate::{Error, Manifest, Repository};
+use crate::session::Session;
+use crate::{Error, Manifest, Options, Repository, Source};
 
 /// How far a location's promotion has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +54,19 @@ impl ChosenCut {
 }
 
 impl Repository {
+    /// Records whether a standby follows this location. Its cluster then waits after a restart, until the
+    /// continuous backup has found no promotion.
+    pub async fn set_has_standby(&self, has_standby: bool) -> Result<(), Error> {
+        match has_standby {
+            true => self.write(&standby_path(), "follows").await,
+            false => self.delete_all([standby_path()]).await,
+        }
+    }
+
+    pub(super) async fn has_standby(&self) -> Result<bool, Error> {
+        Ok(self.read(&standby_path()).await?.is_some())
+    }
+
     pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
         self.read(&path()).await?.map(|bytes| unseal(path().as_ref(), &bytes)).transpose()
     }
@@ -78,6 +96,27 @@ impl Repository {
         }
         Ok(cut)
     }
+}
+
+/// Tells a cluster that it has no standby, so that it takes writes without asking the store.
+pub async fn forget_standby(
+    source: &impl Source,
+    map: Arc<ClusterMap>,
+    stall_timeout: Duration,
+) -> Result<(), Error> {
+    let options = Options { stall_timeout, ..Options::new("") };
+    let session = Session::new(source, map, &options);
+    let deadline = session.deadline();
+    while session.latest_map().await?.standby.exists {
+        if !session.change_standby(StandbyChange::Forget).await? {
+            session.pause(deadline, "the control group has no leader").await?;
+        }
+    }
+    Ok(())
+}
+
+fn standby_path() -> Path {
+    Path::from_iter([ROOT, "standby"])
 }
 
 fn path() -> Path {

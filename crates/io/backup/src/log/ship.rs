@@ -9,9 +9,9 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{
     CutId, CutRequest, CutResponse, FenceChange, LogEnd, NodeId, RaftGroupId, RestorePoint,
     SeriesId, Timestamp,
@@ -19,7 +19,7 @@ use kore_model::{
 
 use super::point::{GroupLog, Metadata, Point, Slice};
 use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
-use crate::protocol::{HoldEvents, NodeRequest};
+use crate::protocol::HoldEvents;
 use crate::session::{READ_TIMEOUT, STEP_TIMEOUT, Session};
 use crate::{Error, Progress, Promotion, Repository, Source};
 
@@ -85,8 +85,17 @@ impl<'a, S: Source> Shipper<'a, S> {
     pub async fn store_point(&mut self) -> Result<&Point, Error> {
         let Self { session, repository, .. } = *self;
         self.paused = Duration::ZERO;
+        // This waits for a cluster that is down, so the store is read only afterwards.
+        let mut before = session.latest_map().await?;
         let fence = self.fence().await?;
-        let before = session.latest_map().await?;
+        // The standby may take over with this point's map, so that must be the last.
+        if let Some(change) = fence.map(StandbyChange::Fence).filter(|&it| !before.standby.has(it))
+        {
+            before = session.latest_map().await?;
+            if !before.standby.has(change) {
+                return Err(failed("the cluster's map lacks the change of the fence"));
+            }
+        }
         let id = CutId(session.source.random());
         let (series, stored) =
             self.last.as_ref().map_or((SeriesId(id.0), id), |it| (it.series, it.id));
@@ -136,17 +145,23 @@ impl<'a, S: Source> Shipper<'a, S> {
 
     /// What the next point does to the fence. Without the right to change that, the backup still goes on.
     async fn fence(&self) -> Result<Option<FenceChange>, Error> {
-        let Some(wanted) = self.repository.promotion().await?.map(Promotion::fence) else {
-            return Ok(None);
-        };
-        let session = self.session;
-        let nodes = BTreeSet::from_iter(session.groups().flat_map(|it| session.replicas(it)));
-        let ask = |node| session.ask(node, NodeRequest::MayFence, STEP_TIMEOUT);
-        let may_fence = try_join_all(nodes.into_iter().map(ask)).await.is_ok();
-        if !may_fence && matches!(wanted, FenceChange::Raise(_)) {
-            session.source.report(Progress::MayNotFence);
+        let (promotion, has_standby) =
+            try_join(self.repository.promotion(), self.repository.has_standby()).await?;
+        let wanted = promotion.map(Promotion::fence);
+        if has_standby && !matches!(wanted, Some(FenceChange::Raise(_))) {
+            _ = self.session.change_standby(StandbyChange::Follows).await;
         }
-        Ok(may_fence.then_some(wanted))
+        let Some(wanted) = wanted else { return Ok(None) };
+        match self.session.change_standby(StandbyChange::Fence(wanted)).await {
+            Ok(true) => Ok(Some(wanted)),
+            Ok(false) => Err(failed("the control group has not changed the fence")),
+            Err(_) => {
+                if matches!(wanted, FenceChange::Raise(_)) {
+                    self.session.source.report(Progress::MayNotFence);
+                }
+                Ok(None)
+            }
+        }
     }
 
     /// Returns a time by which the cut had not begun, and the entry before it in each group.

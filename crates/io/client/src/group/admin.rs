@@ -49,7 +49,7 @@ impl GroupStatus {
 impl Client {
     /// Lists all groups. It fails if any partition does not respond.
     pub async fn groups(&self) -> Result<Vec<GroupSummary>, Error> {
-        let GroupList { groups, partitions } = self.list_groups().await;
+        let GroupList { groups, partitions } = self.gather_groups().await?;
         let mut all = (0..self.map().catalog.partitions).map(PartitionId);
         match all.find(|partition| partitions.binary_search(partition).is_err()) {
             None => Ok(groups),

@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_model::group::{GroupError, GroupHeartbeat, GroupResult};
-use kore_model::{Name, NodeId, NotAttempted, PartitionId};
+use kore_model::{Invalid, Name, NodeId, NotAttempted, PartitionId};
 use kore_wire::{CallOptions, GroupCall, GroupList, NativeGroupRequest};
 use tokio::time::{sleep, timeout};
 
-use crate::Client;
+use crate::{Client, Error};
 
 /// How long to wait for a node, beyond the time for which it may delay a heartbeat's response. It
 /// doubles after each timeout.
@@ -30,14 +30,7 @@ impl Client {
             }
             _ => Duration::ZERO,
         };
-        let options = CallOptions {
-            timeout: self.timeout,
-            direct: true,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions { direct: true, ..CallOptions::new(self.timeout) };
         let (call, mut is_outcome_unknown) =
             (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
@@ -54,16 +47,14 @@ impl Client {
 
     /// Returns the groups of all the partitions that respond within the timeout.
     pub async fn list_groups(&self) -> GroupList {
+        self.gather_groups().await.unwrap_or_default()
+    }
+
+    /// Like [`Self::list_groups`], but it fails if the cluster lists none, as a fenced one does.
+    pub(super) async fn gather_groups(&self) -> Result<GroupList, Error> {
         let all = (0..self.map().catalog.partitions).map(PartitionId);
         let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
-        let options = CallOptions {
-            timeout: self.timeout,
-            direct: true,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions { direct: true, ..CallOptions::new(self.timeout) };
         let gathering = async {
             let mut attempt_timeout = self.attempt_timeout();
             while !missing.is_empty() {
@@ -71,27 +62,33 @@ impl Client {
                 let replicas = missing.iter().filter_map(|&it| map.placement(map.group_of(it)));
                 let nodes: BTreeSet<NodeId> = replicas.flat_map(|it| it.holders()).collect();
                 let ask = |node| async move {
-                    self.driver.grpc(node).await?.list_groups(options).await.ok()
+                    Some(self.driver.grpc(node).await?.list_groups(options).await)
                 };
                 let mut lists: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
                 while let Ok(Some(list)) = timeout(attempt_timeout, lists.next()).await {
-                    let GroupList { groups: theirs, partitions } = list.unwrap_or_default();
+                    let GroupList { groups: theirs, partitions } = match list {
+                        Some(Err(Error::NotAttempted(
+                            why @ NotAttempted::Invalid(Invalid::Malformed(_)),
+                        ))) => return Err(why),
+                        other => other.and_then(Result::ok).unwrap_or_default(),
+                    };
                     groups.extend(theirs.into_iter().map(|it| (it.group.clone(), it)));
                     for partition in &partitions {
                         missing.remove(partition);
                     }
                     if missing.is_empty() {
-                        return;
+                        return Ok(());
                     }
                 }
                 sleep(RETRY_DELAY).await;
                 _ = self.describe().await;
                 attempt_timeout = attempt_timeout.saturating_mul(2);
             }
+            Ok(())
         };
-        _ = timeout(self.timeout, gathering).await;
+        timeout(self.timeout, gathering).await.unwrap_or(Ok(()))?;
         let partitions = all.filter(|partition| !missing.contains(partition)).collect();
-        GroupList { groups: groups.into_values().collect(), partitions }
+        Ok(GroupList { groups: groups.into_values().collect(), partitions })
     }
 
     /// Returns the first attempt's timeout, which leaves time to try another node.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Batch, CopyDate, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId,
-    Response, Timestamp, UnknownOutcome, limits,
+    Batch, CopyDate, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
+    Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use super::backoff::RetryBudget;
 use super::call_table::CallTable;
 use super::hot_homes::HotHomes;
-use super::id_clock::IdClock;
+use super::id_clock::{IdClock, new_id};
 use super::metadata_refresh::RefreshScheduler;
 use super::pending_call::{CallStage, PendingCall};
 use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
@@ -172,19 +172,19 @@ impl<W> Dispatcher<W> {
     /// Returns an ID that is remembered on the batch's home. Any other partition would only be
     /// slower, so an ID is generated even if the home is not known yet.
     pub fn generate_id(&mut self, now: Instant, batch: &Batch, wall_time: Timestamp) -> RequestId {
-        let home = self.map().catalog.home(batch).unwrap_or_default();
-        RequestId::Generated(GeneratedId::new(
-            self.id_clock.creation_time(now, wall_time),
-            home,
-            self.rng.random(),
-        ))
+        let (created, random) = (self.id_clock.creation_time(now, wall_time), self.rng.random());
+        new_id(&self.map().catalog, batch, created, random)
+    }
+
+    pub(crate) fn id_clock(&self) -> IdClock {
+        self.id_clock
     }
 
     /// Returns the Raft group's leader. If none is known, it requests a metadata refresh.
     pub fn find_leader(&mut self, group: GroupId) -> Option<NodeId> {
         let leader = self.router.leader(group);
         if leader.is_none() {
-            self.refreshes.request(self.router.nodes_to_ask(group));
+            self.refreshes.request_leaders(self.router.nodes_to_ask(group));
         }
         leader
     }
@@ -449,6 +449,7 @@ impl<W> Dispatcher<W> {
 
     fn apply_leader_updates(&mut self, now: Instant, node: NodeId, leaders: Vec<Leadership>) {
         self.router.apply_leader_updates(node, leaders);
+        self.refreshes.note_leader_updates();
         // One call is about to get its response, and one more is not a backlog.
         if self.calls.len() > 2 {
             for call in self.calls.values_mut() {
@@ -560,7 +561,7 @@ impl<W> Dispatcher<W> {
             self.router.suspect(node);
         }
         self.refreshes.slow_down(now);
-        self.refreshes.request(self.router.nodes_to_ask(group));
+        self.refreshes.request_leaders(self.router.nodes_to_ask(group));
         self.refreshes.next_round()
     }
 
@@ -679,7 +680,7 @@ impl<W> Dispatcher<W> {
         let (correlation_id, options) =
             (self.last_correlation_id, pending.send(now, node, group, date));
         effects.extend(match pending.message() {
-            ClientTask::Request(request) => {
+            ClientTask::Request(request) | ClientTask::Relay(request, _) => {
                 Some(Effect::Call { node, call: Call { correlation_id, options, request } })
             }
             ClientTask::AlterCluster(proposal) => Some(Effect::AlterCluster {

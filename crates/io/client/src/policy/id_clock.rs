@@ -8,10 +8,15 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, Timestamp};
+use kore_model::{Batch, Catalog, GeneratedId, Instant, RequestId, Timestamp};
+
+/// Returns an ID that the batch's home will remember.
+pub fn new_id(catalog: &Catalog, batch: &Batch, created: Timestamp, random: u64) -> RequestId {
+    RequestId::Generated(GeneratedId::new(created, catalog.home(batch).unwrap_or_default(), random))
+}
 
 /// The client's estimate of cluster time.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct IdClock {
     /// The cluster time that a node last reported, and when that report arrived.
     reading: Option<(Timestamp, Instant)>,

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataProposal};
-use kore_model::{NodeId, NotAttempted, PartitionId, Request, Response, Timestamp};
+use kore_model::{CopyDate, NodeId, NotAttempted, PartitionId, Request, Response, Timestamp};
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 
 /// What a caller asks the dispatcher to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientTask {
     Request(Arc<Request>),
+    /// Another client's copy of a request. It keeps its date, and is sent again only after a redirect.
+    Relay(Arc<Request>, Option<CopyDate>),
     AlterCluster(MetadataProposal),
     /// Updates the map, from the control group's leader if there is one. The response is
     /// [`Response::Changed`].
@@ -108,7 +110,7 @@ impl ClientStats {
             ClientTask::Request(request) if matches!(**request, Request::Batch(_)) => {
                 (&mut self.batches, &mut self.batch_attempts)
             }
-            ClientTask::Request(_) | ClientTask::AlterCluster(_) => {
+            ClientTask::Request(_) | ClientTask::Relay(..) | ClientTask::AlterCluster(_) => {
                 (&mut self.others, &mut self.other_attempts)
             }
             ClientTask::Refresh => return,

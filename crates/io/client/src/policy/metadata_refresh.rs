@@ -7,6 +7,8 @@
 //!   tries that node again, and the second is delayed: by then, clients with other calls will have
 //!   received leader updates. The delay is counted from the break, because in a large cluster a
 //!   client may not need the node until later.
+//! - Leader updates cancel a round that was only to look for leaders. Otherwise every client would fetch
+//!   the whole map just as the survivors take on the backlog.
 //! - A call that needs the latest map is not a failure, and does not wait for a round.
 //! - Each node has at most one refresh in flight, and a client that sees no failures sends almost
 //!   none.
@@ -38,6 +40,8 @@ const SLOWEST_ROUND: u32 = 5;
 pub struct RefreshScheduler {
     /// The candidates for the next round.
     requested: BTreeSet<NodeId>,
+    /// Whether that round is needed for more than finding leaders.
+    needs_description: bool,
     urgent: Option<NodeId>,
     /// A connection that has broken since the last round, and when it broke.
     broken: Option<(NodeId, Instant)>,
@@ -55,6 +59,19 @@ impl RefreshScheduler {
     /// must add them again.
     pub fn request(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.requested.extend(nodes);
+        self.needs_description = true;
+    }
+
+    /// Like [`Self::request`], for a caller that only looks for a leader. It must also add the nodes again
+    /// if it still lacks one after leader updates.
+    pub fn request_leaders(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.requested.extend(nodes);
+    }
+
+    pub fn note_leader_updates(&mut self) {
+        if !self.needs_description {
+            self.requested.clear();
+        }
     }
 
     /// Goes to the longest backoff. It is for failures that may be overload, which frequent
@@ -99,6 +116,7 @@ impl RefreshScheduler {
         (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
 
         let requested = std::mem::take(&mut self.requested);
+        self.needs_description = false;
         if let Some((node, broke)) = self.broken.take()
             && is_new
             && router.is_suspect(node)

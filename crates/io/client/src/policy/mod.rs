@@ -19,7 +19,7 @@ mod call_table;
 mod dispatcher;
 mod follower_choice;
 mod hot_homes;
-mod id_clock;
+pub(crate) mod id_clock;
 mod io;
 mod metadata_refresh;
 mod owned_partitions;

@@ -64,6 +64,8 @@ pub struct PendingCall {
     unknown_outcome: Option<UnknownOutcome>,
     /// The date of the first copy that may have run, or else of the last one, if the client knew one.
     date: Option<CopyDate>,
+    /// Whether it was a [`ClientTask::Relay`]. Its date then never changes.
+    is_relayed: bool,
     last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
 }
@@ -96,6 +98,10 @@ pub enum CallStage {
 
 impl PendingCall {
     pub fn new(now: Instant, task: ClientTask, timeout: Duration) -> Self {
+        let (task, date, is_relayed) = match task {
+            ClientTask::Relay(request, date) => (ClientTask::Request(request), date, true),
+            task => (task, None, false),
+        };
         Self {
             stage: if task == ClientTask::Refresh {
                 CallStage::Refreshing(now)
@@ -116,7 +122,8 @@ impl PendingCall {
             staggered_until: None,
             retry_cutoff: now + (timeout - timeout / 8),
             unknown_outcome: None,
-            date: None,
+            date,
+            is_relayed,
             last_refusal: None,
             map_check: MapCheck::NotStarted,
         }
@@ -246,7 +253,9 @@ impl PendingCall {
         assert!(self.sent_to().is_none(), "a call must have only one copy in flight");
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
-        self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
+        if !self.is_relayed {
+            self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
+        }
         let dated = |keep| match self.date.zip(date) {
             Some((first, now)) => first.for_later_copy(now, keep),
             None => CopyDate::UNKNOWN,
@@ -257,7 +266,7 @@ impl PendingCall {
             direct: true,
             coordinator: self.coordinator,
             unconfirmed: self.confirmation.is_some(),
-            date: self.time_to_keep().map(dated),
+            date: if self.is_relayed { self.date } else { self.time_to_keep().map(dated) },
             checks_id_age: matches!(&self.task, ClientTask::Request(request)
                 if matches!(**request, Request::Inspect(_) | Request::Cancel(_))),
         }
@@ -279,6 +288,11 @@ impl PendingCall {
         rng: &mut impl Rng,
     ) -> Option<Response> {
         self.confirmation = None;
+        if self.is_relayed
+            && !matches!(response, Response::NotAttempted(NotAttempted::NotLeader { .. }))
+        {
+            return Some(response);
+        }
         // Only this copy was refused, for its date. The next may have a better one. That is no sign
         // of overload, and all of a client's calls share the date, so the retry budget is not used.
         let is_misdated =

@@ -16,6 +16,9 @@ use kore_wire::{Page, ReadPosition, Start, TailRole};
 /// Partitions that move to a node get a new subscription, so that those already there are not
 /// disturbed. Beyond this many subscriptions on one node, they are merged.
 const PER_NODE_MAX: usize = 4;
+/// The same for partitions whose subscription has failed. A merge pauses the node's other partitions
+/// until they have caught up again, which is slowest just after a failover.
+const PER_NODE_MAX_IN_FAILOVER: usize = 3 * PER_NODE_MAX;
 
 /// Identifies one subscription of a tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +48,8 @@ struct Cursor {
     server: Option<SubscriptionId>,
     /// The follower to try next.
     preferred_follower: Option<NodeId>,
+    /// Whether its last subscription ended or fell silent, and it has yet to get another.
+    is_failing_over: bool,
 }
 
 impl TailSubscriptions {
@@ -58,7 +63,8 @@ impl TailSubscriptions {
     /// Adds partitions that the tail does not have yet.
     pub fn add(&mut self, from: impl IntoIterator<Item = ReadPosition>) {
         let cursor = |from: ReadPosition| {
-            (from.partition, Cursor { next: from.start, server: None, preferred_follower: None })
+            let (next, server, preferred_follower) = (from.start, None, None);
+            (from.partition, Cursor { next, server, preferred_follower, is_failing_over: false })
         };
         self.cursors.extend(from.into_iter().map(cursor));
     }
@@ -74,6 +80,7 @@ impl TailSubscriptions {
             for partition in self.served_by(Some(id)) {
                 if leader(partition).is_some_and(|leader| Some(leader) != self.node(id)) {
                     self.stop(id, partition);
+                    self.cursors.entry(partition).and_modify(|it| it.is_failing_over = true);
                 }
             }
         }
@@ -117,6 +124,11 @@ impl TailSubscriptions {
         self.silent.remove(&id);
     }
 
+    /// Whether any subscription on the node is silent.
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.silent.iter().any(|&id| self.node(id) == Some(node))
+    }
+
     /// Records that the subscription has stopped serving the partition.
     pub fn stop(&mut self, id: SubscriptionId, partition: StreamPartition) {
         if let Some(cursor) = self.cursors.get_mut(&partition) {
@@ -128,14 +140,17 @@ impl TailSubscriptions {
     }
 
     /// Records that this follower should serve the partition, which the subscription is about to
-    /// stop.
+    /// stop. One whose node is silent is passed over, because the leader may not know that yet.
     pub fn prefer_follower(
         &mut self,
         id: SubscriptionId,
         partition: StreamPartition,
         follower: NodeId,
     ) {
-        if let Some(cursor) = self.cursors.get_mut(&partition).filter(|it| it.server == Some(id)) {
+        if !self.is_silent(follower)
+            && let Some(cursor) =
+                self.cursors.get_mut(&partition).filter(|it| it.server == Some(id))
+        {
             cursor.preferred_follower = Some(follower);
         }
     }
@@ -143,7 +158,7 @@ impl TailSubscriptions {
     pub fn close(&mut self, id: SubscriptionId) {
         self.nodes.remove(&id);
         for cursor in self.cursors.values_mut() {
-            cursor.server.take_if(|server| *server == id);
+            cursor.is_failing_over |= cursor.server.take_if(|server| *server == id).is_some();
         }
     }
 
@@ -164,7 +179,8 @@ impl TailSubscriptions {
     ) -> NewSubscription {
         let siblings = self.nodes.iter().filter(|(_, on)| **on == server_node).map(|(&id, _)| id);
         let siblings: Vec<SubscriptionId> = siblings.collect();
-        if siblings.len() >= PER_NODE_MAX {
+        let is_failover = partitions.iter().any(|it| self.cursors[it].is_failing_over);
+        if siblings.len() >= if is_failover { PER_NODE_MAX_IN_FAILOVER } else { PER_NODE_MAX } {
             for id in siblings {
                 partitions.extend(self.served_by(Some(id)));
                 self.nodes.remove(&id);
@@ -175,7 +191,7 @@ impl TailSubscriptions {
         self.nodes.insert(id, server_node);
         let from = partitions.into_iter().filter_map(|partition| {
             let cursor = self.cursors.get_mut(&partition)?;
-            cursor.server = Some(id);
+            (cursor.server, cursor.is_failing_over) = (Some(id), false);
             Some(ReadPosition { partition, start: cursor.next })
         });
         NewSubscription { id, node: server_node.0, role: server_node.1, from: from.collect() }

@@ -45,7 +45,11 @@ pub enum LinkReport {
 
 /// Takes a link's reports.
 pub trait LinkOwner {
-    fn report(&self, report: LinkReport);
+    fn report_all(&self, reports: impl Iterator<Item = LinkReport>);
+
+    fn report(&self, report: LinkReport) {
+        self.report_all(std::iter::once(report));
+    }
 
     /// The link is about to read its socket, which gives time to load what a report will need.
     fn expect_report(&self) {}
@@ -53,8 +57,8 @@ pub trait LinkOwner {
 
 #[cfg(test)]
 impl<F: Fn(LinkReport)> LinkOwner for F {
-    fn report(&self, report: LinkReport) {
-        self(report);
+    fn report_all(&self, reports: impl Iterator<Item = LinkReport>) {
+        reports.for_each(self);
     }
 }
 

@@ -3,7 +3,7 @@
 //! Responses are read into a thread-local buffer, which stays in the CPU's cache. A connection
 //! keeps only the start of a message that has not fully arrived.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -21,6 +21,7 @@ const READ_BYTES: usize = 64 << 10;
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+    static REPORTS: Cell<Vec<LinkReport>> = const { Cell::new(Vec::new()) };
 }
 
 struct ResponseReader<R> {
@@ -63,16 +64,26 @@ impl<R: LinkOwner> ResponseReader<R> {
     }
 
     /// Reports the complete responses in `bytes`, and returns the rest.
-    fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        while let Some(message) = framed::take(&mut bytes)? {
-            let message = pb::CallResponse::decode(message)?;
-            if let Some(has_spare) = message.has_spare_capacity {
-                self.owner.report(LinkReport::Capacity { has_spare });
-            }
-            self.owner.report(translate(message).map_err(io::Error::other)?);
+    fn take<'a>(&self, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+        let mut reports = REPORTS.take();
+        let rest = decode(bytes, &mut reports);
+        if !reports.is_empty() {
+            self.owner.report_all(reports.drain(..));
         }
-        Ok(bytes)
+        REPORTS.set(reports);
+        rest
     }
+}
+
+fn decode<'a>(mut bytes: &'a [u8], reports: &mut Vec<LinkReport>) -> io::Result<&'a [u8]> {
+    while let Some(message) = framed::take(&mut bytes)? {
+        let message = pb::CallResponse::decode(message)?;
+        if let Some(has_spare) = message.has_spare_capacity {
+            reports.push(LinkReport::Capacity { has_spare });
+        }
+        reports.push(translate(message).map_err(io::Error::other)?);
+    }
+    Ok(bytes)
 }
 
 fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invalid> {

@@ -115,6 +115,12 @@ impl<H: BrokerBackend> FetchSession<H> {
             .encode(head)
     }
 
+    /// Call it once a response has been sent. A client has one fetch in flight, so it would otherwise
+    /// wait for each page to be read and decompressed.
+    pub async fn read_ahead(&mut self, broker: &Broker<H>) {
+        self.partitions.read_ahead(&broker.backend).await;
+    }
+
     /// Reads, and waits for the watchers, until it has `min_bytes`, the response is full, or the
     /// deadline passes. Returns how many bytes it read.
     async fn read_or_wait(

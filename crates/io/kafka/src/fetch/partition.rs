@@ -14,6 +14,9 @@ use super::response::{PartitionResponse, TopicRef};
 use crate::leaders::live_replicas;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
+/// After a smaller page, the next is not worth reading ahead, and might not be cached.
+const READ_AHEAD_BYTES_MIN: usize = 256 << 10;
+
 /// What a fetch session remembers about one partition, and what the current fetch has read from it.
 pub struct SessionPartition {
     pub topic_partition: TopicPartition,
@@ -34,6 +37,8 @@ pub struct SessionPartition {
     was_leader: bool,
     /// Where the client's last page ended. A read from anywhere else is a new reader's.
     goes_on_from: Option<Offset>,
+    /// Whether that page was large and not the last, and the next has yet to be read ahead.
+    is_behind: bool,
     data: PartitionData,
 }
 
@@ -96,6 +101,7 @@ impl SessionPartition {
             last_reported: None,
             was_leader,
             goes_on_from: None,
+            is_behind: false,
             data: PartitionData::default(),
         }
     }
@@ -142,6 +148,13 @@ impl SessionPartition {
         self.data.error = fits.err().filter(|_| self.data.batches.is_empty());
         cx.has_errors |= fits.is_err() || self.data.preferred_replica.is_some();
         fits.unwrap_or(true)
+    }
+
+    /// Has the backend cache the next page, if the client is catching up. Returns its size.
+    pub async fn read_ahead(&mut self, backend: &impl BrokerBackend) -> Option<usize> {
+        let from = self.goes_on_from.filter(|_| std::mem::take(&mut self.is_behind))?;
+        let max_bytes = self.requested.max_bytes.min(super::RESPONSE_BYTES_MAX);
+        Box::pin(backend.read_ahead(&self.topic_partition, from, max_bytes)).await
     }
 
     /// Takes the partition's part of the response. An incremental fetch omits a partition that has
@@ -234,6 +247,7 @@ impl SessionPartition {
             return Ok(false);
         }
         self.needs_read = page.next < page.end;
+        self.is_behind = self.needs_read && page.batches.len() >= READ_AHEAD_BYTES_MIN;
         (self.data.next, self.goes_on_from) = (Some(page.next), Some(page.next));
         self.data.bytes += page.batches.len();
         cx.bytes_read += page.batches.len();

@@ -33,6 +33,7 @@ pub struct PartitionSet<H: BrokerBackend> {
     /// The partition that last did not fit in a response. It is read first, so that it cannot
     /// starve.
     first_to_read: usize,
+    was_full: bool,
     /// The time of the last refresh, and the backend's change count then.
     last_refresh: (Instant, u64),
     last_prune: Instant,
@@ -46,6 +47,7 @@ impl<H: BrokerBackend> Default for PartitionSet<H> {
             partitions: Vec::new(),
             watchers: Vec::new(),
             first_to_read: 0,
+            was_full: false,
             last_refresh: (now, 0),
             last_prune: now,
             claim: SessionClaim::default(),
@@ -165,7 +167,18 @@ impl<H: BrokerBackend> PartitionSet<H> {
                 (self.first_to_read, has_room) = (nth, false);
             }
         }
+        self.was_full = !has_room;
         has_room
+    }
+
+    /// Reads ahead for the partitions of the last response. If that was full, the next one starts with
+    /// other partitions, and these pages might leave the cache before their turn.
+    pub async fn read_ahead(&mut self, backend: &H) {
+        if !self.was_full {
+            for partition in &mut self.partitions {
+                partition.read_ahead(backend).await;
+            }
+        }
     }
 
     /// Waits until any watcher reports new events.

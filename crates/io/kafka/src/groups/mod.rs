@@ -6,6 +6,7 @@ mod assignment;
 mod incremental;
 mod membership;
 mod offsets;
+mod offsets_topic;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
@@ -15,6 +16,7 @@ use kore_model::group::{GroupError, MemberIdentity, StreamPartitionRef};
 use kore_model::{Generation, Invalid, Name, NotAttempted, StreamPartition, limits};
 
 pub use self::offsets::checked_offset;
+pub use self::offsets_topic::{OFFSETS_TOPIC, POLL_PAUSE};
 use crate::error::KafkaError;
 use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, metadata};

@@ -9,6 +9,9 @@
 //!   commit only after that one. If it fails, it waits for that one's result and runs again.
 //! - A transaction's record batch is only staged. It is not pipelined, and fails if the one before
 //!   it did.
+//! - A replica that does not lead forwards record batches, so a change of leader fails none. But a
+//!   producer looks for the leader only after an error, and forwarded records make no bundle. So an
+//!   idempotent one, which retries in order, gets one error after each [`FORWARDED_BYTES_MAX`].
 
 mod describe;
 mod placement;
@@ -21,6 +24,7 @@ mod transactional;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,8 +47,10 @@ pub use self::producer_id::ProducerIdIssuer;
 pub use self::sequence::RoutingKeys;
 use self::sequence::{PriorSequence, RETRY_UNCHANGED};
 use self::staged_bytes::StagedBytes;
+pub use self::staged_bytes::{StagingAnswer, StagingRequest};
 use self::transactional::FoundTransaction;
 use crate::error::KafkaError;
+use crate::groups::OFFSETS_TOPIC;
 use crate::request::millis;
 use crate::topic_partition::Topic;
 use crate::{Broker, BrokerBackend, TopicPartition};
@@ -55,6 +61,7 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// After unpacking more than this, a connection yields the thread to others.
 const YIELD_AFTER_BYTES: usize = 1 << 20;
+const FORWARDED_BYTES_MAX: usize = 1 << 20;
 
 /// The base offset by which one client learns that a duplicate's offset is no longer known.
 ///
@@ -98,6 +105,9 @@ struct ConnectionState {
     /// with one record batch at a time, however many it has sent.
     unpacking: Mutex<()>,
     staged: parking_lot::Mutex<StagedBytes>,
+    /// What has committed through another node since the producer was last sent to the leader. Failures
+    /// do not count, so a producer that stays here still makes progress.
+    forwarded_bytes: AtomicUsize,
 }
 
 /// A record batch's place in its connection's order.
@@ -171,6 +181,7 @@ impl<H: BrokerBackend> Broker<H> {
         let ProduceRequest { acks, timeout_ms, topic_data, .. } = request;
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
         let mut issue_ticket = |topic: Result<&str, Code>, partition| match acks {
+            _ if topic == Ok(OFFSETS_TOPIC) => Err(Code::InvalidTopicException.into()),
             -1..=1 => Ok(produce_order
                 .issue_ticket(TopicPartition::find(map, topic?, partition)?, transaction.clone())),
             _ => Err(Code::InvalidRequiredAcks.into()),
@@ -289,7 +300,7 @@ impl<H: BrokerBackend> Broker<H> {
         if let Some(limit) = topic.message_bytes_max() {
             limits::at_most("a record batch's size in bytes", bytes.len(), limit)?;
         }
-        let produced = ProducedBatch::check(bytes)?;
+        let (size, produced) = (bytes.len(), ProducedBatch::check(bytes)?);
         let previous = std::mem::replace(
             prior,
             produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed),
@@ -303,11 +314,19 @@ impl<H: BrokerBackend> Broker<H> {
             return Err(RETRY_UNCHANGED.into());
         }
         let is_held = topic_partition.is_held_by(self.backend.id(), &map);
-        if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
+        let leader = self.backend.leader(topic_partition.raft_partition).filter(|_| is_held);
+        let leads = leader.ok_or(Code::NotLeaderOrFollower)? == self.backend.id();
+        let forwarded_bytes = Some(&connection.forwarded_bytes).filter(|_| !leads);
+        if let Some(forwarded_bytes) = forwarded_bytes.filter(|_| produced.sequence.is_some())
+            && forwarded_bytes.load(Relaxed) > FORWARDED_BYTES_MAX
+        {
+            // The client does not hear of a pipelined try's failure.
+            if !attempt.is_pipelined {
+                forwarded_bytes.store(0, Relaxed);
+            }
             return Err(Code::NotLeaderOrFollower.into());
         }
         let (unpacked, _permit) = self.unpack(&produced, &connection.unpacking).await?;
-        let leads = self.backend.leader(topic_partition.raft_partition) == Some(self.backend.id());
         attempt.bundle = (leads && !produced.is_transactional)
             .then(|| produced.bundle(&unpacked, self.config.compresses))
             .flatten();
@@ -336,6 +355,9 @@ impl<H: BrokerBackend> Broker<H> {
         let (committed, first) =
             self.commit_in_sequence(attempt, sequence, batch, previous).await?;
         *prior = committed;
+        if let Some(forwarded_bytes) = forwarded_bytes {
+            forwarded_bytes.fetch_add(size, Relaxed);
+        }
         Ok(first.map(|it| it.0 as i64))
     }
 

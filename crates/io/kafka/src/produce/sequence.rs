@@ -177,6 +177,13 @@ impl ProducerSequence {
             if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) <= Some(0))
     }
 
+    /// Whether the producer has gone back to this record batch after a failure. It goes back to its first
+    /// that is unacknowledged, so no earlier one will come.
+    pub fn is_first_resent(&self, prior: PriorSequence) -> bool {
+        matches!(prior, PriorSequence::Failed(producer, NextSequence { epoch, next })
+            if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) > Some(0))
+    }
+
     /// Compares the record batch with the producer's row.
     fn check(&self, next_sequence: Option<NextSequence>) -> Result<SequenceCheck, Code> {
         let Some(NextSequence { next, .. }) = next_sequence.filter(|it| it.epoch == self.epoch)

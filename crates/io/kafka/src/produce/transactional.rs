@@ -5,13 +5,14 @@ use std::sync::Arc;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::ProduceRequest;
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Batch, Invalid, Offset};
+use kore_model::{Batch, Offset};
 use kore_transactions::{
     ProducerEpoch, SequencedEvents, StagedPosition, Transaction, TransactionError,
 };
 
 use super::sequence::{PriorSequence, ProducerSequence, RETRY_UNCHANGED, digest};
-use super::{AppendAttempt, ProducedBatch, UnknownOffset};
+use super::staged_bytes::is_transaction_limit;
+use super::{AppendAttempt, ProducedBatch, StagingRequest, UnknownOffset};
 use crate::error::KafkaError;
 use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, TopicPartition};
@@ -117,6 +118,7 @@ impl<H: BrokerBackend> Broker<H> {
         if producer != transaction.producer {
             return Err(Code::InvalidProducerEpoch.into());
         }
+        let error = |why| error(connection.staged.lock().of(transaction).final_error(why));
         // A partition that may have forgotten the producer takes any sequence number. librdkafka would
         // then count the record batch that failed as acknowledged too, and commit without it.
         if produced.sequence.is_some_and(|it| it.follows_failure(prior)) {
@@ -128,9 +130,27 @@ impl<H: BrokerBackend> Broker<H> {
         let end = self.backend.retained_offsets(topic_partition).end;
         let events = SequencedEvents { first_sequence, digest: digest(events.iter()), events };
         let limit = self.config.transaction_bytes;
-        let admit =
-            |bytes| connection.staged.lock().admit(transaction, topic_partition, bytes, limit);
-        let position = transaction.stage(self, &target, events, admit).await.map_err(error)?;
+        let admit = |staged, added: usize| {
+            let take_room = |total: usize| {
+                let seniority = (transaction.began, producer.id);
+                let request =
+                    StagingRequest { seniority, total: total as u64, added: added as u64 };
+                self.backend.take_staging_room(topic_partition, request)
+            };
+            let mut size = connection.staged.lock();
+            size.of(transaction).admit(topic_partition, (staged, added), limit, take_room)
+        };
+        let position = match transaction.stage(self, &target, events, admit).await {
+            // librdkafka skips the numbers of a record batch that was refused. Only this error makes it
+            // take a new epoch, and start from 0.
+            Err(TransactionError::Early)
+                if produced.sequence.is_some_and(|it| it.is_first_resent(prior)) =>
+            {
+                let why = "the producer has skipped some sequence numbers";
+                return Err(KafkaError::new(Code::OutOfOrderSequenceNumber, why));
+            }
+            staged => staged.map_err(error)?,
+        };
         Ok(style.base_offset(position, end))
     }
 }
@@ -146,16 +166,12 @@ fn producer_of(produced: &ProducedBatch) -> Result<(ProducerEpoch, u32), KafkaEr
 
 fn error(error: TransactionError) -> KafkaError {
     let code = match &error {
-        TransactionError::Contended => RETRY_UNCHANGED,
+        TransactionError::Contended | TransactionError::AwaitsRoom => RETRY_UNCHANGED,
         TransactionError::Refused(reason) => return reason.clone().into(),
         // The records may have been staged, and a retry will find that out.
         TransactionError::Unavailable(_) => Code::RequestTimedOut,
         // On `MESSAGE_TOO_LARGE` Java's producer would split the record batch, and try again.
-        TransactionError::Invalid(Invalid::TooLarge { what, .. })
-            if what.starts_with("a transaction") =>
-        {
-            Code::RecordListTooLarge
-        }
+        TransactionError::Invalid(it) if is_transaction_limit(it) => Code::RecordListTooLarge,
         other => crate::transactions::code(other, false),
     };
     KafkaError::new(code, error)

@@ -306,8 +306,10 @@ pub fn code(error: &TransactionError, knows_fenced: bool) -> Code {
         TransactionError::WrongState => Code::InvalidTxnState,
         TransactionError::Early => Code::NotEnoughReplicas,
         TransactionError::OutOfOrder => Code::OutOfOrderSequenceNumber,
+        TransactionError::HoldsRoom => Code::RecordListTooLarge,
         // On this code a client looks up the coordinator again, and then sends the same.
         TransactionError::Contended
+        | TransactionError::AwaitsRoom
         | TransactionError::Refused(_)
         | TransactionError::Unavailable(_) => Code::CoordinatorNotAvailable,
         TransactionError::Invalid(Invalid::Unauthenticated) => {

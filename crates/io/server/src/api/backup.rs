@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_backup::protocol::{NodeRequest, NodeResponse, stored};
-use kore_control::{ClusterMap, MetadataChange, MetadataProposal};
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal, PromotionCheck, StandbyChange};
 use kore_model::{CutRequest, CutResponse, RaftGroupId, Response};
 use kore_node::Job;
 use kore_wire::{AlterCluster, CallOptions};
@@ -31,6 +31,7 @@ pub struct BackupService {
     pub last_reader: LastCaller,
     /// The same, of the requests that need the right to fence.
     pub last_fencer: LastCaller,
+    pub promotion_check: Mutex<PromotionCheck>,
 }
 
 #[derive(Default)]
@@ -38,8 +39,8 @@ pub struct LastCaller(Mutex<Option<SocketAddr>>);
 
 impl Default for BackupService {
     fn default() -> Self {
-        let (last_reader, last_fencer) = Default::default();
-        Self { reads: Semaphore::new(READS_MAX), last_reader, last_fencer }
+        let (last_reader, last_fencer, promotion_check) = Default::default();
+        Self { reads: Semaphore::new(READS_MAX), last_reader, last_fencer, promotion_check }
     }
 }
 
@@ -66,7 +67,9 @@ impl Api {
                 let run = |(partition, step)| self.run_step(partition, step);
                 NodeResponse::Steps(join_all(steps.into_iter().map(run)).await)
             }
-            NodeRequest::MayFence => NodeResponse::Steps(Vec::new()),
+            NodeRequest::Standby(change) => self.change_standby(change).await,
+            NodeRequest::HasPassedCheck if self.has_passed_check() => NodeResponse::Done,
+            NodeRequest::HasPassedCheck => NodeResponse::Unavailable,
             NodeRequest::ReadFile(read) => {
                 let one_block =
                     move |node: &Node, from| checkpointer::read(read.group, from, 1, node);
@@ -106,6 +109,21 @@ impl Api {
             return None;
         };
         (map.version >= map_version).then(|| ClusterMap::clone(&map))
+    }
+
+    async fn change_standby(&self, change: StandbyChange) -> NodeResponse {
+        if change == StandbyChange::Follows {
+            self.advance_check(PromotionCheck::Passed);
+        }
+        if self.node.view.map().standby.has(change) {
+            return NodeResponse::Done;
+        }
+        let proposal = MetadataProposal { token: 0, change: MetadataChange::Standby(change) };
+        let options = CallOptions { timeout: TIMEOUT, direct: true, ..None.into() };
+        match self.propose(AlterCluster { proposal, options }, RequestCost::of(0)).await {
+            Response::Changed { .. } => NodeResponse::Done,
+            _ => NodeResponse::Unavailable,
+        }
     }
 
     async fn run_step(&self, partition: RaftGroupId, step: CutRequest) -> CutResponse {

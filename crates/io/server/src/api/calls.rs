@@ -104,7 +104,8 @@ impl Api {
         Ok(Some(format!("trim a partition of stream {name} before {offset}")))
     }
 
-    /// Runs an authorized request here, or forwards it to the leader unless it is `direct`.
+    /// Runs an authorized request here, or forwards it to the leader unless it is `direct`. A batch
+    /// whose home is moved here is passed on even then.
     ///
     /// A batch that writes and has no request ID is given one, unless it is `direct`, so that
     /// forwarding can retry it safely. That ID is stored in `generated_id`. Any ID is then made
@@ -117,9 +118,12 @@ impl Api {
         generated_id: &mut Option<RequestId>,
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
-        let deadline = clock::instant() + timeout;
+        let began = clock::instant();
+        let deadline = began + timeout;
         let direct = direct && !owner.may_reroute(request);
         let look_up_timeout = || (deadline - clock::instant()) / 2;
+        let counted =
+            self.counters.choose_home(&self.node.view.borrow_map().catalog, request, began);
         if let Request::Batch(batch @ Batch { id: None, .. }) = request
             && !direct
             && !batch.is_read_only()
@@ -158,10 +162,19 @@ impl Api {
         };
         let group = job.group();
         Ok(match self.node.run(job, cost, deadline).await {
-            Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
+            Response::NotAttempted(NotAttempted::NotLeader { .. })
+                if !direct || counted.is_moved =>
+            {
                 let (free, now) = (self.task_bytes.available_permits(), clock::instant());
                 let mut permit = self.forwarded_requests.admit(group, cost.0, free, now)?;
-                let mut forward = pin!(self.forwarder.forward(unbundled(request), deadline - now));
+                let (copy, left) = (unbundled(request), deadline - now);
+                let mut forward = pin!(async {
+                    match direct {
+                        // Its caller retries it, and has dated it so that it cannot outlive its ID.
+                        true => self.forwarder.client().relay(copy, date, left).await,
+                        false => self.forwarder.forward(copy, left).await,
+                    }
+                });
                 let response = tokio::select! {
                     biased;
                     response = &mut forward => response,
@@ -364,6 +377,10 @@ impl Api {
             | MetadataChange::CreateOrderedTable { changes: Some((stream, _)), .. } = &change
             {
                 self.node.auth.authorize(principal, Permission::stream(Right::Admin, stream))?;
+            }
+            let is_retry = self.node.view.map().recent_tokens.contains(&request.proposal.token);
+            if change.reaches_standby() && !is_retry && !self.has_passed_check() {
+                self.check_not_fenced()?;
             }
             let proposal = self.propose(request, cost);
             let Some(needed) = Permission::for_change(&change) else {

@@ -190,6 +190,8 @@ impl Kore for GrpcService {
     async fn list_groups(&self, request: Request<pb::ListGroupsRequest>) -> Reply<pb::GroupList> {
         let principal = self.principal(&request)?;
         self.0.node.auth.charge(&principal, 0).map_err(to_status)?;
+        // A group's coordinator must commit a batch to load.
+        self.0.check_not_fenced().map_err(to_status)?;
         reply(self.0.list_groups(&principal, request.into_inner().options.into()).await)
     }
 
@@ -291,11 +293,15 @@ impl Kore for GrpcService {
         }
         let malformed = || Invalid::Malformed("this node runs another version of Kore".into());
         let body = kore_backup::protocol::decode(&request.get_ref().body);
-        let body: kore_backup::protocol::NodeRequest =
+        let mut body: kore_backup::protocol::NodeRequest =
             body.ok_or_else(|| to_status(malformed().into()))?;
+        let is_admin = self.0.node.auth.allows(&self.principal(&request)?, Permission::FENCE);
+        if !is_admin {
+            body.ration_pauses();
+        }
         if body.needs_right_to_fence() {
             let is_new = self.0.backups.last_fencer.is_new(from);
-            if is_new || !self.0.node.auth.allows(&self.principal(&request)?, Permission::FENCE) {
+            if is_new || !is_admin {
                 let action = "raise or lift the fence for a standby";
                 self.audited_attempt(&request, Permission::FENCE, action, || Ok(())).await?;
             }

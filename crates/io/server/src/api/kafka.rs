@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
-use kore_kafka::{BrokerBackend, TopicPartition};
+use kore_kafka::{BrokerBackend, StagingAnswer, StagingRequest, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{
@@ -49,14 +49,7 @@ impl KafkaBackend {
             Request::Transaction(step) => step.request.value_bytes(),
             _ => 0,
         };
-        let options = CallOptions {
-            timeout,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions::new(timeout);
         let response = self
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
@@ -160,17 +153,8 @@ impl BrokerBackend for KafkaBackend {
     }
 
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
-        let (proposal, options) = (
-            MetadataProposal { token: 0, change },
-            CallOptions {
-                timeout,
-                direct: false,
-                coordinator: None,
-                unconfirmed: false,
-                date: None,
-                checks_id_age: false,
-            },
-        );
+        let (proposal, options) =
+            (MetadataProposal { token: 0, change }, CallOptions::new(timeout));
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 
@@ -231,6 +215,13 @@ impl BrokerBackend for KafkaBackend {
         (disk.used, disk.limit)
     }
 
+    fn take_staging_room(&self, to: &TopicPartition, request: StagingRequest) -> StagingAnswer {
+        let map = self.map();
+        let placement = map.placement(map.group_of(to.raft_partition));
+        let replicas = Vec::from_iter(placement.iter().flat_map(|it| it.holders()));
+        self.0.node.staging.lock().admit(&replicas, request, Instant::now())
+    }
+
     async fn earliest(&self, partition: &TopicPartition) -> Result<Offset, NotAttempted> {
         while let Some(hole) =
             self.0.node.events.leading_hole(partition.stream, partition.raft_partition)
@@ -279,6 +270,17 @@ impl BrokerBackend for KafkaBackend {
             self.0.fanout.skip_dropped(&cursor, &mut hole, first).await?;
         }
         page
+    }
+
+    async fn read_ahead(
+        &self,
+        of: &TopicPartition,
+        from: Offset,
+        max_bytes: usize,
+    ) -> Option<usize> {
+        let fanout = Some(&self.0.fanout).filter(|it| it.cold_reader.has_time_to_spare())?;
+        let page = cursor(of, Start::Offset(from)).next_page(fanout, max_bytes).await.ok()??;
+        Some(page.batches.len())
     }
 
     fn cached_page(

@@ -113,14 +113,7 @@ impl Api {
     async fn end_of(&self, partition: StreamPartitionRef) -> Option<(StreamPartitionRef, Offset)> {
         let mut request =
             Request::EndOffset { stream: partition.stream.clone(), partition: partition.partition };
-        let options = CallOptions {
-            timeout: STEP_TIMEOUT,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions::new(STEP_TIMEOUT);
         match self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(0))
             .await

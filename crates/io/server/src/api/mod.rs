@@ -17,6 +17,7 @@ mod acceptor;
 mod activity;
 mod backup;
 mod calls;
+mod contended_counters;
 mod forwarded;
 mod framed;
 mod groups;
@@ -33,6 +34,7 @@ mod merged_scans;
 mod offset_allowance;
 mod offset_fetches;
 mod pipeline;
+mod promotion_check;
 mod sizes;
 mod snapshots;
 mod status;
@@ -55,6 +57,7 @@ use tower::layer::layer_fn;
 
 use self::acceptor::AcceptedSocket;
 use self::backup::BackupService;
+use self::contended_counters::ContendedCounters;
 use self::forwarded::ForwardedRequests;
 pub use self::framed::FramedServer;
 pub use self::groups::GroupService;
@@ -93,6 +96,7 @@ pub struct Api {
     /// Has one permit for each free byte of [`TASK_BYTES_MAX`].
     task_bytes: Arc<Semaphore>,
     forwarded_requests: ForwardedRequests,
+    counters: ContendedCounters,
     pub memory: ClientMemory,
     /// Bounds the bytes of responses to forwarded calls that are on their way to their connections.
     forwarded_bytes: Arc<Semaphore>,
@@ -148,6 +152,7 @@ impl Api {
             runtime,
             task_bytes,
             forwarded_requests: ForwardedRequests::default(),
+            counters: ContendedCounters::new(),
             memory,
             forwarded_bytes,
             groups,

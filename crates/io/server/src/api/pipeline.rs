@@ -169,16 +169,18 @@ impl Api {
         let is_audited = self.action_to_audit(&call.request) != Ok(None);
         // A scan's snapshot is taken and renewed by a task.
         let has_snapshot = matches!(&call.request, Request::Scan(it) if it.view != ScanView::Live);
+        let map = self.node.view.borrow_map();
         if call.options.direct
             && !is_audited
             && !has_snapshot
             && unaged_id(&call).is_none()
             && !principal.may_reroute(&call.request)
+            && (call.options.coordinator.is_some()
+                || !self.counters.may_contend(&map.catalog, &call.request, now))
         {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge(principal, cost.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
-            let map = self.node.view.borrow_map();
             match Job::dated(&map, &call.request, call.options.date) {
                 // The task waits for a claim, or refuses the batch.
                 Ok(_) if self.key_claims.admit(&map, &call.request) != Ok(true) => {}

@@ -28,6 +28,7 @@ impl Api {
         let mut silent_peers = BTreeSet::from_iter(node.undialable_peers.lock().clone());
         silent_peers.extend(statuses.iter().flat_map(|it| &it.silent_peers));
         let slowness = statuses.iter().find_map(|it| it.slowness);
+        let delay = statuses.iter().find_map(|it| it.delay).unwrap_or_default();
         let synced_map_version = statuses.iter().find_map(|it| it.synced_map_version).unwrap_or(0);
         let replicas = statuses.into_iter().flat_map(|status| status.replicas);
         let mut replicas: Vec<_> =
@@ -53,6 +54,7 @@ impl Api {
             is_stopping,
             silent_peers: silent_peers.into_iter().collect(),
             slowness,
+            delay,
             synced_map_version,
             tier: self.fanout.tier.as_ref().map(|tier| tier.status()),
             largest,

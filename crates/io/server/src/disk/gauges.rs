@@ -124,11 +124,16 @@ pub fn monitor_memory(
     // The allocator returns free memory only while it is busy, and a node near its limit may be idle.
     let mut next_purge = Instant::now();
     let mut purge = || {
-        if (gauges.read().memory.is_near || reserved() > 0) && Instant::now() >= next_purge {
+        if Instant::now() >= next_purge
+            && (gauges.read().memory.is_near
+                || reserved() > 0
+                || node.staging.lock().take_refused())
+        {
             kore_heap::purge_all_threads();
             next_purge = Instant::now() + PURGE_PAUSE;
         }
     };
+    let mut reported_room = None;
     repeat_reading(|| {
         purge();
         let resident = kore_heap::resident_bytes().unwrap_or(0);
@@ -137,6 +142,10 @@ pub fn monitor_memory(
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
         let room = memory_room(used, resident, exempt, limit, machine);
         node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
+        let room = node.staging.lock().measure(used.saturating_sub(exempt), limit);
+        if std::mem::replace(&mut reported_room, room) != room {
+            node.inbox(WorkerId::SYSTEM).post([Input::StagingRoom(room)]);
+        }
         let mut readings = gauges.readings.lock();
         let is_near = is_near(used, exempt, limit, readings.memory.is_near);
         readings.record(node, Resource::Memory, ResourceUsage { used, limit, is_near });

@@ -13,12 +13,13 @@ use kore_model::{Invalid, NotAttempted, Offset};
 use kore_storage::{Hole, ObjectList};
 use kore_wire::{Page, Start};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
 use crate::disk::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
+use crate::shared::pacing;
 
 /// Several holes are filled at once, so that round trips or one slow peer do not limit the rate.
 const HOLES_AT_ONCE: usize = 4;
@@ -34,7 +35,7 @@ impl Fanout {
             let holes = self.off_thread(|node| node.events.holes()).await;
             let fill = async |hole| _ = self.fill(hole, seconds_per_byte).await;
             stream::iter(holes).for_each_concurrent(HOLES_AT_ONCE, fill).await;
-            sleep(SCAN_PERIOD).await;
+            pacing::sleep_between_chores(SCAN_PERIOD).await;
         }
     }
 

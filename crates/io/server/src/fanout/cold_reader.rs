@@ -52,6 +52,11 @@ impl ColdReader {
         }
     }
 
+    /// Whether a read that nobody waits for would delay no other.
+    pub fn has_time_to_spare(&self) -> bool {
+        self.permits.available_permits() == READS_AT_ONCE
+    }
+
     /// Runs a read whose result is not cached, such as a search for a timestamp.
     pub async fn search<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
         run(self.acquire().await, read).await

@@ -38,11 +38,17 @@ const HOT_EVENTS: u64 = 400;
 const COOL_REVIEWS: usize = 10;
 /// A reader at a follower returns to the leader at one in this many reviews, about once a minute.
 const REBALANCE_REVIEWS: u32 = 600;
+/// A follower that sends a partition's readers this many events between reviews may be near the limit of
+/// its link. One of them then returns in about every [`CROWDED_REVIEWS`].
+const CROWDED_EVENTS: u64 = 50_000;
+const CROWDED_REVIEWS: u32 = 15;
 /// How many busy reviews in a row a leader waits, to rule out a burst. The more readers it has, the
 /// shorter it waits, because it may not be able to serve them all for long.
 const REDIRECT_AFTER_REVIEWS: RangeInclusive<usize> = 2..=10;
 /// A reader that is this many events behind is replaying. A failover leaves a smaller backlog.
 const REPLAY_EVENTS: u64 = 100_000;
+/// One that is this many behind would fill its node's link for seconds.
+const FAR_BEHIND_EVENTS: u64 = 4 * REPLAY_EVENTS;
 /// A follower whose newest events are this old is not keeping up.
 const FOLLOWER_LAG_MAX: Duration = Duration::from_millis(500);
 /// The same for a hot partition. Its readers would fill the leader's link, and so delay the appends
@@ -53,12 +59,16 @@ const HOT_FOLLOWER_LAG_MAX: Duration = Duration::from_secs(3);
 /// [`LOST_GROUND`] in this time.
 const GROUND_PERIOD: Duration = Duration::from_millis(700);
 const LOST_GROUND: Duration = Duration::from_millis(50);
+/// A reader that has been replaying must instead gain this many events in that time.
+const GAINED_EVENTS_MIN: u64 = 2_000;
 
 /// The recent progress of one reader in one partition.
 #[derive(Debug, Default)]
 pub struct ReaderStats {
     /// The events sent to the reader since the last review.
     events_sent: u64,
+    /// At a follower, how many the last review found.
+    events_reviewed: u64,
     /// At a leader, how many reviews in a row found the partition busy.
     busy_reviews: usize,
     /// At a follower, whether the last review found that no events had been sent.
@@ -71,8 +81,9 @@ pub struct ReaderStats {
     has_replayed: bool,
     /// At a follower, the time of the first record batch in the reader's last page.
     last_page_time: Option<Timestamp>,
-    /// At a follower, when the current [`GROUND_PERIOD`] began, and how far behind the reader then was.
-    earlier_lag: Option<(Timestamp, Duration)>,
+    /// At a follower, when the current [`GROUND_PERIOD`] began, and how far behind the reader then was, in
+    /// time and in events.
+    earlier_lag: Option<(Timestamp, Duration, u64)>,
 }
 
 /// Hands each partition's readers to its followers in turn, so that they get equal shares.
@@ -124,6 +135,7 @@ impl ReaderStats {
     /// only once it has read all that the follower has, or if it is losing ground.
     pub fn should_return(&mut self, now: Timestamp) -> bool {
         let events_sent = std::mem::take(&mut self.events_sent);
+        self.events_reviewed = events_sent;
         self.cool_reviews = match events_sent {
             HOT_EVENTS.. => Some(0),
             _ => self.cool_reviews.map(|it| if events_sent < HOT_EVENTS / 2 { it + 1 } else { 0 }),
@@ -140,21 +152,26 @@ impl ReaderStats {
     }
 
     fn is_losing_ground(&mut self, now: Timestamp) -> bool {
-        // A replay of a quiet partition is sent many events too, but their times say nothing of its pace.
-        let is_live = self.is_hot() && !self.has_replayed;
-        let Some(time) = self.last_page_time.filter(|_| is_live) else { return false };
-        let lag = now - time;
-        let (began, earlier) = *self.earlier_lag.get_or_insert((now, lag));
+        let Some(time) = self.last_page_time.filter(|_| self.is_hot()) else { return false };
+        let (lag, left) = (now - time, self.events_left.unwrap_or(0));
+        let (began, earlier, left_earlier) = *self.earlier_lag.get_or_insert((now, lag, left));
         if now - began < GROUND_PERIOD {
             return false;
         }
-        self.earlier_lag = Some((now, lag));
+        self.earlier_lag = Some((now, lag, left));
+        // A replay of a quiet partition is sent many events too, but their times say nothing of its pace.
+        if self.has_replayed {
+            return self.events_reviewed >= HOT_EVENTS && left + GAINED_EVENTS_MIN > left_earlier;
+        }
         lag > GROUND_PERIOD.max(earlier + LOST_GROUND)
     }
 
     /// Whether a reader at a follower returns to be redirected afresh, given a new random number at
     /// each review. Without this, a follower that once stalled would never get its readers back.
-    pub fn should_rebalance(&self, random: u32) -> bool {
+    pub fn should_rebalance(&self, readers: usize, random: u32) -> bool {
+        if self.events_reviewed * readers as u64 >= CROWDED_EVENTS && !self.has_replayed {
+            return random.is_multiple_of(REBALANCE_REVIEWS.min(CROWDED_REVIEWS * readers as u32));
+        }
         self.events_left == Some(0) && random.is_multiple_of(REBALANCE_REVIEWS)
     }
 
@@ -167,6 +184,10 @@ impl ReaderStats {
     /// Whether a follower's reviews have found the partition hot.
     fn is_hot(&self) -> bool {
         self.cool_reviews.is_some()
+    }
+
+    pub fn is_far_behind(&self) -> bool {
+        self.events_left >= Some(FAR_BEHIND_EVENTS)
     }
 
     fn is_replaying(&self) -> bool {
@@ -246,6 +267,34 @@ mod tests {
             });
             assert_eq!(has_left, leaves);
         }
+    }
+
+    #[test]
+    fn a_reader_that_is_seconds_behind_leaves_a_follower_at_which_it_gains_nothing() {
+        for (gain, leaves) in [(-1000, true), (0, true), (2000, false)] {
+            let mut at_follower = ReaderStats::default();
+            let has_left = (0..30).any(|review| {
+                send(
+                    &mut at_follower,
+                    5000,
+                    (3 * REPLAY_EVENTS).saturating_add_signed(-gain * review),
+                );
+                at_follower.should_return(Timestamp(9000 + review as u64 * 100))
+            });
+            assert_eq!(has_left, leaves);
+        }
+    }
+
+    #[test]
+    fn a_follower_that_sends_very_many_events_soon_gives_a_reader_back() {
+        let mut at_follower = ReaderStats::default();
+        send(&mut at_follower, 7500, 0);
+        assert!(!at_follower.should_return(NOW));
+        let returned_in_a_minute = |readers| {
+            readers
+                * (0..600).filter(|&random| at_follower.should_rebalance(readers, random)).count()
+        };
+        assert_eq!([5, 8].map(returned_in_a_minute), [5, 40]);
     }
 
     #[test]

@@ -11,7 +11,7 @@
 //!
 //! A reader that is further behind reads from disk through the [`cold_reader`]. If this replica has
 //! a hole there, the page comes from a peer by [`remote_read`], and [`backfill`] fills the hole in
-//! the background. A busy leader sends readers to its followers ([`follower_reads`]). Events that
+//! the background. A busy leader sends readers to its followers ([`follower_reads`], [`redirector`]). Events that
 //! have moved to the object store come from there ([`tier_read`]).
 //!
 //! See `journal/tails.md` and `journal/fan-out.md`.
@@ -25,6 +25,7 @@ pub mod follower_reads;
 pub mod framed_tail;
 pub mod notifier;
 pub mod read_index;
+pub mod redirector;
 pub mod remote_read;
 pub mod subscription;
 pub mod tail;
@@ -34,13 +35,12 @@ pub mod tier_read;
 use std::sync::Arc;
 
 use kore_budget::ClientMemory;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::cold_reader::ColdReader;
-use self::follower_reads::FollowerRotation;
 use self::notifier::Notifier;
 use self::read_index::LeaderEnds;
+use self::redirector::Redirector;
 use self::remote_read::UnresponsivePeers;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::sockets::DescriptorLimit;
@@ -66,7 +66,7 @@ pub struct Fanout {
     /// Has one permit for each connection that relayed tails may still open.
     relay_connections: Arc<Semaphore>,
     unresponsive_peers: UnresponsivePeers,
-    follower_rotation: Mutex<FollowerRotation>,
+    redirector: Redirector,
 }
 
 impl Fanout {
@@ -89,7 +89,7 @@ impl Fanout {
             leader_ends: LeaderEnds::default(),
             relay_connections: Arc::new(Semaphore::new(DescriptorLimit::of_process().for_relays())),
             unresponsive_peers: UnresponsivePeers::default(),
-            follower_rotation: Mutex::default(),
+            redirector: Redirector::default(),
         })
     }
 }

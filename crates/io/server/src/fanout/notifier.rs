@@ -9,7 +9,7 @@
 //! a subscriber, carries a *page* of events from each of many partitions. See `journal/tails.md`.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use kore_model::{PartitionId, StreamId};
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::tail_cache::TailCache;
 use crate::shared::load::{LoadSampler, NodeLoad};
+use crate::shared::pacing;
 
 /// The pause after a wake-up grows with the pushes and pages that it causes. Each constant is about
 /// twenty times what one costs the node. An event that follows an idle period does not wait.
@@ -49,6 +50,7 @@ pub struct Notifier {
     /// The watch lists that have changed since the last wake-up. Each is in here at most once.
     changed: Mutex<Vec<(StreamId, PartitionId)>>,
     has_changes: Notify,
+    watchers: AtomicUsize,
 }
 
 /// One Raft partition's watch lists, one for each stream that has a watcher. Neighbouring
@@ -91,6 +93,7 @@ impl Notifier {
             watch_lists: (0..partitions).map(|_| PartitionWatchLists::default()).collect(),
             changed: Mutex::default(),
             has_changes: Notify::new(),
+            watchers: AtomicUsize::new(0),
         }
     }
 
@@ -116,6 +119,7 @@ impl Notifier {
             watch_lists[nth].tail_cache.clone()
         };
         let tail_caches = partitions.iter().enumerate().map(register).collect();
+        self.watchers.fetch_add(1, Ordering::Relaxed);
         Watcher { notifier: self.clone(), stream, partitions, tail_caches, state }
     }
 
@@ -149,8 +153,11 @@ impl Notifier {
     pub async fn sweep_tail_caches(self: Arc<Self>, load: Arc<NodeLoad>) {
         let (mut tail_caches, mut sampler) = (Vec::new(), LoadSampler::start());
         loop {
-            sleep(SWEEP_PERIOD).await;
+            pacing::sleep_between_chores(SWEEP_PERIOD).await;
             sampler.sample(&load);
+            if self.watchers.load(Ordering::Relaxed) == 0 {
+                continue;
+            }
             for PartitionWatchLists(watch_lists) in &self.watch_lists {
                 tail_caches.extend(watch_lists.lock().iter().map(|list| list.tail_cache.clone()));
             }
@@ -251,6 +258,7 @@ impl Watcher {
 
 impl Drop for Watcher {
     fn drop(&mut self) {
+        self.notifier.watchers.fetch_sub(1, Ordering::Relaxed);
         for &partition in &self.partitions {
             self.notifier.watch_lists(partition).lock().retain_mut(|list| {
                 if list.stream == self.stream {

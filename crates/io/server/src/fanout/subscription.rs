@@ -10,24 +10,32 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::mpsc::UnboundedSender;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, StreamId};
+use kore_model::{Invalid, Name, NotAttempted, Offset, StreamId};
 use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, Start, TailRole};
 use tokio::task::{JoinError, JoinSet};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
 use super::follower_reads::ReaderStats;
 use super::notifier::Watcher;
+use super::redirector::StandIn;
 use crate::shared::inbox::BUSY;
 
 /// A push takes no further pages once it is this large.
 const PUSH_BYTES: usize = 512 << 10;
+/// After a page of this size, its partition is read again within [`FULL_PAGE_PAUSE`], even with no
+/// wake-up. It fills its packets, so a longer pause would save none. It would only send all readers a burst
+/// at once, behind which the node's other packets queue.
+const FULL_PAGE_BYTES: usize = 64 << 10;
+const FULL_PAGE_PAUSE: Duration = Duration::from_millis(20);
 /// The most remote reads that one subscription has in flight. Each may hold [`PUSH_BYTES`].
 const REMOTE_READS_MAX: usize = 4;
 /// The most partitions of one subscription that ask their leaders for an end offset at once.
@@ -55,6 +63,8 @@ pub struct LocalSubscription {
     /// In the role [`TailRole::Any`], takes the partitions that other nodes must serve from now on.
     to_relay: UnboundedSender<Vec<ReadPosition>>,
     next_review: Instant,
+    /// The partition that last gave a full page, and when. It is forgotten after a review's time.
+    last_full_page: Option<(usize, Instant)>,
     /// The view's count of changes at the last review. If it is the same, no leader has moved.
     view_changes_seen: Option<u64>,
 }
@@ -63,6 +73,7 @@ pub struct LocalSubscription {
 struct SubscribedPartition {
     cursor: ReadCursor,
     stats: ReaderStats,
+    stand_in: StandIn,
     /// Whether it waits for a remote read. It is not read locally until that has ended.
     is_in_hole: bool,
     is_catching_up: bool,
@@ -90,7 +101,13 @@ impl LocalSubscription {
             fanout.notifier.watch(stream, cursors.iter().map(|it| it.raft_partition).collect());
         let subscribe = |cursor| {
             let stats = ReaderStats::default();
-            Some(SubscribedPartition { cursor, stats, is_in_hole: false, is_catching_up: true })
+            Some(SubscribedPartition {
+                cursor,
+                stats,
+                stand_in: None,
+                is_in_hole: false,
+                is_catching_up: true,
+            })
         };
         let partitions = cursors.iter().cloned().map(subscribe).collect();
         let shared = fanout.clone();
@@ -113,6 +130,7 @@ impl LocalSubscription {
             catch_ups: catch_ups.buffer_unordered(CATCH_UPS_MAX).fuse().boxed(),
             to_relay,
             next_review: Instant::now(),
+            last_full_page: None,
             view_changes_seen: None,
         }
     }
@@ -164,8 +182,15 @@ impl LocalSubscription {
 
     /// Waits for new events, a catch-up, the next review, or a remote read, whose result it returns.
     async fn wait(&mut self, stops: &mut Vec<Stopped>) -> Option<Result<RemotePage, JoinError>> {
+        let busy = self.last_full_page.filter(|(_, at)| at.elapsed() < KEEP_ALIVE);
+        let read_again =
+            OptionFuture::from(busy.map(|(nth, _)| sleep(FULL_PAGE_PAUSE).map(move |()| nth)));
         tokio::select! {
             () = self.watcher.woken() => {}
+            Some(nth) = read_again => {
+                self.watcher.tail_cache(nth).mark_stale();
+                self.watcher.mark_unread(nth);
+            }
             () = sleep_until(self.next_review) => {}
             Some(catch_up) = self.catch_ups.next() => self.end_catch_up(catch_up, stops),
             Some(remote) = self.remote_reads.join_next() => return Some(remote),
@@ -239,7 +264,7 @@ impl LocalSubscription {
     fn redirect(&mut self, stops: &mut Vec<PartitionStop>) {
         let (node, now) = (&self.fanout.node, self.fanout.node.view.now());
         for (nth, slot) in self.partitions.iter_mut().enumerate() {
-            let Some(SubscribedPartition { cursor, stats, .. }) = slot else { continue };
+            let Some(SubscribedPartition { cursor, stats, stand_in, .. }) = slot else { continue };
             let (partition, raft_partition) = (cursor.partition, cursor.raft_partition);
             let readers = || if self.stays_on_leader { 0 } else { self.watcher.watcher_count(nth) };
             let leader = || node.view.leader(node.group_of(raft_partition));
@@ -249,7 +274,10 @@ impl LocalSubscription {
                         node.hot_partitions.contains(raft_partition)
                     }) =>
                 {
-                    let Some(follower) = self.fanout.next_follower(raft_partition) else {
+                    let redirector = &self.fanout.redirector;
+                    let Some(follower) =
+                        redirector.choose(raft_partition, stats.is_far_behind(), stand_in, node)
+                    else {
                         continue;
                     };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
@@ -258,7 +286,8 @@ impl LocalSubscription {
                 // subscribe again in the leader's role.
                 TailRole::Follower
                     if stats.should_return(now)
-                        || stats.should_rebalance(rand::random())
+                        || stats
+                            .should_rebalance(self.watcher.watcher_count(nth), rand::random())
                         || leader() == Some(node.id)
                         || (stats.should_leave_slow_node() && node.view.is_slow(node.id)) =>
                 {
@@ -328,6 +357,9 @@ impl LocalSubscription {
                 if std::mem::take(&mut subscribed.is_in_hole) || page.next < page.end {
                     self.watcher.mark_unread(nth);
                 }
+                if page.batches.len() >= FULL_PAGE_BYTES {
+                    self.last_full_page = Some((nth, Instant::now()));
+                }
                 let must_send = !subscribed.stats.has_sent_page() || !page.is_empty();
                 subscribed.stats.record_page(&page, self.role == TailRole::Follower);
                 if must_send {
@@ -339,18 +371,6 @@ impl LocalSubscription {
                 self.partitions[nth] = None;
             }
         }
-    }
-}
-
-impl Fanout {
-    /// Picks the follower for the partition's next redirected reader. It skips slow nodes, unless
-    /// the partition is hot: the fewer replicas share its readers, the slower those become.
-    fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
-        let mut followers =
-            self.node.view.map().placement(self.node.group_of(partition))?.replicas.clone();
-        let is_hot = self.node.hot_partitions.contains(partition);
-        followers.retain(|&it| it != self.node.id && (is_hot || !self.node.view.is_slow(it)));
-        self.follower_rotation.lock().next(partition, &followers)
     }
 }
 

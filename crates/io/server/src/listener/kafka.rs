@@ -77,6 +77,7 @@ impl KafkaListener {
             api.memory.clone(),
             config,
         );
+        tokio::spawn(broker.clone().publish_offsets());
         loop {
             let (socket, caller) = sockets::accept_next(&self.tcp_listener).await;
             if socket

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -25,6 +25,9 @@ const PERCENT_FOR_FILES: u64 = 6;
 const PERCENT_FOR_PEERS: u64 = 6;
 /// The percentage that is reserved for the connections on which tails are relayed from other nodes.
 const PERCENT_FOR_RELAYS: u64 = 12;
+const PERCENT_NOT_FOR_CLIENTS: u64 = PERCENT_FOR_FILES + PERCENT_FOR_PEERS + PERCENT_FOR_RELAYS;
+/// A higher descriptor than about this would make the kernel's table of them larger than 256 KiB.
+const CLOSED_FIRST_MAX: u64 = 32_000;
 
 /// The process's limit on open files, which decides whether one more connection may stay.
 #[derive(Clone, Copy)]
@@ -43,7 +46,7 @@ impl DescriptorLimit {
     /// Whether there is room for one more client. It also turns on TCP keepalive for the socket.
     pub fn admits_client(self, socket: &TcpStream) -> io::Result<bool> {
         SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
-        Ok(!self.is_in_reserve(socket, PERCENT_FOR_FILES + PERCENT_FOR_PEERS + PERCENT_FOR_RELAYS))
+        Ok(!self.is_in_reserve(socket, PERCENT_NOT_FOR_CLIENTS))
     }
 
     /// How many connections relayed tails may have together.
@@ -51,9 +54,20 @@ impl DescriptorLimit {
         (self.0.min(u32::MAX.into()) / 100 * PERCENT_FOR_RELAYS) as usize
     }
 
+    /// Returns a duplicate that has the socket closed before the clients' if the process is killed. Linux
+    /// closes the file with the highest descriptor first, and takes 40 ms for 2,500 sockets.
+    pub fn close_before_clients(self, socket: impl AsFd) -> io::Result<OwnedFd> {
+        let lowest = self.start_of_reserve(PERCENT_NOT_FOR_CLIENTS).min(CLOSED_FIRST_MAX);
+        Ok(rustix::io::fcntl_dupfd_cloexec(socket, lowest as i32)?)
+    }
+
     /// The system gives out the lowest free descriptor, so a high one means that few are left.
     fn is_in_reserve(self, socket: &TcpStream, percent: u64) -> bool {
-        socket.as_raw_fd() as u64 >= self.0 - self.0 / 100 * percent
+        socket.as_raw_fd() as u64 >= self.start_of_reserve(percent)
+    }
+
+    fn start_of_reserve(self, percent: u64) -> u64 {
+        self.0 - self.0 / 100 * percent
     }
 }
 

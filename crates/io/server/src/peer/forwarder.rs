@@ -41,7 +41,7 @@ impl Forwarder {
     }
 
     /// Returns a client with this node's map and rights. It sends only `direct` requests, so
-    /// nothing is forwarded twice.
+    /// nothing is forwarded twice, except a batch whose home is then moved.
     pub fn client(&self) -> Client {
         let map = self.node.view.map();
         match &mut *self.client.lock() {

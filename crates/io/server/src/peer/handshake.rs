@@ -6,6 +6,7 @@
 //! peer would be slower to elect other leaders.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
@@ -14,14 +15,21 @@ use kore_node::{Epoch, StampEcho};
 use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
 use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
+
+/// The largest TCP segment, in both directions. After many small packets Linux may offer a window of only
+/// 50 KB. A larger segment then waits for the timer that probes the window, and each packet that comes
+/// the other way restarts that timer. So on a network with a huge MTU, a busy connection could stop in
+/// one direction for as long as the load lasted.
+const SEGMENT_BYTES_MAX: u32 = 16 << 10;
 
 /// The version of the peer protocol. It rises with the cluster version, so no node is ever sent a
 /// record that it cannot read.
@@ -206,7 +214,7 @@ pub async fn respond(socket: &mut MaybeTlsStream, response: &HelloResponse) -> i
 async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure: Option<io::Error> = None;
     for candidate in lookup_host(address).await? {
-        match TcpStream::connect(candidate).await {
+        match connect_to(candidate).await {
             Ok(socket) => return Ok(socket),
             Err(error) => {
                 let telling = failure.filter(|e| e.kind() != io::ErrorKind::ConnectionRefused);
@@ -215,6 +223,13 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
         }
     }
     Err(failure.unwrap_or_else(|| io::ErrorKind::NotFound.into()))
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Some sandboxes lack this option, and an ordinary network's segments are smaller anyway.
+    _ = SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX);
+    socket.connect(address).await
 }
 
 async fn send(socket: &mut MaybeTlsStream, message: &impl Serialize) -> io::Result<()> {
@@ -241,4 +256,21 @@ async fn receive<T: DeserializeOwned>(socket: &mut MaybeTlsStream, limit: usize)
         }
     }
     Err(io::ErrorKind::UnexpectedEof.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Loopback's MTU is 64 KiB.
+    #[tokio::test]
+    async fn both_ends_of_a_peers_connection_send_segments_that_fit_a_small_window() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialled = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        for socket in [listener.accept().await.unwrap().0, dialled] {
+            assert!(SockRef::from(&socket).tcp_mss().unwrap() <= SEGMENT_BYTES_MAX);
+        }
+    }
 }

@@ -24,9 +24,9 @@ const BUSY_WHEN_SHORT: u32 = 20;
 const SPACING_MIN: Duration = Duration::from_micros(80);
 /// They also send at most this many in a round trip. A network that is short of packets queues them,
 /// so its round trip grows, and the gap grows with it until the queues are short.
-const PACKETS_PER_ROUND_TRIP: u32 = 32;
+const PACKETS_PER_ROUND_TRIP: u32 = 12;
 const GAP_MAX: Duration = Duration::from_millis(12);
-const NEIGHBOUR_DIVISOR: u32 = 6;
+const NEIGHBOUR_DIVISOR: u32 = 4;
 /// An envelope that nobody awaits is held for this many gaps. Both it and its answer may be held, so
 /// the limit is well under half of the 100 ms after which it would be sent again.
 const UNAWAITED_GAPS: u32 = 8;
@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn a_node_sends_fewer_packets_when_its_round_trip_grows() {
-        assert_eq!(packets(40, true, Duration::from_millis(8)), 2000);
+        assert_eq!(packets(40, true, Duration::from_millis(3)), 2000);
     }
 
     #[test]

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_node::{Input, WorkerId};
-use tokio::time::sleep;
 
 use crate::shared::node::Node;
+use crate::shared::pacing;
 
 const PERIOD: Duration = Duration::from_millis(200);
 /// Fewer retransmissions count as none, because one may be a probe of a peer that was only late.
@@ -21,7 +21,7 @@ pub async fn run(node: Arc<Node>) {
     let read = || segments(&read_to_string("/proc/net/snmp").ok()?);
     let (Some(mut earlier), mut reported) = (read(), 0) else { return };
     loop {
-        sleep(PERIOD).await;
+        pacing::sleep_between_chores(PERIOD).await;
         let Some(counts) = read() else { continue };
         let [sent, retransmitted] = [0, 1].map(|nth| counts[nth].saturating_sub(earlier[nth]));
         let ppm = if retransmitted < RETRANSMISSIONS_MIN {

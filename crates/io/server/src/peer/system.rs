@@ -25,6 +25,7 @@ use tracing::debug;
 use super::dial::dial;
 use super::handshake::ConnectionPurpose;
 use super::{BACKLOG_BYTES_MAX, Peers, reset_on_close};
+use crate::os::sockets::DescriptorLimit;
 use crate::shared::peer_frames;
 
 /// A connection is reset after a whole period of this length with nothing to send, which happens only
@@ -114,6 +115,9 @@ impl SystemConnection {
         let outcome = match dial(peers, peer, ConnectionPurpose::System, report).await {
             Ok(Some((socket, epoch))) => {
                 self.state.lock().epoch = Some(epoch);
+                // A neighbour elects new leaders as soon as this connection ends.
+                let _duplicate = (peers.node.view.map().neighbours(peers.node.id).contains(&peer))
+                    .then(|| DescriptorLimit::of_process().close_before_clients(socket.tcp()));
                 let socket = Arc::new(socket);
                 let outcome = self.drain_backlogs(&socket).await;
                 self.state.lock().direct_socket = None;

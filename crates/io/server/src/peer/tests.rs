@@ -71,6 +71,7 @@ fn config(id: u32) -> NodeConfig {
         queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1,
+        transfer_window: 1,
         backlog_bytes: 1 << 20,
     }
 }
@@ -260,6 +261,18 @@ async fn a_handshake_echoes_the_stamp_of_the_last_heartbeat() {
     take(&peer, &mut InboxBatch::default(), Instant::now() + Duration::from_secs(60));
     let HelloResponse::Accepted { echo, .. } = dial_as(EPOCH, &address).await.1 else { panic!() };
     assert_eq!(echo.unwrap().stamp.incarnation, INCARNATION);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_to_a_neighbour_has_a_descriptor_above_those_of_later_clients() {
+    let (peer, address) = listening_peer().await;
+    let _outbox = send_heartbeat(&node(1, &address));
+    take(&peer, &mut InboxBatch::default(), Instant::now() + Duration::from_secs(60));
+
+    let names = std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|it| it.file_name());
+    let highest = names.filter_map(|it| it.to_str()?.parse::<u64>().ok()).max().unwrap();
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    assert!(highest >= limit.unwrap_or(u64::MAX).min(40_000) * 3 / 4, "the highest is {highest}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -42,6 +42,7 @@ const CORES: Range<f64> = 0.35..0.65;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 const SMOOTHING: f64 = 0.2;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
+const IDLE_CHORE_PERIOD: Duration = Duration::from_millis(500);
 
 /// When the node becomes idle unless there is more activity, as a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
@@ -136,6 +137,13 @@ pub fn sleep_when_idle() {
 /// Whether no shard has had anything to do for [`IDLE_AFTER`].
 pub fn is_idle() -> bool {
     clock::instant().0 >= IDLE_FROM.load(Relaxed)
+}
+
+/// Sleeps between two runs of a periodic chore. An idle node does all such chores together, twice a
+/// second, because waking a thread costs more than they do.
+pub async fn sleep_between_chores(period: Duration) {
+    let due = if is_idle() { clock::next_tick(IDLE_CHORE_PERIOD) } else { Instant::now() + period };
+    tokio::time::sleep_until(due.into()).await;
 }
 
 /// Records that a shard has had a request, a write or a message that an idle node would not. Returns

@@ -20,6 +20,7 @@ use crate::os::clock_sync::SyncSource;
 use crate::os::machine;
 use crate::security::SecuritySettings;
 use crate::shared::load::FastGets;
+use crate::shared::staging_room::TRANSACTION_SHARE;
 
 const LISTEN: &str = "127.0.0.1:7420";
 const RUNTIME_DIR: &str = "/dev/shm";
@@ -32,8 +33,6 @@ const HOT_PARTITION_RATE: u32 = 4000;
 /// By default a node leads at most this many Raft groups. More shards would mostly add packets.
 const SHARDS_MAX: usize = 16;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
-/// One Kafka transaction may stage one part in this many of the memory limit, through each node.
-const TRANSACTION_SHARE: u64 = 16;
 const TIER: &str = "Tiered history";
 const SECURITY: &str = "Security";
 const BOOTSTRAP: &str =
@@ -326,6 +325,9 @@ impl ServeArgs {
         // With the log this small, checkpoints of all that it holds fit in the disk limit's
         // reserve.
         let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
+        // A log that filled the limit would have all writes refused, and nothing would then trim it.
+        let log_size_max = ByteSize(given_disk_limit.map_or(u64::MAX, |_| disk_limit / 4));
+        let log_size = self.log_size.or(file.log_size).unwrap_or(log_size).min(log_size_max);
         let compresses_events = self.compress_events.or(file.compress_events).unwrap_or(true);
         let usual = BrokerConfig::default();
         let kafka = BrokerConfig {
@@ -367,7 +369,7 @@ impl ServeArgs {
                 && !(self.no_pinning || file.no_pinning),
             shard_cores,
             other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
-            log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
+            log_bytes: log_size.max(SIZE_MIN).as_u64(),
             memory_limit,
             disk_limit,
             tier: TierConfig::resolve(
@@ -504,7 +506,13 @@ mod tests {
     }
 
     #[test]
-    fn mistakes_are_named() {
+    fn the_log_takes_at_most_a_quarter_of_a_given_disk_limit() {
+        let file = "log-size = '2GiB'\ndisk-limit = '1GiB'";
+        assert_eq!(resolve(ServeArgs::default(), file).unwrap().log_bytes, 256 << 20);
+    }
+
+    #[test]
+    fn an_error_names_the_mistake_in_a_configuration_file() {
         let error = |file| resolve(ServeArgs::default(), file).unwrap_err().to_string();
         assert!(error("seed = ['a:1']").contains("unknown field `seed`"));
         assert!(error("seeds = ['a']").contains("`a` is not an address"));

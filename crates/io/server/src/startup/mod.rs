@@ -59,6 +59,8 @@ use crate::shared::pacing;
 /// smaller under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
+/// So many slices are half of what a connection between nodes buffers.
+const TRANSFER_WINDOW: usize = 32;
 /// The jobs that a shard admits in one iteration. Fewer arrive unless the node is overloaded. With
 /// the work that they cause on peers, they take a few milliseconds.
 const JOBS_PER_ITERATION: usize = 128;
@@ -256,6 +258,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
     let members = threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
     info!(took = ?began.elapsed(), "replayed the log");
+    runtimes.clients.spawn(api.clone().check_for_promotion());
     match (was_single_node, is_single_node) {
         (Some(false), true) if members > 1 => return Err(Error::NotSingleNode { members }),
         (Some(false), true) => {
@@ -374,6 +377,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
             .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
         hot_batches_per_second: options.hot_partition_rate,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
+        transfer_window: TRANSFER_WINDOW,
         // Ten seconds of the hottest partition that we expect.
         backlog_bytes: 512 << 20,
     }

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use kore_health::{ProblemChange, ProblemTracker, own_problems};
 use kore_wire::NodeStatus;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::{info, warn};
 
 use crate::api::Api;
 use crate::os::clock;
 use crate::shared::node::Node;
+use crate::shared::pacing;
 
 const PERIOD: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,7 +23,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn run(node: Arc<Node>, api: Arc<Api>) {
     let mut tracker = ProblemTracker::default();
     loop {
-        sleep(PERIOD).await;
+        pacing::sleep_between_chores(PERIOD).await;
         let status = status(&api).await;
         for change in tracker.observe(own_problems(&node.view.map(), &status), clock::instant()) {
             match change {

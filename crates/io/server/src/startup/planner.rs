@@ -39,6 +39,7 @@ pub async fn run(node: Arc<Node>) {
         let map = node.view.map();
         let statuses = poll(&client, &map, map.ring.clone()).await;
         planner.set_capacities(statuses.iter().map(|(node, it)| (*node, it.capacity())).collect());
+        planner.set_delays(statuses.iter().map(|(node, it)| (*node, it.delay)).collect());
         let reports = reports_of(statuses);
         // A large cluster's plan can take a tenth of a second, and consumers share this runtime.
         let plan = || planner.plan(clock::instant(), node.view.now(), &map, &reports);

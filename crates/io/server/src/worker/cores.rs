@@ -225,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_waits_wherever_it_is_pinned_hardly_ever_is() {
+    fn a_thread_that_waits_on_every_core_is_seldom_pinned() {
         let mut pin = CorePin::new(machine(4));
         let pinned = (0..1000).filter_map(|_| after_period(&mut pin, 0.5, 0.5)).count();
         assert!((1..40).contains(&pinned), "{pinned}");

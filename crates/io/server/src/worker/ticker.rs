@@ -12,12 +12,14 @@ use crate::shared::pacing;
 /// The tick of an idle node. Raft's timers count ticks of at least 50 ms, so they then run at half
 /// speed. Heartbeats still come three times within a busy follower's election timeout.
 const IDLE_TICK: Duration = Duration::from_millis(100);
+/// The system worker of an idle node still keeps Raft's time, so that its heartbeats are not late.
+const IDLE_SYSTEM_TICK: Duration = Duration::from_millis(50);
 
 /// One thread's timer. Create it on that thread.
 pub struct Ticker {
     next: Instant,
     is_idle: bool,
-    /// `None` for the system worker, which is never idle.
+    /// `None` for the system worker.
     cpu: Option<ThreadClock>,
     shards: usize,
     pin: Option<CorePin>,
@@ -45,8 +47,9 @@ impl Ticker {
             self.pin.iter_mut().for_each(|pin| pin.record(usage));
         }
         if has_ticked || (self.is_idle && !pacing::is_idle()) {
-            self.is_idle = self.cpu.is_some() && pacing::is_idle();
-            self.next = clock::next_tick(if self.is_idle { IDLE_TICK } else { TICK });
+            self.is_idle = pacing::is_idle();
+            let idle_tick = if self.cpu.is_some() { IDLE_TICK } else { IDLE_SYSTEM_TICK };
+            self.next = clock::next_tick(if self.is_idle { idle_tick } else { TICK });
         }
     }
 }

@@ -439,14 +439,14 @@ impl EventStore {
         self.epochs.lock().insert(partition, epoch);
     }
 
-    /// For each partition, how many events are in holes, have been backfilled but not yet synced, or
+    /// For each partition, how many events are in holes, were backfilled or skipped but not yet synced, or
     /// are in objects that it cannot yet rely on. A partition with none may be left out.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for log in self.changed_logs() {
             let in_holes: u64 = log.missing().iter().map(|hole| hole.end.0 - hole.start.0).sum();
             *missing.entry(log.id.partition).or_default() +=
-                in_holes + log.unsynced_backfill.load(SeqCst);
+                in_holes + log.unsynced_backfill.load(SeqCst) + *log.unsaved_skips.lock();
         }
         missing
     }
@@ -472,8 +472,10 @@ impl EventStore {
     pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) -> bool {
         let Some(log) = self.log_of(hole) else { return false };
         let Some(_guard) = log.lock_unless_truncated(hole.truncations) else { return false };
+        let (mut unsaved, before) = (log.unsaved_skips.lock(), log.start_offset());
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
         log.advance_start_offset(hole.offsets.start);
+        *unsaved += log.start_offset().0.saturating_sub(before.0);
         true
     }
 
@@ -620,14 +622,21 @@ impl EventStore {
     /// segments and syncs backfilled events. Call it about once a second.
     pub fn maintain(&self) -> Result<()> {
         self.delete_removed()?;
-        let mut start_offsets = Vec::new();
+        let (mut start_offsets, mut saved_skips) = (Vec::new(), Vec::new());
         for log in self.changed_logs() {
+            let skips = *log.unsaved_skips.lock();
             let start_offset = log.start_offset();
             // On a full disk, delete even if the start offset cannot be saved: that frees space.
-            unless_full(log.save_start_offset(start_offset))?;
+            let saved = log.save_start_offset(start_offset);
+            saved_skips.extend((saved.is_ok() && skips > 0).then(|| (skips, log.clone())));
+            unless_full(saved)?;
             start_offsets.push((start_offset, log));
         }
         self.directory.sync()?;
+        for (skips, log) in saved_skips {
+            let mut unsaved = log.unsaved_skips.lock();
+            *unsaved = unsaved.saturating_sub(skips);
+        }
         start_offsets
             .iter()
             .try_for_each(|(start_offset, log)| log.delete_expired(*start_offset))?;

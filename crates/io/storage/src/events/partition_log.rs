@@ -48,6 +48,9 @@ pub struct PartitionLog {
     start_offset: AtomicU64,
     /// How many backfilled events have yet to be synced.
     pub unsynced_backfill: AtomicU64,
+    /// How many events of holes were given up since the start offset was saved. A restart makes them a
+    /// hole again, and only a peer can then say that they were deleted.
+    pub unsaved_skips: Mutex<u64>,
     /// Until this time, compaction does not look past this offset.
     pub compaction_hold: Mutex<Option<(Offset, Timestamp)>>,
     /// No other lock is taken while one of these two is held.
@@ -98,6 +101,7 @@ impl PartitionLog {
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),
+            unsaved_skips: 0.into(),
             compaction_hold: None.into(),
             backup_holds: Mutex::default(),
             purge: Mutex::default(),
@@ -127,6 +131,7 @@ impl PartitionLog {
         // A backfill counts its events as unsynced before it closes the hole, so look in this order.
         self.missing().is_empty()
             && self.unsynced_backfill.load(SeqCst) == 0
+            && *self.unsaved_skips.lock() == 0
             && saved == start
             && self.segment_list.lock().is_settled(start)
     }

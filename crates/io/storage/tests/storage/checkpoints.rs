@@ -9,6 +9,7 @@ use kore_storage::{Checkpoints, Disk, Error, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use crate::crashes::CrashScenario;
 use crate::log::{chunks, noise};
 
 const PARTITION: RaftGroupId = RaftGroupId(7);
@@ -75,9 +76,15 @@ fn filled(count: u64) -> (MemoryDisk, Checkpoints, Vec<Bytes>) {
     (disk, files, blocks)
 }
 
-impl Scenario {
+impl CrashScenario for Scenario {
+    type Step = Step;
+
     fn new() -> Self {
         Self { allowed: vec![Vec::new()], ..Self::default() }
+    }
+
+    fn disk(&self) -> &MemoryDisk {
+        &self.disk
     }
 
     /// One run of a process: loads, checks what it finds, and takes the steps.
@@ -130,31 +137,15 @@ impl Scenario {
 
 proptest! {
     #[test]
-    fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
-        for halt in 0.. {
-            let mut scenario = Scenario::new();
-            scenario.disk.halt_after(halt);
-            let finished = scenario.run(&steps).is_ok();
-            scenario.disk.crash(seed ^ halt);
-            scenario.run(&steps).unwrap();
-            scenario.run(&[]).unwrap();
-            if finished {
-                break;
-            }
-        }
+    fn a_power_cut_at_any_step_loses_no_checkpoint(steps in steps(), seed: u64) {
+        Scenario::cut_power_at_every_step(&steps, seed);
     }
 
     #[test]
-    fn crashes_and_power_cuts_one_after_another(
+    fn repeated_crashes_and_power_cuts_lose_no_checkpoint(
         runs in vec((steps(), 0..40_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut scenario = Scenario::new();
-        for (steps, halt, power_cut) in runs {
-            scenario.disk.halt_after(halt);
-            let _ = scenario.run(&steps);
-            power_cut.map_or_else(|| scenario.disk.resume(), |seed| scenario.disk.crash(seed));
-        }
-        scenario.run(&[]).unwrap();
+        Scenario::crash_in_turn(runs);
     }
 
     #[test]

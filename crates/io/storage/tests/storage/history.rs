@@ -624,6 +624,17 @@ fn a_new_replica_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() 
     assert_eq!((newcomer.first_kept(), newcomer.missing()), (300, 0));
 }
 
+/// A move would otherwise end, and a restart then leave a hole that no peer can explain.
+#[test]
+fn skipped_events_count_as_missing_until_the_start_offset_is_saved() {
+    let replica = Replica::with(0);
+    replica.store.extend_to(STREAM, FIRST, Offset(20));
+    replica.store.skip_dropped(&mut replica.store.holes().remove(0), Offset(20));
+    assert_eq!((replica.store.holes().len(), replica.missing()), (0, 20));
+    replica.store.maintain().unwrap();
+    assert_eq!(replica.missing(), 0);
+}
+
 /// A peer is asked before a recovery, and its answer comes after it.
 #[test]
 fn an_answer_from_an_earlier_epoch_neither_fills_a_hole_nor_drops_it() {

@@ -4,6 +4,7 @@ mod background_work;
 mod checkpoints;
 mod compaction;
 mod compression;
+mod crashes;
 mod events;
 mod failed_syncs;
 mod history;

@@ -5,6 +5,7 @@ use kore_storage::{Error, MemoryDisk, Result, WalHealth};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use crate::crashes::CrashScenario;
 use crate::log::{chunks, flush, open, replay};
 
 #[derive(Clone, Debug)]
@@ -33,7 +34,17 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     vec(step, 0..8)
 }
 
-impl Scenario {
+impl CrashScenario for Scenario {
+    type Step = Step;
+
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn disk(&self) -> &MemoryDisk {
+        &self.disk
+    }
+
     /// One run of a process: recovers, checks what it finds, and takes the steps.
     fn run(&mut self, steps: &[Step]) -> Result<()> {
         let mut wal = open(&self.disk)?;
@@ -75,32 +86,15 @@ impl Scenario {
 
 proptest! {
     #[test]
-    fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
-        for halt in 0.. {
-            let mut scenario = Scenario::default();
-            scenario.disk.halt_after(halt);
-            let finished = scenario.run(&steps).is_ok();
-            scenario.disk.crash(seed ^ halt);
-            scenario.run(&steps).unwrap();
-            scenario.run(&[]).unwrap();
-            if finished {
-                break;
-            }
-        }
+    fn a_power_cut_at_any_step_loses_no_flush(steps in steps(), seed: u64) {
+        Scenario::cut_power_at_every_step(&steps, seed);
     }
 
-    /// A process that dies with the power on leaves unsynced data for the next to replay.
     #[test]
-    fn crashes_and_power_cuts_one_after_another(
+    fn repeated_crashes_and_power_cuts_lose_no_flush(
         runs in vec((steps(), 0..40_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut scenario = Scenario::default();
-        for (steps, halt, power_cut) in runs {
-            scenario.disk.halt_after(halt);
-            let _ = scenario.run(&steps);
-            power_cut.map_or_else(|| scenario.disk.resume(), |seed| scenario.disk.crash(seed));
-        }
-        scenario.run(&[]).unwrap();
+        Scenario::crash_in_turn(runs);
     }
 }
 

@@ -7,6 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
+use crate::crashes::CrashScenario;
 use crate::log::{chunks, filled, flush, noise, open, replay, segment};
 
 #[derive(Clone, Debug)]
@@ -39,7 +40,13 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     vec(step, 0..12)
 }
 
-impl Scenario {
+impl CrashScenario for Scenario {
+    type Step = Step;
+
+    fn disk(&self) -> &MemoryDisk {
+        &self.disk
+    }
+
     /// Starts with a few segments to trim.
     fn new() -> Self {
         let (disk, flushed) = filled(10);
@@ -80,7 +87,9 @@ impl Scenario {
         }
         Ok(())
     }
+}
 
+impl Scenario {
     fn needed(&self) -> impl Iterator<Item = &(u64, Bytes)> {
         self.flushed.iter().filter(|(position, _)| *position >= self.needed_from)
     }
@@ -88,31 +97,15 @@ impl Scenario {
 
 proptest! {
     #[test]
-    fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
-        for halt in 0.. {
-            let mut scenario = Scenario::new();
-            scenario.disk.halt_after(halt);
-            let finished = scenario.run(&steps).is_ok();
-            scenario.disk.crash(seed ^ halt);
-            scenario.run(&steps).unwrap();
-            scenario.run(&[]).unwrap();
-            if finished {
-                break;
-            }
-        }
+    fn a_power_cut_at_any_step_loses_no_untrimmed_flush(steps in steps(), seed: u64) {
+        Scenario::cut_power_at_every_step(&steps, seed);
     }
 
     #[test]
-    fn crashes_and_power_cuts_one_after_another(
+    fn repeated_crashes_and_power_cuts_lose_no_untrimmed_flush(
         runs in vec((steps(), 0..80_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut scenario = Scenario::new();
-        for (steps, halt, power_cut) in runs {
-            scenario.disk.halt_after(halt);
-            let _ = scenario.run(&steps);
-            power_cut.map_or_else(|| scenario.disk.resume(), |seed| scenario.disk.crash(seed));
-        }
-        scenario.run(&[]).unwrap();
+        Scenario::crash_in_turn(runs);
     }
 }
 

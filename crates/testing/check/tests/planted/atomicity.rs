@@ -4,7 +4,7 @@ use kore_check::record::{AbortReason, Answer};
 use crate::story::{SECOND, Story};
 
 #[test]
-fn a_status_without_its_event() {
+fn the_checker_catches_a_status_without_its_event() {
     let mut story = Story::new();
     story.apply("order=paid");
     story.answer("order=paid 1:paid", Answer::Unknown);
@@ -12,7 +12,7 @@ fn a_status_without_its_event() {
 }
 
 #[test]
-fn an_event_without_its_status() {
+fn the_checker_catches_an_event_without_its_status() {
     let mut story = Story::new();
     story.apply("1:paid");
     story.answer("order=paid 1:paid", Answer::Unknown);
@@ -20,7 +20,7 @@ fn an_event_without_its_status() {
 }
 
 #[test]
-fn an_event_of_a_rejected_batch_that_only_a_live_reader_got() {
+fn the_checker_catches_an_event_of_a_rejected_batch_that_only_a_live_reader_got() {
     let mut story = Story::new();
     story.run("order@9 order=paid 1:paid");
     story.apply("1:paid");
@@ -30,7 +30,7 @@ fn an_event_of_a_rejected_batch_that_only_a_live_reader_got() {
 }
 
 #[test]
-fn a_claim_left_behind_by_a_failed_condition() {
+fn the_checker_catches_a_claim_left_behind_by_a_failed_condition() {
     let mut story = Story::new();
     story.run("!claim order@9 claim=mine order=paid");
     story.apply("claim=mine");
@@ -38,7 +38,7 @@ fn a_claim_left_behind_by_a_failed_condition() {
 }
 
 #[test]
-fn an_effect_of_a_refused_batch() {
+fn the_checker_catches_an_effect_of_a_refused_batch() {
     let mut story = Story::new();
     story.answer("a=1", Answer::Refused("busy".into()));
     story.apply("a=1");
@@ -46,7 +46,7 @@ fn an_effect_of_a_refused_batch() {
 }
 
 #[test]
-fn a_condition_that_held_against_a_rejected_batch() {
+fn the_checker_catches_a_condition_that_held_against_a_rejected_batch() {
     let mut story = Story::new();
     story.answer("b@9 a=1", Answer::Aborted(AbortReason::Absent { condition: 0 }));
     story.force("a==1 c=1");
@@ -54,7 +54,7 @@ fn a_condition_that_held_against_a_rejected_batch() {
 }
 
 #[test]
-fn new_then_old_across_two_keys() {
+fn the_checker_catches_new_then_old_across_two_keys() {
     let mut story = Story::new();
     story.run("a=1 b=1");
     let old = story.row("b");
@@ -76,7 +76,7 @@ fn old_then_new_across_two_keys_is_legal() {
 }
 
 #[test]
-fn an_atomic_read_that_shows_a_mix() {
+fn the_checker_catches_an_atomic_read_that_shows_a_mix() {
     let mut story = Story::new();
     story.run("a=1 b=1");
     let old = story.row("b");
@@ -87,7 +87,7 @@ fn an_atomic_read_that_shows_a_mix() {
 }
 
 #[test]
-fn an_old_status_after_its_event() {
+fn the_checker_catches_an_old_status_after_its_event() {
     let mut story = Story::new();
     story.run("order=paid 1:paid").answered += SECOND;
     story.deliver("live", 1);
@@ -96,7 +96,7 @@ fn an_old_status_after_its_event() {
 }
 
 #[test]
-fn an_end_offset_short_of_a_status_already_read() {
+fn the_checker_catches_an_end_offset_short_of_a_status_already_read() {
     let mut story = Story::new();
     story.run("order=paid 1:paid").answered += SECOND;
     story.get("order");
@@ -105,7 +105,7 @@ fn an_end_offset_short_of_a_status_already_read() {
 }
 
 #[test]
-fn write_skew() {
+fn the_checker_catches_write_skew() {
     let mut story = Story::new();
     story.run("!a b=1").answered += SECOND;
     story.force("!b a=1");
@@ -113,7 +113,7 @@ fn write_skew() {
 }
 
 #[test]
-fn blind_writes_that_interleave() {
+fn the_checker_catches_blind_writes_that_interleave() {
     let mut story = Story::new();
     story.version = 10;
     let first = story.run("a=1 b=1");
@@ -126,7 +126,7 @@ fn blind_writes_that_interleave() {
 }
 
 #[test]
-fn a_transfer_seen_half_done() {
+fn the_checker_catches_a_transfer_seen_half_done() {
     let mut story = Story::new();
     story.run("a+-5 b+5").answered += SECOND;
     let Answer::Committed(receipt) = &mut story.run("a? b?").answer else { panic!() };

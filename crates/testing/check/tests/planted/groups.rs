@@ -70,7 +70,7 @@ fn a_new_member_may_be_given_what_the_old_one_had_not_saved() {
 }
 
 #[test]
-fn a_save_that_was_lost() {
+fn the_checker_catches_a_save_that_was_lost() {
     let mut story = Story::with_group();
     story.save(1, 1);
     story.save(1, 2);
@@ -86,7 +86,7 @@ fn an_unanswered_save_may_take_effect_late() {
 }
 
 #[test]
-fn a_position_that_lags_the_event_of_its_batch() {
+fn the_checker_catches_a_position_that_lags_the_event_of_its_batch() {
     let mut story = Story::with_group();
     story.fold(1, 0, 3).answered += SECOND;
     story.deliver("live", 0);
@@ -94,7 +94,7 @@ fn a_position_that_lags_the_event_of_its_batch() {
 }
 
 #[test]
-fn a_position_without_the_event_of_its_batch() {
+fn the_checker_catches_a_position_without_the_event_of_its_batch() {
     let mut story = Story::with_group();
     story.answer("0:folded", Answer::Unknown);
     story.saving(1, Some(0), 3);
@@ -102,14 +102,14 @@ fn a_position_without_the_event_of_its_batch() {
 }
 
 #[test]
-fn a_position_from_a_rejected_batch() {
+fn the_checker_catches_a_position_from_a_rejected_batch() {
     let mut story = Story::with_group();
     story.save(1, 2).answer = Answer::Aborted(AbortReason::Fenced);
     story.position(2).shows(Invented);
 }
 
 #[test]
-fn a_save_by_a_member_that_was_replaced() {
+fn the_checker_catches_a_save_by_a_member_that_was_replaced() {
     let mut story = Story::with_group();
     story.grant(2, "m2");
     story.save(1, 3);
@@ -126,14 +126,14 @@ fn a_save_may_race_with_the_replacement() {
 }
 
 #[test]
-fn two_holders_in_one_generation() {
+fn the_checker_catches_two_holders_in_one_generation() {
     let mut story = Story::with_group();
     story.grant(1, "rival");
     story.shows(TwoWinners);
 }
 
 #[test]
-fn an_event_folded_twice() {
+fn the_checker_catches_an_event_folded_twice() {
     let mut story = Story::with_group();
     story.fold(1, 0, 2);
     story.fold(1, 1, 3);
@@ -141,7 +141,7 @@ fn an_event_folded_twice() {
 }
 
 #[test]
-fn an_event_never_folded() {
+fn the_checker_catches_an_event_never_folded() {
     let mut story = Story::with_group();
     story.fold(1, 0, 1);
     story.fold(1, 2, 3);
@@ -149,7 +149,7 @@ fn an_event_never_folded() {
 }
 
 #[test]
-fn an_event_that_no_member_got() {
+fn the_checker_catches_an_event_that_no_member_got() {
     let mut story = Story::with_group();
     story.run("1:d 1:e");
     story.deliver_to_group().drain(..4);
@@ -157,14 +157,14 @@ fn an_event_that_no_member_got() {
 }
 
 #[test]
-fn a_group_that_gets_another_timestamp() {
+fn the_checker_catches_a_group_that_gets_another_timestamp() {
     let mut story = Story::with_group();
     story.deliver_to_group()[0].1 += 1;
     story.shows(Diverged);
 }
 
 #[test]
-fn a_batch_that_is_fenced_though_it_saves_nothing() {
+fn the_checker_catches_a_batch_that_is_fenced_though_it_saves_nothing() {
     let mut story = Story::new();
     story.answer("a=1", Answer::Aborted(AbortReason::Fenced));
     story.shows(FalseAbort);

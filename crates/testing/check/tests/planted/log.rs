@@ -15,7 +15,7 @@ fn swap(story: &mut Story) {
 }
 
 #[test]
-fn a_lost_event() {
+fn the_checker_catches_a_lost_event() {
     let mut story = Story::new();
     story.run("1:a");
     story.logs[1].clear();
@@ -23,7 +23,7 @@ fn a_lost_event() {
 }
 
 #[test]
-fn an_unanswered_event_that_was_delivered_and_then_lost() {
+fn the_checker_catches_an_unanswered_event_that_was_delivered_and_then_lost() {
     let mut story = Story::new();
     story.run("1:a").answer = Answer::Unknown;
     story.deliver("live", 1);
@@ -32,21 +32,21 @@ fn an_unanswered_event_that_was_delivered_and_then_lost() {
 }
 
 #[test]
-fn a_damaged_event() {
+fn the_checker_catches_a_damaged_event() {
     let mut story = Story::new();
     story.deliver("live", 0)[0].2.value = "prologuf".into();
     story.shows(Invented);
 }
 
 #[test]
-fn an_event_under_another_key() {
+fn the_checker_catches_an_event_under_another_key() {
     let mut story = Story::new();
     story.logs[0][0].2.key = "other".into();
     story.shows(Invented);
 }
 
 #[test]
-fn a_skipped_offset() {
+fn the_checker_catches_a_skipped_offset() {
     let mut story = Story::new();
     story.run("1:a 1:b 1:c");
     story.deliver("live", 1).remove(1);
@@ -54,7 +54,7 @@ fn a_skipped_offset() {
 }
 
 #[test]
-fn a_repeated_offset() {
+fn the_checker_catches_a_repeated_offset() {
     let mut story = Story::new();
     story.deliver("live", 0);
     story.deliver("live", 0);
@@ -62,7 +62,7 @@ fn a_repeated_offset() {
 }
 
 #[test]
-fn a_replay_that_differs() {
+fn the_checker_catches_a_replay_that_differs() {
     let mut story = Story::new();
     story.run("1:a").answer = Answer::Unknown;
     story.run("1:b").answer = Answer::Unknown;
@@ -72,14 +72,14 @@ fn a_replay_that_differs() {
 }
 
 #[test]
-fn a_timestamp_that_differs() {
+fn the_checker_catches_a_timestamp_that_differs() {
     let mut story = Story::new();
     story.deliver("live", 0)[0].1 += 1;
     story.shows(Diverged);
 }
 
 #[test]
-fn a_receipt_with_the_wrong_offset() {
+fn the_checker_catches_a_receipt_with_the_wrong_offset() {
     let mut story = Story::new();
     let Answer::Committed(receipt) = &mut story.run("0:a").answer else { panic!() };
     receipt.events[0].1 = 0;
@@ -87,7 +87,7 @@ fn a_receipt_with_the_wrong_offset() {
 }
 
 #[test]
-fn events_against_the_order_of_acknowledgement() {
+fn the_checker_catches_events_against_the_order_of_acknowledgement() {
     let mut story = Story::new();
     story.run("1:a");
     story.run("1:b");
@@ -96,7 +96,7 @@ fn events_against_the_order_of_acknowledgement() {
 }
 
 #[test]
-fn events_of_one_batch_swapped() {
+fn the_checker_catches_events_of_one_batch_swapped() {
     let mut story = Story::new();
     story.run("1:a 1:b");
     swap(&mut story);
@@ -104,7 +104,7 @@ fn events_of_one_batch_swapped() {
 }
 
 #[test]
-fn events_against_the_order_of_their_key() {
+fn the_checker_catches_events_against_the_order_of_their_key() {
     let mut story = Story::new();
     story.run("order=new 1:new").answered += SECOND;
     story.run("order=paid 1:paid");
@@ -113,7 +113,7 @@ fn events_against_the_order_of_their_key() {
 }
 
 #[test]
-fn events_against_the_order_of_their_producer() {
+fn the_checker_catches_events_against_the_order_of_their_producer() {
     let mut story = Story::new();
     for (sequence, words) in (0..).zip(["1:a", "1:b"]) {
         let call = story.run(words);
@@ -126,7 +126,7 @@ fn events_against_the_order_of_their_producer() {
 }
 
 #[test]
-fn an_event_that_a_retry_appended_again() {
+fn the_checker_catches_an_event_that_a_retry_appended_again() {
     let mut story = Story::new();
     story.run("1:a");
     story.apply("1:a");
@@ -143,7 +143,7 @@ fn unrelated_concurrent_events_may_come_in_any_order() {
 }
 
 #[test]
-fn an_end_offset_that_goes_back() {
+fn the_checker_catches_an_end_offset_that_goes_back() {
     let mut story = Story::new();
     story.run("1:a").answered += SECOND;
     story.end(1);
@@ -152,7 +152,7 @@ fn an_end_offset_that_goes_back() {
 }
 
 #[test]
-fn an_append_past_a_false_offset_condition() {
+fn the_checker_catches_an_append_past_a_false_offset_condition() {
     let mut story = Story::new();
     story.run("1#0 1:a").answered += SECOND;
     story.force("1#0 1:b");

@@ -30,32 +30,32 @@ fn after_trust(tamper: impl FnOnce(&mut Vec<Replica>)) -> Story {
 }
 
 #[test]
-fn equal_replicas() {
+fn equal_replicas_pass() {
     after_trust(|_| {}).passes();
 }
 
 #[test]
-fn a_replica_that_kept_a_lost_event_in_place_of_another() {
+fn the_checker_catches_a_replica_that_kept_a_lost_event_in_place_of_another() {
     after_trust(|replicas| replicas[1].logs[0].1[0].2 = event("lost")).shows(ReplicasDiffer);
 }
 
 #[test]
-fn a_replica_that_kept_a_lost_event_past_the_end() {
+fn the_checker_catches_a_replica_that_kept_a_lost_event_past_the_end() {
     let lost = Delivered(2, 15, event("lost"));
     after_trust(|replicas| replicas[2].logs[0].1.push(lost)).shows(ReplicasDiffer);
 }
 
 #[test]
-fn a_replica_with_other_rows() {
+fn the_checker_catches_a_replica_with_other_rows() {
     after_trust(|replicas| replicas[0].bytes += 1).shows(ReplicasDiffer);
 }
 
 #[test]
-fn replicas_that_all_swallowed_a_write() {
+fn the_checker_catches_replicas_that_all_swallowed_a_write() {
     after_trust(|replicas| replicas.iter_mut().for_each(|it| it.logs[0].1.truncate(1))).shows(Lost);
 }
 
 #[test]
-fn replicas_that_were_not_read() {
+fn the_checker_catches_replicas_that_were_not_read() {
     after_trust(|replicas| replicas.truncate(1)).shows(Incomplete);
 }

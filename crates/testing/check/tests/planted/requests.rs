@@ -9,7 +9,7 @@ fn generate_id(call: &mut Call, age: u64) {
 }
 
 #[test]
-fn an_event_emitted_by_both_copies() {
+fn the_checker_catches_an_event_emitted_by_both_copies() {
     let mut story = Story::new();
     story.run("id/r 1:a").answer = Answer::Unknown;
     story.run("id/r 1:a");
@@ -17,7 +17,7 @@ fn an_event_emitted_by_both_copies() {
 }
 
 #[test]
-fn a_put_made_by_both_copies() {
+fn the_checker_catches_a_put_made_by_both_copies() {
     let mut story = Story::new();
     story.run("id/r a=1").answer = Answer::Unknown;
     story.get("a");
@@ -26,7 +26,7 @@ fn a_put_made_by_both_copies() {
 }
 
 #[test]
-fn a_retry_that_fails_on_its_own_claim() {
+fn the_checker_catches_a_retry_that_fails_on_its_own_claim() {
     let mut story = Story::new();
     story.run("id/r !a a=1");
     story.run("id/r !a a=1");
@@ -34,7 +34,7 @@ fn a_retry_that_fails_on_its_own_claim() {
 }
 
 #[test]
-fn a_retry_with_other_versions() {
+fn the_checker_catches_a_retry_with_other_versions() {
     let mut story = Story::new();
     story.run("id/r -a");
     story.run("id/r -a");
@@ -42,7 +42,7 @@ fn a_retry_with_other_versions() {
 }
 
 #[test]
-fn an_abort_after_which_an_earlier_copy_lands() {
+fn the_checker_catches_an_abort_after_which_an_earlier_copy_lands() {
     let mut story = Story::new();
     story.answer("id/r b@5 a=1", Answer::Unknown);
     story.answer("id/r b@5 a=1", Answer::Aborted(AbortReason::Absent { condition: 0 }));
@@ -59,21 +59,21 @@ fn a_refusal_of_a_later_copy_says_nothing_of_the_first() {
 }
 
 #[test]
-fn an_old_id_run_afresh() {
+fn the_checker_catches_an_old_id_run_afresh() {
     let mut story = Story::new();
     generate_id(story.run("id/r a=1"), TERMS.id_window + 2 * SECOND);
     story.shows(Window);
 }
 
 #[test]
-fn a_young_id_called_too_old() {
+fn the_checker_catches_a_young_id_called_too_old() {
     let mut story = Story::new();
     generate_id(story.answer("id/r a=1", Answer::TooOld), TERMS.id_window - 2 * SECOND);
     story.shows(Window);
 }
 
 #[test]
-fn two_bodies_applied_under_one_id() {
+fn the_checker_catches_two_bodies_applied_under_one_id() {
     let mut story = Story::new();
     story.run("id/r a=1");
     story.run("id/r a=2");
@@ -81,7 +81,7 @@ fn two_bodies_applied_under_one_id() {
 }
 
 #[test]
-fn a_second_body_given_the_receipt_of_the_first() {
+fn the_checker_catches_a_second_body_given_the_receipt_of_the_first() {
     let mut story = Story::new();
     let receipt = story.run("id/r a=1").answer.clone();
     story.answer("id/r a=2", receipt);
@@ -89,7 +89,7 @@ fn a_second_body_given_the_receipt_of_the_first() {
 }
 
 #[test]
-fn a_true_retry_taken_for_another_body() {
+fn the_checker_catches_a_true_retry_taken_for_another_body() {
     let mut story = Story::new();
     story.run("id/r a=1");
     story.answer("id/r a=1", Answer::IdReused);
@@ -97,14 +97,14 @@ fn a_true_retry_taken_for_another_body() {
 }
 
 #[test]
-fn success_with_an_empty_receipt() {
+fn the_checker_catches_success_with_an_empty_receipt() {
     let mut story = Story::new();
     story.run("1:a").answer = Answer::Committed(Box::default());
     story.shows(Malformed);
 }
 
 #[test]
-fn a_commit_without_a_majority() {
+fn the_checker_catches_a_commit_without_a_majority() {
     let mut story = Story::new();
     let outage = Spell { from: story.now, until: story.now + SECOND, partitions: vec![0] };
     story.others.push(Record::Outage(outage));
@@ -123,7 +123,7 @@ fn an_old_outcome_may_be_repeated_without_a_majority() {
 }
 
 #[test]
-fn a_healthy_partition_that_commits_nothing() {
+fn the_checker_catches_a_healthy_partition_that_commits_nothing() {
     let mut story = Story::new();
     let service = Spell { from: story.now, until: story.now + SECOND, partitions: vec![0, 1] };
     story.others.push(Record::Service(service));
@@ -132,7 +132,7 @@ fn a_healthy_partition_that_commits_nothing() {
 }
 
 #[test]
-fn a_call_that_outlasts_its_deadline() {
+fn the_checker_catches_a_call_that_outlasts_its_deadline() {
     let mut story = Story::new();
     story.run("a=1").answered += 6 * SECOND;
     story.shows(Late);

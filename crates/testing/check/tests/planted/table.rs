@@ -4,7 +4,7 @@ use kore_check::record::{AbortReason, Answer, Condition, Request, Row};
 use crate::story::{SECOND, Story};
 
 #[test]
-fn a_lost_write() {
+fn the_checker_catches_a_lost_write() {
     let mut story = Story::new();
     story.run("a=1");
     story.set("a", None);
@@ -12,7 +12,7 @@ fn a_lost_write() {
 }
 
 #[test]
-fn an_unanswered_write_that_was_read_and_then_lost() {
+fn the_checker_catches_an_unanswered_write_that_was_read_and_then_lost() {
     let mut story = Story::new();
     story.run("a=1");
     let old = story.row("a");
@@ -23,7 +23,7 @@ fn an_unanswered_write_that_was_read_and_then_lost() {
 }
 
 #[test]
-fn an_invented_value() {
+fn the_checker_catches_an_invented_value() {
     let mut story = Story::new();
     story.get_stale("a", Some(Row { value: "noise".into(), version: 1 }));
     story.shows(Invented);
@@ -42,7 +42,7 @@ fn a_stale_read_is_caught_by_versions_and_by_porcupine() {
 }
 
 #[test]
-fn a_read_of_a_value_not_yet_sent() {
+fn the_checker_catches_a_read_of_a_value_not_yet_sent() {
     let mut story = Story::new();
     story.get_stale("a", Some(Row { value: "1".into(), version: story.version + 1 }));
     story.run("a=1");
@@ -50,7 +50,7 @@ fn a_read_of_a_value_not_yet_sent() {
 }
 
 #[test]
-fn a_deleted_value_that_returns() {
+fn the_checker_catches_a_deleted_value_that_returns() {
     let mut story = Story::new();
     story.run("a=1");
     let old = story.row("a");
@@ -60,7 +60,7 @@ fn a_deleted_value_that_returns() {
 }
 
 #[test]
-fn a_version_with_two_successors() {
+fn the_checker_catches_a_version_with_two_successors() {
     let mut story = Story::new();
     story.run("a=1");
     story.run("a@2 a=2").answered += SECOND;
@@ -69,7 +69,7 @@ fn a_version_with_two_successors() {
 }
 
 #[test]
-fn two_successors_known_only_by_their_events() {
+fn the_checker_catches_two_successors_known_only_by_their_events() {
     let mut story = Story::new();
     story.run("a=1");
     story.run("a@2 a=2 1:x").answer = Answer::Unknown;
@@ -79,7 +79,7 @@ fn two_successors_known_only_by_their_events() {
 }
 
 #[test]
-fn a_claim_with_two_winners() {
+fn the_checker_catches_a_claim_with_two_winners() {
     let mut story = Story::new();
     story.run("!a a=1").answered += SECOND;
     story.force("!a a=2");
@@ -87,7 +87,7 @@ fn a_claim_with_two_winners() {
 }
 
 #[test]
-fn two_winners_that_only_porcupine_can_tell() {
+fn the_checker_catches_two_winners_that_only_porcupine_can_tell() {
     let mut story = Story::new();
     story.run("!a a=1 1:x").answer = Answer::Unknown;
     story.force("!a a=2 1:y").answer = Answer::Unknown;
@@ -96,7 +96,7 @@ fn two_winners_that_only_porcupine_can_tell() {
 }
 
 #[test]
-fn a_condition_that_failed_though_it_held() {
+fn the_checker_catches_a_condition_that_failed_though_it_held() {
     let mut story = Story::new();
     story.run("a=1");
     let reason = AbortReason::Present { condition: 0, version: 2, value: None };
@@ -105,7 +105,7 @@ fn a_condition_that_failed_though_it_held() {
 }
 
 #[test]
-fn a_condition_that_lost_to_a_batch_that_aborted() {
+fn the_checker_catches_a_condition_that_lost_to_a_batch_that_aborted() {
     let mut story = Story::new();
     story.run("a=1");
     let reason = AbortReason::Present { condition: 0, version: 3, value: None };
@@ -114,7 +114,7 @@ fn a_condition_that_lost_to_a_batch_that_aborted() {
 }
 
 #[test]
-fn a_loser_that_is_not_told_what_the_winner_stored() {
+fn the_checker_catches_a_loser_that_is_not_told_what_the_winner_stored() {
     let mut story = Story::new();
     story.run("!a a=1");
     let reason = AbortReason::Present { condition: 0, version: 2, value: None };
@@ -123,7 +123,7 @@ fn a_loser_that_is_not_told_what_the_winner_stored() {
 }
 
 #[test]
-fn a_version_used_again_after_a_delete() {
+fn the_checker_catches_a_version_used_again_after_a_delete() {
     let mut story = Story::new();
     story.run("a=1");
     story.run("-a");
@@ -133,7 +133,7 @@ fn a_version_used_again_after_a_delete() {
 }
 
 #[test]
-fn a_version_that_falls() {
+fn the_checker_catches_a_version_that_falls() {
     let mut story = Story::new();
     story.version = 10;
     story.run("a=1");
@@ -143,7 +143,7 @@ fn a_version_that_falls() {
 }
 
 #[test]
-fn a_key_that_expires_early() {
+fn the_checker_catches_a_key_that_expires_early() {
     let mut story = Story::new();
     story.run("a=1~");
     story.now += 8 * SECOND;
@@ -153,7 +153,7 @@ fn a_key_that_expires_early() {
 }
 
 #[test]
-fn a_second_winner_before_the_ttl() {
+fn the_checker_catches_a_second_winner_before_the_ttl() {
     let mut story = Story::new();
     story.run("!a a=1~");
     story.force("!a a=2~");
@@ -170,7 +170,7 @@ fn a_second_winner_after_the_ttl_is_legal() {
 }
 
 #[test]
-fn a_key_that_batches_find_after_its_ttl() {
+fn the_checker_catches_a_key_that_batches_find_after_its_ttl() {
     for words in ["a==1 b=2", "a? b=2", "!a b=2"] {
         let mut story = with_a_key_that_is_overdue_by(3 * SECOND);
         story.run(words);
@@ -179,7 +179,7 @@ fn a_key_that_batches_find_after_its_ttl() {
 }
 
 #[test]
-fn a_key_that_is_only_expected_present_after_its_ttl() {
+fn the_checker_catches_a_key_that_is_only_expected_present_after_its_ttl() {
     let mut story = with_a_key_that_is_overdue_by(3 * SECOND);
     let Request::Batch(batch) = &mut story.run("b=2").request else { unreachable!() };
     batch.conditions.push(Condition::Present("a".into()));
@@ -187,7 +187,7 @@ fn a_key_that_is_only_expected_present_after_its_ttl() {
 }
 
 #[test]
-fn a_key_that_a_get_finds_long_after_its_ttl() {
+fn the_checker_catches_a_key_that_a_get_finds_long_after_its_ttl() {
     let mut story = with_a_key_that_is_overdue_by(3 * SECOND);
     story.get("a");
     expire(story).shows(OutlivedTtl);
@@ -215,7 +215,7 @@ fn with_a_key_that_is_overdue_by(span: u64) -> Story {
 }
 
 #[test]
-fn an_expired_value_that_returns() {
+fn the_checker_catches_an_expired_value_that_returns() {
     let mut story = Story::new();
     story.run("a=1~");
     story.now += 11 * SECOND;
@@ -224,7 +224,7 @@ fn an_expired_value_that_returns() {
 }
 
 #[test]
-fn a_lost_add() {
+fn the_checker_catches_a_lost_add() {
     let mut story = Story::new();
     story.run("n+3");
     story.answer("n+4", story.calls[1].answer.clone());
@@ -232,7 +232,7 @@ fn a_lost_add() {
 }
 
 #[test]
-fn an_add_applied_twice() {
+fn the_checker_catches_an_add_applied_twice() {
     let mut story = Story::new();
     story.run("n+3");
     story.apply("n+3");
@@ -240,7 +240,7 @@ fn an_add_applied_twice() {
 }
 
 #[test]
-fn an_escrow_add_refused_though_the_counter_covers_it() {
+fn the_checker_catches_an_escrow_add_refused_though_the_counter_covers_it() {
     let mut story = Story::new();
     story.run("n+3");
     story.run("n+-4!!");
@@ -250,7 +250,7 @@ fn an_escrow_add_refused_though_the_counter_covers_it() {
 }
 
 #[test]
-fn a_counter_below_its_floor() {
+fn the_checker_catches_a_counter_below_its_floor() {
     let mut story = Story::new();
     story.force("n+-1!");
     story.shows(WrongSum);

@@ -119,14 +119,7 @@ impl Lab {
     /// Every node must get an answer from every partition, by forwarding if it does not lead.
     pub async fn expect_forwarding(&self) -> Result<()> {
         let clients = &self.load.clients;
-        let options = kore_wire::CallOptions {
-            timeout: Duration::from_secs(2),
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = kore_wire::CallOptions::new(Duration::from_secs(2));
         let ask = async |(node, partition): (&Node, u32)| {
             let what = format!("{} reaches partition {partition}", node.address);
             let (stream, partition) = (&clients.names.payments, StreamPartition(partition));

@@ -1,5 +1,5 @@
-//! Drives [`kore_timers`] through the client library: timers on a table with a change stream, scans
-//! and inspections. A tail follows the stream throughout, and must get what a final replay gets.
+//! Drives [`kore_timers`] through the client library: timers on a table with a change stream, a hot
+//! balance, scans and inspections. A tail follows the stream throughout, and must get what a final replay gets.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use kore_client::{Client, Fetch, Start};
 use kore_model::{Event, Name, Offset, ScannedRow, StreamPartition, Timestamp};
 use kore_timers::{CallId, Summary, Workload};
 use parking_lot::Mutex;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -19,6 +19,8 @@ use crate::clients::Clients;
 use crate::wait;
 
 const PERIOD: Duration = Duration::from_millis(10);
+/// A burst of payments comes once in about this many periods.
+const PAYMENT_PERIODS: u32 = 20;
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each partition's events, with their commit times.
@@ -33,6 +35,7 @@ pub struct Timers {
 struct Shared {
     client: Client,
     stream: Name,
+    payments: Name,
     began: Instant,
     workload: Mutex<Workload>,
     delivered: Mutex<Stream>,
@@ -47,6 +50,7 @@ impl Timers {
             workload: Mutex::new(Workload::new(table, stream.clone(), partitions)),
             delivered: Mutex::new(vec![Vec::new(); partitions as usize]),
             began: Instant::now(),
+            payments: clients.names.balance_events.clone(),
             stream,
         });
         let (mut pacer, mut tail) = (JoinSet::new(), JoinSet::new());
@@ -75,7 +79,11 @@ impl Timers {
             Ok(table)
         });
         let table = table.await?;
-        let stream = wait::until("the change stream is replayed", || shared.replay()).await?;
+        let payments = wait::until("the payments are replayed", || shared.replay(&shared.payments));
+        let payments = payments.await?;
+        shared.workload.lock().history.check_payments(&payments).map_err(|why| anyhow!(why))?;
+        let stream = wait::until("the change stream is replayed", || shared.replay(&shared.stream));
+        let stream = stream.await?;
         let summary = shared
             .workload
             .lock()
@@ -103,9 +111,15 @@ impl Shared {
         loop {
             ticks.tick().await;
             while calls.try_join_next().is_some() {}
-            let (shared, now) = (self.clone(), self.began.elapsed());
-            let call = self.workload.lock().draw(now, &mut rng);
-            calls.spawn(async move { shared.call(call).await });
+            let (mut workload, now) = (self.workload.lock(), self.began.elapsed());
+            let mut due = vec![workload.draw(now, &mut rng)];
+            if rng.random_ratio(1, PAYMENT_PERIODS) {
+                due.extend(workload.draw_payments(&self.payments, now, &mut rng));
+            }
+            for call in due {
+                let shared = self.clone();
+                calls.spawn(async move { shared.call(call).await });
+            }
         }
     }
 
@@ -130,15 +144,14 @@ impl Shared {
         }
     }
 
-    async fn replay(&self) -> Result<Stream> {
+    async fn replay(&self, name: &Name) -> Result<Stream> {
         let mut stream = Stream::new();
         for partition in (0..self.client.map().settings.partitions).map(StreamPartition) {
-            let end = self.client.end_offset(self.stream.clone(), partition).await?;
+            let end = self.client.end_offset(name.clone(), partition).await?;
             let mut events = Vec::new();
             while (events.len() as u64) < end.0 {
                 let next = Start::Offset(Offset(events.len() as u64));
-                let page =
-                    self.client.fetch(Fetch::new(self.stream.clone(), partition, next)).await?;
+                let page = self.client.fetch(Fetch::new(name.clone(), partition, next)).await?;
                 ensure!(!page.is_empty(), "a replica is behind");
                 for record in page.records() {
                     events.push(record.map(|it| (it.time, it.event))?);

@@ -116,7 +116,7 @@ async fn count_stock(actor: &mut Actor) -> Option<()> {
     actor.commit(batch).await.map(drop)
 }
 
-/// The same with escrow adds. They return no sum, so the counters are also read.
+/// The same with escrow adds, and often two events. The adds return no sum, so the counters are also read.
 async fn count_stock_in_escrow(actor: &mut Actor) -> Option<()> {
     let (all, pair) = accounts(actor, "supply");
     if actor.chance(30) {
@@ -126,6 +126,12 @@ async fn count_stock_in_escrow(actor: &mut Actor) -> Option<()> {
     for key in pair {
         let delta = actor.rng.random_range(-5..=5);
         batch = batch.escrow(key, Add { delta, floor: Some(0), ceiling: Some(10) });
+    }
+    if actor.chance(50) {
+        for _ in 0..2 {
+            let key = format!("k{}", actor.below(4));
+            batch = batch.append(actor.clients.names.payments.clone(), actor.event(&key));
+        }
     }
     actor.commit(batch).await.map(drop)
 }

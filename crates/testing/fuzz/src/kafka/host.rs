@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission};
 use kore_groups::{CoordinatorView, Effect, GroupCaller, GroupCoordinator, Input};
-use kore_kafka::{BrokerBackend, PartitionWatcher, TopicPartition};
+use kore_kafka::{BrokerBackend, PartitionWatcher, StagingAnswer, StagingRequest, TopicPartition};
 use kore_model::group::{GroupError, GroupResult, GroupSummary};
 use kore_model::{
     Batch, GeneratedId, Name, NodeId, NotAttempted, Offset, PartitionId, Request, RequestId,
@@ -183,6 +183,14 @@ impl BrokerBackend for RigHost {
 
     fn disk_usage(&self) -> (u64, u64) {
         (0, u64::MAX)
+    }
+
+    fn take_staging_room(&self, _: &TopicPartition, _: StagingRequest) -> StagingAnswer {
+        StagingAnswer::Admitted
+    }
+
+    async fn read_ahead(&self, _: &TopicPartition, _: Offset, _: usize) -> Option<usize> {
+        None
     }
 
     async fn earliest(&self, _: &TopicPartition) -> Result<Offset, NotAttempted> {

@@ -58,6 +58,11 @@ fn conversations(age: usize) -> [Vec<u8>; 4] {
         frame([2, 7][age], new!(CreateTopicsRequest, topics: vec![made])),
         frame([1, 12][age], new!(MetadataRequest, topics: None)),
         frame([1, 4][age], new!(DescribeConfigsRequest, resources: vec![resource])),
+        frame(
+            [0, 2][age],
+            new!(ElectLeadersRequest, topic_partitions: Some(vec![new!(elect_leaders_request::TopicPartitions, topic: topic(), partitions: vec![0])])),
+        ),
+        frame([0, 2][age], new!(UpdateFeaturesRequest, feature_updates: vec![Default::default()])),
         frame([1, 5][age], new!(DeleteTopicsRequest, topic_names: vec![text("n")])),
     ];
 

@@ -20,6 +20,8 @@ use tokio::sync::watch;
 
 /// How often each kind of request is refused for each partition that was added.
 const REFUSALS: usize = 2;
+/// While it is stalled it describes the cluster this often, or a library would close the connection.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(200);
 const DESTINATION: u8 = 2;
 const DESTINATION_BYTES: usize = 13;
 const TAIL: &[u8] = b"\x01tail1";
@@ -93,7 +95,14 @@ impl Proxy {
             loop {
                 let frame = read_frame(&mut calls).await?;
                 has_stalled |= is_older_than_stall && *is_stalled.borrow();
-                is_stalled.wait_for(|it| !it).await?;
+                while tokio::time::timeout(SIGN_OF_LIFE, is_stalled.wait_for(|it| !it))
+                    .await
+                    .is_err()
+                {
+                    let mut describe = Vec::new();
+                    framed::put_describe(0, &mut describe);
+                    node.write_all(&describe).await?;
+                }
                 let call = pb::Call::decode(frame.slice(framed::LENGTH_BYTES..))?;
                 if let PipelineRequest::Call(Call { correlation_id, options, request }) =
                     call.into()

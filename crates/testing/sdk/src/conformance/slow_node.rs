@@ -21,11 +21,11 @@ const TABLE: &str = "large";
 const KEEP_MS: u64 = 3_600_000;
 /// Several times what a socket holds.
 const LARGE_BATCHES: usize = 16;
-/// A library closes a connection that is silent for much longer.
+/// How long the stall lasts once the driver has read all of them.
 const STALL: Duration = Duration::from_millis(1500);
 /// A new call has 4.5 seconds.
 const SHORTENED: Duration = Duration::from_millis(4200);
-/// On a busy machine, a driver may queue its calls too late, or give up the connection.
+/// On a busy machine, a driver may still give up the connection.
 const ROUNDS_MAX: usize = 8;
 
 pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
@@ -142,12 +142,18 @@ async fn queued_calls(driver: &Driver, proxy: &Proxy) -> Result<()> {
         let calls = try_join_all(puts.into_iter().map(|it| driver.ask::<Receipt>(it)));
         proxy.is_stalled.send_replace(true);
         let stall = async {
-            // This lets the requests be encoded first, which is slow in a debug build.
-            tokio::task::yield_now().await;
+            // A starved driver takes seconds to read the batches. It answers this after that, by itself.
+            let batch = json!({"reads": [key(0)]});
+            driver
+                .ok::<serde_json::Value>(from_value(json!({"op": "generate_id", "batch": batch}))?)
+                .await?;
             tokio::time::sleep(STALL).await;
             proxy.is_stalled.send_replace(false);
+            Ok(())
         };
-        tokio::join!(calls, stall).0?;
+        let ended = tokio::try_join!(biased; calls, stall);
+        proxy.is_stalled.send_replace(false);
+        ended?;
         if proxy.late_timeouts.lock().iter().any(|it| *it < SHORTENED) {
             return Ok(());
         }

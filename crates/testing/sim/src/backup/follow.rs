@@ -17,7 +17,8 @@ use crate::{Report, Time, World, wall_clock};
 
 /// How many of a run's points are restored, besides the first after the faults.
 const RESTORES_MAX: usize = 3;
-/// Once the cluster is well, a point must be restorable within this time.
+/// Once the cluster is well, a point must be restorable within this time of the last advance of its base.
+/// The run itself may limit that base to 5 kB a second, and lose its reads.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct Follower {
@@ -81,12 +82,21 @@ pub(super) async fn stand_by(
     map: &ClusterMap,
     disks: Vec<NodeDisks>,
 ) -> Result<(), Error> {
-    let standby = Standby::new(Restore::begin(repository, &earlier[0], map, None, disks)?);
+    let begin = |from| Restore::begin(repository, from, map, None, disks.clone()).map(Standby::new);
+    let bare = last.for_standby();
+    let mut standby = begin(&earlier[0])?;
     let (groups, mut at) = (standby.groups(), earlier[0].clone());
     for &group in &groups {
         standby.load(group).await?;
     }
     for cut in earlier.iter().chain([last]) {
+        // Half of the standbys are killed before their last step.
+        if cut.taken == last.taken && cut.taken.0.is_multiple_of(2) {
+            drop(standby);
+            standby = begin(&bare)?;
+            let saved = groups.iter().map(|&it| standby.reload(it).expect("its files are whole"));
+            at = repository.at(saved.min().expect("it has a group")).await?;
+        }
         let Some(next) = repository.step(&at, cut.taken).await? else { continue };
         for &group in &groups {
             standby.advance(group, &next).await?;
@@ -94,6 +104,7 @@ pub(super) async fn stand_by(
         standby.expire(&next)?;
         at = next;
     }
+    assert!(standby.is_whole_at(last), "a standby has exactly the events of its cut");
     groups.into_iter().try_for_each(|group| standby.promote(group))?;
     standby.finish(&at, map)
 }
@@ -145,7 +156,8 @@ impl Follower {
             {
                 return Ok(last);
             }
-            require!(world.now() < began + RECOVERY_TIMEOUT, "the backup does not go on");
+            let advanced = self.backups.running.as_ref().map_or(began, |it| it.last_advance());
+            require!(world.now() < advanced + RECOVERY_TIMEOUT, "the backup does not go on");
             world.step()?;
         }
     }

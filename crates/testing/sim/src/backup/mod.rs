@@ -46,7 +46,16 @@ struct Backups {
     batches: Vec<OperationId>,
 }
 
-pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
+/// A run at the end of its faults.
+struct AfterFaults {
+    rng: SimRng,
+    world: World,
+    traffic: Traffic,
+    nemesis: Nemesis,
+    backups: Backups,
+}
+
+fn run_faults(seed: u64, has_tier: bool) -> Judgement<AfterFaults> {
     let mut rng = SimRng::new(seed);
     let mut world = draw_world(seed, &mut rng)?;
     if has_tier {
@@ -62,6 +71,17 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
         backups.act(&mut world, &mut traffic)?;
         nemesis.act(&mut world, &mut traffic);
     }
+    Ok(AfterFaults { rng, world, traffic, nemesis, backups })
+}
+
+/// How many backups the seed's run completes under its faults. It restores none, and so is cheap.
+pub fn count_backups(seed: u64) -> Judgement<u64> {
+    Ok(run_faults(seed, false)?.backups.complete.len() as u64)
+}
+
+pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
+    let AfterFaults { mut rng, mut world, mut traffic, mut nemesis, mut backups } =
+        run_faults(seed, has_tier)?;
     // The backup that is under way is killed.
     backups.running = None;
     nemesis.finish(&mut world.cluster);

@@ -37,6 +37,8 @@ struct SimSource {
     /// Whether a cut has been begun since this was last taken.
     has_begun_cut: Cell<bool>,
     restorable: RefCell<Vec<Timestamp>>,
+    /// The most events, and bytes of state, that it has copied, and when it first had so many.
+    copied: Cell<((u64, u64), Time)>,
 }
 
 /// Where a request's answer goes. The first of the answers and the timeout wins.
@@ -70,6 +72,7 @@ impl BackupRun {
             schedule,
             has_begun_cut: Cell::default(),
             restorable: RefCell::default(),
+            copied: Cell::new(((0, 0), began)),
         });
         let (mut pool, (finished, result), ours) =
             (LocalPool::new(), oneshot::channel(), source.clone());
@@ -91,6 +94,11 @@ impl BackupRun {
     /// The cuts that it has said can be restored, since the last call.
     pub fn take_restorable(&self) -> Vec<Timestamp> {
         self.source.restorable.take()
+    }
+
+    /// When its copy last got further than ever before. One that starts again gains nothing by that.
+    pub fn last_advance(&self) -> Time {
+        self.source.copied.get().1
     }
 
     /// Whether the backup has begun the first round of a cut since the last call.
@@ -162,8 +170,17 @@ impl BackupRun {
                 Some(NodeResponse::Map(ClusterMap::clone(world.cluster.map()).into()))
             }
             (_, NodeRequest::HoldEvents(hold)) => Some(world.cluster.hold_events(host, hold)),
-            (_, NodeRequest::MayFence) => Some(NodeResponse::Steps(Vec::new())),
-            (_, NodeRequest::Stored(_)) => unreachable!("no backup asks that"),
+            (_, NodeRequest::Standby(change)) if world.cluster.map().standby.has(change) => {
+                Some(NodeResponse::Done)
+            }
+            (_, NodeRequest::Standby(change)) => {
+                let change = kore_control::MetadataChange::Standby(change);
+                world.cluster.alter_cluster(host, self.source.random(), change);
+                Some(NodeResponse::Unavailable)
+            }
+            (_, NodeRequest::Stored(_) | NodeRequest::HasPassedCheck) => {
+                unreachable!("no backup asks that")
+            }
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),
             (_, NodeRequest::ReadEvents(read)) => Some(world.cluster.read_events(host, read)),
         };
@@ -172,6 +189,12 @@ impl BackupRun {
 }
 
 impl SimSource {
+    fn note_copied(&self, copied: (u64, u64)) {
+        if copied > self.copied.get().0 {
+            self.copied.set((copied, self.schedule.borrow().now()));
+        }
+    }
+
     /// Schedules a message's arrival, unless it is lost.
     fn send(&self, arrival: Due) {
         let rng = &mut *self.rng.borrow_mut();
@@ -228,7 +251,9 @@ impl Source for SimSource {
 
     fn report(&self, progress: Progress<'_>) {
         match progress {
-            Progress::Checkpointing { .. } | Progress::State { .. } | Progress::Events { .. } => {}
+            Progress::Checkpointing { .. } => {}
+            Progress::State { done, .. } => self.note_copied((0, done)),
+            Progress::Events { done, .. } => self.note_copied((done, 0)),
             Progress::Restorable { taken } => self.restorable.borrow_mut().push(taken),
             _ => info!("backup: {progress:?}"),
         }

@@ -4,7 +4,7 @@
 //! paused or rebooted before the first has caught up, or its partitions have no other replica. Only
 //! then does the pause excuse any lateness. Nothing excuses an event that ages too fast.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub(super) struct Pauses {
 #[derive(Debug, Default)]
 pub(super) struct TrueTimes {
     excused_pauses: Vec<Range<Time>>,
+    /// When each host started or woke, and whether its clocks had stopped.
+    returns: Vec<(Time, HostId, bool)>,
     /// How long no machine has had power, and since when none has.
     unmeasured: Duration,
     all_off_since: Option<Time>,
@@ -75,8 +77,12 @@ impl Cluster {
     }
 
     /// A host has started or woken. While the others run on, they measure the time that it lacks.
-    pub(super) fn note_return(&mut self, host: HostId, may_lack_time: bool) {
+    pub(super) fn note_return(&mut self, host: HostId, has_lost_clocks: bool) {
         let now = self.now();
+        self.true_times.returns.push((now, host, has_lost_clocks));
+        // The lifetimes from before an earlier gap may still be unconfirmed, and a new process
+        // has not measured the time since its log's last entry.
+        let may_lack_time = has_lost_clocks || !self.last_gap.is_zero();
         self[host].pauses.returned = Some(now);
         let is_away = |&it: &HostId| {
             let is_back = self[it].process().is_some() && self[it].pauses.since.is_none();
@@ -94,6 +100,16 @@ impl Cluster {
         if std::mem::take(&mut self[host].pauses.was_one_of_many) && may_lack_time {
             self.last_gap = now;
         }
+    }
+
+    /// Whether more than a minority started again or woke in this period, and some one's clocks had stopped.
+    /// They may have done so far apart, if the partition had no leader to confirm a lifetime in between.
+    pub(crate) fn has_many_returns(&self, period: Range<Time>) -> bool {
+        let returns = self.true_times.returns.iter();
+        let mut returns = returns.filter(|(at, ..)| period.contains(at) && !at.is_zero());
+        let hosts = BTreeSet::from_iter(returns.clone().map(|&(_, host, _)| host));
+        2 * hosts.len() >= self.shape.replicas() as usize
+            && returns.any(|&(.., has_lost_clocks)| has_lost_clocks)
     }
 
     /// The monotonic clock that the host's processes share.

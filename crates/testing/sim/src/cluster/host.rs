@@ -183,9 +183,7 @@ impl Cluster {
             let is_afresh = !self[host].has_power() || self[host].identity.is_none();
             self[host].state = HostState::Idle;
             self.note_power(is_afresh.then_some(host));
-            // The lifetimes from before an earlier gap may still be unconfirmed, and this process
-            // has not measured the time since its log's last entry.
-            self.note_return(host, is_afresh || !self.last_gap.is_zero());
+            self.note_return(host, is_afresh);
             match self[host].identity {
                 Some(_) => self.boot(host, DiskState::Intact),
                 None => self.begin_joining(host),

@@ -115,13 +115,19 @@ impl Cluster {
         self.schedule.after(RETRY_PERIOD, Due::Join(host, incarnation));
     }
 
-    /// The members whose disks have been wiped, and which have yet to be replaced.
+    /// The members whose disks have been wiped, and which have yet to be replaced. A replacement counts
+    /// only if a running node knows of it, since the one leader that applied it may have lost its map.
     pub(crate) fn lost_disks(&self) -> Vec<NodeId> {
         let is_lost = |node: NodeId, member: &ClusterMember| {
             let host = &self[self.host_of(node)];
             host.disk_id != member.disk && !host.has_unmounted_volume()
         };
-        self.map.nodes().filter(|&(node, it)| is_lost(node, it)).map(|(node, _)| node).collect()
+        let maps = || self.hosts().filter_map(|host| Some(&self[host].process()?.map));
+        let is_unknown = |node| self.map.is_replaced(node) && !maps().any(|it| it.is_retired(node));
+        let members = self.map.nodes().chain(
+            self.map.members.iter().map(|(&node, it)| (node, it)).filter(|it| is_unknown(it.0)),
+        );
+        members.filter(|&(node, it)| is_lost(node, it)).map(|(node, _)| node).collect()
     }
 
     fn seek_admission(&mut self, host: HostId, map: &ClusterMap) {

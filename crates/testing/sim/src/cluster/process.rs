@@ -310,6 +310,7 @@ impl Cluster {
             queued_bytes: self.shape.queued_bytes,
             hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
+            transfer_window: self.shape.transfer_window,
             backlog_bytes: self.shape.backlog_bytes,
         };
         self[host].has_only_been_killed &= config.disk != DiskState::Damaged;
@@ -535,7 +536,7 @@ impl Cluster {
                         "{host} refused the clocks"
                     );
                 }
-                Effect::ShortOfMemory(..) => {}
+                Effect::ShortOfMemory(..) | Effect::StagingRoom(..) | Effect::StagedBytes(_) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, age, date, origin, .. } => {
                     self.note_doubt(host);

@@ -248,6 +248,10 @@ impl History {
         self.operations[id.0].final_outcome.is_some()
     }
 
+    pub fn receipt(&self, id: OperationId) -> Option<&Receipt> {
+        self.operations[id.0].receipt()
+    }
+
     pub fn last_answer(&self, id: OperationId) -> Option<&Response> {
         self.operations[id.0].copies.last()?.answer.as_ref().map(|(_, answer)| answer)
     }

@@ -191,7 +191,7 @@ impl Processor {
             false => self.coordinator().open_transaction(producer).await?,
         };
         self.maybe_pause().await;
-        open.stage(&self.host, to, events.clone(), |_| Ok(())).await.map(drop)
+        open.stage(&self.host, to, events.clone(), |_, _| Ok(())).await.map(drop)
     }
 
     /// Returns whether it committed.

@@ -97,6 +97,11 @@ impl World {
         Ok(answer.expect("it was answered"))
     }
 
+    /// What any replica has published in this partition of a change stream.
+    pub fn changes_in(&self, stream: &str, partition: PartitionId) -> &[(Timestamp, Event)] {
+        self.changes.events((self.cluster.map().catalog.streams[stream].id, partition))
+    }
+
     /// How many events each stream partition has had on any replica, change streams included.
     pub(crate) fn ends(&self) -> impl Iterator<Item = (StreamPartitionKey, u64)> {
         let changes = self.changes.published.iter().map(|(&of, events)| (of, events.len() as u64));

@@ -27,8 +27,8 @@ const ROUNDS: usize = 2;
 impl World {
     /// Every fault must be over, so that a trusted replica hears all the disks that are left.
     pub fn end_waits_for_an_operator(&mut self) -> Judgement {
-        if self.cluster.map().control.holders().count() == 1 {
-            // A process that has only just started reports no replicas.
+        if self.cluster.map().control.holders().count() == 1 || self.cluster.shape().churns {
+            // A process that has only just started reports no replicas. Its map may lack the latest move.
             self.run_for(POLL)?;
         }
         for _ in 0..ROUNDS {

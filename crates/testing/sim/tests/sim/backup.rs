@@ -17,11 +17,12 @@ fn a_fixed_set_of_runs_with_backups_passes() {
     };
     let reports: Result<Vec<_>, _> = (0..208).into_par_iter().map(run).collect();
     let reports = reports.unwrap_or_else(|failure| panic!("{failure}"));
-    // A run completes 2.0 on average, with a standard deviation of 1.9. Any change draws the runs
-    // anew, and the bound is only 1.6 deviations below the mean of their sum.
-    let completed: u64 = reports.iter().map(|report| report.backups).sum();
-    assert!(completed > 377, "only {completed} backups completed under faults");
     assert_eq!(run(0).unwrap(), reports[0]);
+    // A run completes 2.07 on average, with a standard deviation of 1.9, and must complete 1.81. Any change
+    // draws the runs anew, so it takes this many to put the bound nearly four deviations below the mean.
+    let more: Judgement<u64> = (208..4 * 208).into_par_iter().map(kore_sim::count_backups).sum();
+    let completed = reports.iter().map(|report| report.backups).sum::<u64>() + more.unwrap();
+    assert!(completed > 4 * 377, "only {completed} backups completed under faults");
 }
 
 #[test]

@@ -453,3 +453,52 @@ fn one_pass_is_enough_from_a_slow_disk() -> Judgement {
     assert_eq!((story.b_is_whole(), story.passes()), (true, 1));
     story.world.recover_and_judge()
 }
+
+/// B has just started, with a rate for transfers that does not hold them back.
+fn with_b_far_behind_and_a_window() -> Judgement<Story> {
+    let shape = Shape { transfer_window: 32, ..Story::shape(1) };
+    let mut story = Story::shaped(shape, 0)?.leave_b_behind()?;
+    loop {
+        story.world.cluster.start(story.b);
+        let process = story.world.cluster[story.b].process().expect("it has started");
+        if process.transfer_bytes_per_second > 1 << 20 {
+            return Ok(story);
+        }
+        story.world.cluster.kill(story.b);
+    }
+}
+
+#[test]
+fn a_transfer_over_a_long_round_trip_has_several_chunks_in_flight() -> Judgement {
+    const DELAY: Duration = Duration::from_millis(40);
+    let mut story = with_b_far_behind_and_a_window()?;
+    story.world.cluster.network.delays.insert(story.b, DELAY);
+    story.run_until("a chunk is sent", |story| !story.chunks.borrow().is_empty())?;
+    let began = story.world.now();
+    story.run_until("B has the rows", |story| story.replica(story.b).keys as usize == ROWS)?;
+
+    let (took, chunks) = (story.world.now() - began, story.chunks.borrow().len() as u32);
+    assert!(took < DELAY * chunks / 2, "{chunks} chunks took {took:?}");
+    assert_eq!(story.passes(), 1);
+    story.world.recover_and_judge()
+}
+
+/// A whole window is lost, and then the first chunk of another.
+#[test]
+fn a_sender_stops_at_its_window_and_goes_back_to_a_lost_chunk() -> Judgement {
+    let mut story = with_b_far_behind_and_a_window()?;
+    story.hold_chunks();
+    let (mut largest, mut losses) = (0, vec![1, usize::MAX]);
+    while story.replica(story.b).keys == 0 {
+        story.run_until("a chunk is sent", |story| !story.world.cluster.network.held.is_empty())?;
+        let held = std::mem::take(&mut story.world.cluster.network.held);
+        largest = largest.max(held.len());
+        let lost = losses.pop_if(|_| held.len() >= 4).unwrap_or(0);
+        held.into_iter().skip(lost).for_each(|packet| story.world.cluster.deliver(packet));
+        story.world.run_for(Duration::from_millis(150))?;
+    }
+    assert!(losses.is_empty() && largest <= 8, "{largest} chunks were in flight");
+    story.world.cluster.network.heal();
+    story.run_until("B is whole", Story::b_is_whole)?;
+    story.b_can_stand_in()
+}

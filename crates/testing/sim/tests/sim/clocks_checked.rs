@@ -10,7 +10,7 @@ use kore_sim::{
     CALL_TIMEOUT, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
 };
 
-use crate::leases::{MINUTE, SECOND};
+use crate::leases::{HOUR, MINUTE, SECOND, put};
 
 const HOME: PartitionId = PartitionId(0);
 const AWAY: PartitionId = PartitionId(1);
@@ -229,5 +229,24 @@ fn a_batch_that_waits_for_a_check_of_the_time_holds_up_no_prepare() -> Judgement
     let request = at_home(&world, Batch::new().put(here, "").put(there, ""));
     let answer = world.ask(leader(&world, HOME), request, SECOND / 5)?;
     assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+    Ok(())
+}
+
+/// The leader reboots while one follower is cut off. Only the other follower has measured the outage.
+#[test]
+fn a_key_keeps_its_expiry_though_the_replica_that_ran_on_answers_last() -> Judgement {
+    for seed in 0..40 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+        world.cluster.isolate(HostId((leader.0 + 1) % 3));
+        put(&mut world, "lease", HOUR)?;
+        let get = Request::Get(Key::new(TABLE, "lease"));
+        let before = world.call(get.clone(), CALL_TIMEOUT)?;
+        world.cluster.cut_power(leader);
+        world.run_for(5 * SECOND)?;
+        world.recover()?;
+        assert_eq!(world.call(get, CALL_TIMEOUT)?, before, "seed {seed}");
+    }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_model::{
     Add, Batch, ClockState, Expect, Key, RaftGroupId, Request, RequestId, Response, Scan,
-    ScanDetail,
+    ScanDetail, ScanView,
 };
 use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
@@ -114,9 +114,13 @@ fn a_get_that_waits_while_the_time_is_set_back_finds_no_key_in_doubt() -> Judgem
     Ok(())
 }
 
-/// Each of the scans reads a thousand rows before it meets the key.
+/// Each live scan reads a thousand rows before it meets the key.
 #[test]
 fn requests_that_wait_for_a_key_in_doubt_hold_up_no_others() -> Judgement {
+    [ScanView::NewSnapshot, ScanView::Live].into_iter().try_for_each(others_pass_waiting_requests)
+}
+
+fn others_pass_waiting_requests(view: ScanView) -> Judgement {
     let mut world = with_a_late_key()?;
     let [late, other] = ["late", "other"].map(|name| Key::new(TABLE, name));
     for hundred in 0..10 {
@@ -126,7 +130,8 @@ fn requests_that_wait_for_a_key_in_doubt_hold_up_no_others() -> Judgement {
     accept(&mut world)?;
     let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let scan = |prefix: &'static str| {
-        Request::Scan(Scan::new(TABLE).with_prefix(prefix).with_detail(ScanDetail::Count).into())
+        let scan = Scan::new(TABLE).with_prefix(prefix).with_detail(ScanDetail::Count);
+        Request::Scan(Scan { view, ..scan }.into())
     };
     for _ in 0..40 {
         let id = RequestId::chosen(world.history.next_id().label(0), HOUR);

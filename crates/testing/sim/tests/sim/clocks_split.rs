@@ -126,3 +126,32 @@ fn ends_early_after_a_pause(
     world.run_for(made + MINUTE - 10 * SECOND - world.now())?;
     Ok(world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)? == Response::Row(None))
 }
+
+/// The node that ran on hears only one of the two that were paused, so neither side is outvoted.
+#[test]
+fn a_paused_majority_shortens_no_lifetime_though_one_of_it_comes_back_with_an_old_disk() -> Judgement
+{
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let [forgets, other, ran_on] = [0, 1, 2].map(HostId);
+        let copy = world.cluster.copy_disk(forgets);
+        world.cluster.network.cut(other, ran_on);
+        [forgets, other].into_iter().for_each(|host| world.cluster.pause_machine(host));
+        world.run_for(30 * SECOND)?;
+        [forgets, other].into_iter().for_each(|host| world.cluster.resume(host));
+        let made = world.now();
+        world.call(claim(), CALL_TIMEOUT)?;
+        world.run_for(3 * SECOND)?;
+        [forgets, other].into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.cluster.put_back(forgets, &copy);
+        world.cluster.set_clock(forgets, 0);
+        world.cluster.start(forgets);
+        world.run_for(3 * SECOND)?;
+        world.recover()?;
+        world.run_for(made + 59 * SECOND - world.now())?;
+        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
+        assert_ne!(lease, Response::Row(None), "the key went early in seed {seed}");
+    }
+    Ok(())
+}

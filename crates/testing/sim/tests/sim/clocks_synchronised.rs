@@ -5,7 +5,9 @@ use std::time::Duration;
 use kore_model::{
     Batch, ClockState, GeneratedId, Key, PRODUCERS, PartitionId, Request, RequestId, Response,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, SimRng, TABLE, World, wall_clock};
+use kore_sim::{
+    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Shape, SimRng, TABLE, World, wall_clock,
+};
 
 use crate::leases::{
     HOUR, HOUR_MS, MINUTE, SECOND, are_all, claim, has, keeps_time, lasts_a_minute, put,
@@ -38,6 +40,41 @@ fn a_key_that_is_put_just_before_a_power_cut_keeps_its_expiry() -> Judgement {
         }
         world.run_for(3 * SECOND)?;
         assert_eq!(world.call(get, CALL_TIMEOUT)?, before, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// A put gets its version when it is prepared, so that version is among those of the delayed keys.
+#[test]
+fn a_put_that_was_only_prepared_before_a_reboot_is_deleted_on_time() -> Judgement {
+    for seed in 0..5 {
+        let mut world = synchronised(seed)?;
+        let catalog = world.cluster.map().catalog.clone();
+        let mut names = ["a", "b", "c", "d", "e", "f", "g", "h"]
+            .into_iter()
+            .filter(|&it| catalog.partition_of_row(&Key::new(TABLE, it)) == PartitionId(1));
+        let (prepared, delayed) = (names.next().unwrap(), names.next().unwrap());
+        let put_at = |home, name, ttl| {
+            let id = GeneratedId::new(wall_clock(world.now()), PartitionId(home), 0);
+            let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), "", ttl);
+            let batch = batch.with_id(RequestId::Generated(id));
+            Request::Batch(Batch { home: Some(PartitionId(home)), ..batch })
+        };
+        let puts = [put_at(0, prepared, 5 * SECOND), put_at(1, delayed, HOUR)];
+        world.cluster.network.intercept(|packet| match packet.envelope.commit_message() {
+            Some(message) if format!("{message:?}").starts_with("Resolve") => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
+        puts.into_iter().try_for_each(|put| world.call(put, SECOND / 10).map(drop))?;
+        world.cluster.kill(HostId(0));
+        [1, 2].into_iter().for_each(|host| world.cluster.cut_power(HostId(host)));
+        world.run_for(7 * SECOND)?;
+        world.recover()?;
+        assert!(has(&mut world, prepared)?);
+        world.run_for(6 * SECOND)?;
+        let get = Request::Get(Key::new(TABLE, prepared));
+        assert_eq!(world.call(get, SECOND / 10)?, Response::Row(None), "seed {seed}");
+        world.recover_and_judge()?;
     }
     Ok(())
 }

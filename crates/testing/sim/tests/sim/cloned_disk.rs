@@ -44,6 +44,22 @@ fn an_original_undoes_nothing_that_its_clone_wrote_while_a_volume_was_late() -> 
     the_original_meets_only_c(world, is_paid)
 }
 
+/// C's volume was taken for lost. It has never met the clone, so it could still vote for the original.
+#[test]
+fn a_clone_waits_for_a_retired_voter_with_which_its_original_would_be_a_majority() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.unmount(C);
+    world.cluster[C].is_taken_for_lost = true;
+    world.cluster.start(C);
+    world.expect("C is retired", |world| world.cluster.map().is_retired(NODE_C))?;
+    world.cluster.kill(C);
+    world.run_for(A_MOMENT)?;
+    let clone = a_clone_that_only_b_reaches(&mut world)?;
+    assert!(!clone_and_b_commit(&mut world, clone, "paid")?);
+    assert!(replica(&mut world, clone).on_probation);
+    Ok(())
+}
+
 #[test]
 fn a_moved_disk_is_trusted_if_its_original_is_gone_or_its_peers_have_met_it() -> Judgement {
     let mut world = an_order_that_is_pending()?;

@@ -47,7 +47,8 @@ impl Story {
     }
 
     pub fn shape(partitions: u32) -> Shape {
-        let plain = Shape::plain(3, partitions);
+        // A transfer takes a round trip for each chunk, so that a story can act in the middle of one.
+        let plain = Shape { transfer_window: 1, ..Shape::plain(3, partitions) };
         Shape { log_bytes: LOG_BYTES, segment_bytes: 4096, slice_bytes: 500, ..plain }
     }
 

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kore_control::{MetadataChange, PlacementChange};
 use kore_model::{Batch, Key, RaftGroupId, Request, RequestId, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
@@ -53,6 +54,29 @@ fn none_of_a_clients_many_gets_fails_during_a_slow_leadership_transfer() -> Judg
         let answer = world.history.last_answer(operation);
         assert!(matches!(answer, Some(Response::Row(_) | Response::Unconfirmed(_))), "{answer:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_busy_leader_whose_packets_queue_soon_hands_over_to_the_planners_choice() -> Judgement {
+    let (mut world, group) = (World::new(Shape::plain(3, 1), 0)?, RaftGroupId(0).into());
+    for host in (0..3).map(HostId) {
+        world.cluster.network.delays.insert(host, Duration::from_millis(20));
+    }
+    world.run_for(LONG)?;
+    let mut to = world.cluster.map().placements[0].replicas.clone();
+    to.swap(0, 1);
+    let change = MetadataChange::StartMoves(vec![PlacementChange { group, after: 0, to }]);
+    for nth in 0..200 {
+        if nth == 100 {
+            assert_eq!(world.cluster.leaders(group), [A]);
+            world.cluster.alter_cluster(A, 1, change.clone());
+        }
+        let operation = world.history.begin(three_keys(world.history.next_id().label(0)));
+        world.begin_call(0, operation, CALL_TIMEOUT);
+        world.run_for(Duration::from_millis(10))?;
+    }
+    assert_eq!(world.cluster.leaders(group), [B]);
     Ok(())
 }
 

@@ -182,7 +182,7 @@ fn a_lone_replica_serves_by_itself_after_a_power_cut_of_all_nodes() -> Judgement
 }
 
 #[test]
-fn with_no_control_group_it_says_whom_it_waits_for_and_can_be_trusted() -> Judgement {
+fn a_lone_replica_with_no_control_group_says_whom_it_waits_for_and_can_be_trusted() -> Judgement {
     let mut world = one_replica(0)?;
     [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
     world.cluster.start(A);

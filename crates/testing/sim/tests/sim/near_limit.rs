@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use kore_control::MetadataChange;
+use kore_control::{GroupId, MetadataChange};
 use kore_model::{
     Batch, Expect, GeneratedId, Key, NotAttempted, PartitionId, Request, RequestId, Resource,
     Response, Scan,
 };
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World, wall_clock,
+};
 
 use crate::order::{A_MOMENT, commit, replica, status, update};
 
@@ -102,6 +104,23 @@ fn a_running_replica_whose_log_has_no_room_left_helps_its_leader_to_serve_reads(
     world.run_for(Duration::from_secs(10))?;
     assert_eq!(status(&mut world)?, "paid");
     Ok(())
+}
+
+#[test]
+fn a_majority_with_room_goes_on_though_the_map_still_calls_one_of_it_silent() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "pending")?;
+    let silent = (world.cluster[HostId(2)].node().unwrap(), Some(wall_clock(world.now())));
+    world.alter_cluster(MetadataChange::RecordLiveness(vec![silent]), CALL_TIMEOUT)?;
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster.network.intercept(|packet| match packet.envelope.group() {
+        GroupId::Control if format!("{:?}", packet.envelope).contains("Append") => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    world.cluster[HostId(1)].disk.set_full(true);
+    world.run_for(10 * A_MOMENT)?;
+    assert!(world.cluster.map().is_silent(silent.0));
+    commit(&mut world, "paid")
 }
 
 /// The partition goes on without it at first, and needs it later.

@@ -562,6 +562,34 @@ fn a_disk_that_is_known_to_be_old_counts_as_having_lost_data() -> Judgement {
     Ok(())
 }
 
+/// Both machines have rebooted, so only C, which met their later processes, shows the disks to be old.
+#[test]
+fn two_disks_that_a_peer_shows_to_be_old_wait_for_an_operator() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    let mut copies = Vec::new();
+    for host in [A, B] {
+        world.cluster.kill(host);
+        copies.push((host, world.cluster.copy_disk(host)));
+        world.cluster.start(host);
+        world.run_for(10 * A_MOMENT)?;
+    }
+    lagging(&mut world);
+    commit(&mut world, "paid")?;
+
+    world.accept_loss();
+    for (host, copy) in copies {
+        world.cluster.cut_power(host);
+        world.cluster.put_back(host, &copy);
+    }
+    world.cluster.network.heal();
+    [A, B].into_iter().for_each(|host| world.cluster.start(host));
+    world.run_for(30 * A_MOMENT)?;
+    let response = world.call(Request::Get(order()), CALL_TIMEOUT)?;
+    assert!(!matches!(response, Response::Row(_)), "{response:?}");
+    assert!(replica(&mut world, A).recovery.has_lost_majority);
+    Ok(())
+}
+
 /// Only A has lost anything, and B's volume has the write.
 #[test]
 fn an_unrecognised_old_disk_beside_a_late_volume_loses_no_write() -> Judgement {

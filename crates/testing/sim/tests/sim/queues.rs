@@ -17,7 +17,7 @@ const OFFERED: u32 = 1000;
 const SHARDS_MAX: usize = 3;
 
 #[test]
-fn while_every_disk_hangs() -> Judgement {
+fn queued_batches_are_bounded_while_every_disk_hangs() -> Judgement {
     let mut world = cluster()?;
     (0..3).for_each(|host| world.cluster[HostId(host)].is_disk_hung = true);
     world.run_for(Duration::from_millis(350))?;
@@ -26,7 +26,7 @@ fn while_every_disk_hangs() -> Judgement {
 
 /// A partition whose batches are stuck takes no room that another needs for its share.
 #[test]
-fn while_no_vote_arrives() -> Judgement {
+fn queued_batches_are_bounded_while_no_vote_arrives() -> Judgement {
     for homes in [PARTITIONS, 1] {
         let mut world = cluster()?;
         world.cluster.network.intercept(|packet| match packet.envelope.group() {

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_control::{MetadataChange, StreamChange};
+use kore_control::{GroupId, MetadataChange, StreamChange};
 use kore_model::{
     Batch, Compaction, Event, GeneratedId, Header, Offset, PartitionId, RaftGroupId, Request,
     RequestId, Response, Retention, StreamId,
@@ -76,6 +76,28 @@ fn a_replica_that_is_cut_off_does_not_delete_by_a_retention_that_has_been_raised
         story.world.run_for(5 * SECOND)?;
         assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(1));
     }
+    Ok(())
+}
+
+/// The event is old already. For all that the replica knows, the retention has been raised again.
+#[test]
+fn a_replica_that_hears_of_a_short_retention_deletes_nothing_until_it_can_ask() -> Judgement {
+    let mut story = Story::new(0)?;
+    story.write(TRIMMED, 0, true)?;
+    story.world.run_for(10 * SHORT.age)?;
+    let host = HostId((story.world.cluster.leaders(GroupId::Control)[0].0 + 1) % 3);
+    for peer in story.world.cluster.hosts().filter(|&it| it != host) {
+        story.world.cluster.network.cut_one_way(host, peer);
+    }
+    story.set(TRIMMED, SHORT)?;
+    story.world.run_for(10 * SECOND)?;
+    let version = story.world.cluster.worker_statuses(host)[0].synced_map_version;
+    assert_eq!(version, Some(story.world.cluster.map().version));
+    assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(0));
+
+    story.world.cluster.network.heal();
+    story.world.run_for(5 * SECOND)?;
+    assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(1));
     Ok(())
 }
 

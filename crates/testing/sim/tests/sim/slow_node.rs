@@ -2,6 +2,7 @@
 //! Nobody waits for the slowest replica meanwhile.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -88,6 +89,37 @@ fn leaders_leave_a_node_that_is_kept_from_its_cores_most_of_the_time() -> Judgem
     }
     assert!(world.cluster.slowness(A).is_some());
     assert_eq!(led_by_a(&world), 0);
+    Ok(())
+}
+
+/// A reads its shards' connections ever later, so it hears no acknowledgement of its last entries in time.
+#[test]
+fn a_slow_leader_hands_over_without_waiting_for_its_own_backlog() -> Judgement {
+    const STEP: Duration = Duration::from_millis(10);
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(LONG / 2)?;
+    let (node, group) = (world.cluster[A].node(), GroupId::Data(RaftGroupId(0)));
+    world.cluster.report_packet_loss(A, 5);
+    world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
+        if Some(*to) == node && envelope.group() == group { Delivery::Hold } else { Delivery::Pass }
+    });
+    let (mut backlog, mut demoted_for) = (VecDeque::new(), Duration::ZERO);
+    for step in 0..1000 {
+        let name = world.history.next_id().label(0);
+        let batch = Batch::new().put(Key::new(TABLE, format!("{step}")), name.clone());
+        let batch = batch.with_id(RequestId::chosen(name, FOR_EVER));
+        let operation = world.history.begin(Request::Batch(batch));
+        world.send_copy(A, operation, CALL_TIMEOUT);
+        world.run_for(STEP)?;
+        backlog.push_back(std::mem::take(&mut world.cluster.network.held));
+        let read = if step % 3 == 0 { None } else { backlog.pop_front() };
+        read.into_iter().flatten().for_each(|packet| world.cluster.deliver(packet));
+        demoted_for += STEP * u32::from(world.cluster.slowness(A).is_some());
+        if world.cluster.leaders(group).iter().any(|&host| host != A) {
+            break;
+        }
+    }
+    assert!((STEP..25 * STEP).contains(&demoted_for), "it led for {demoted_for:?} more");
     Ok(())
 }
 

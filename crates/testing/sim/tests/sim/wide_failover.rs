@@ -46,6 +46,24 @@ fn a_coordinator_elsewhere_does_not_wait_for_a_timer_when_a_participant_is_kille
 fn an_idle_cluster_tells_nobody() -> Judgement {
     let mut world = World::new(Shape::plain(NODES, NODES), 0)?;
     world.run_for(LONG)?;
+    tells_nobody(world, LONG)
+}
+
+/// When a rack failed, each of its successors would otherwise dial every node.
+#[test]
+fn a_large_cluster_tells_nobody_of_a_group_that_has_had_only_a_few_writes() -> Judgement {
+    let mut world = World::new(Shape::plain(65, 65), 0)?;
+    world.run_for(LONG / 3)?;
+    for _ in 0..4 {
+        let (name, key) = (world.history.next_id().label(0), key_in(&world, 0));
+        let id = RequestId::Chosen { name, routing_key: Some(key.bytes.clone()), keep: FOR_EVER };
+        world.call(Request::Batch(Batch::new().put(key, "").with_id(id)), CALL_TIMEOUT)?;
+    }
+    tells_nobody(world, LONG / 5)
+}
+
+fn tells_nobody(mut world: World, span: Duration) -> Judgement {
+    assert_eq!(world.cluster.leaders(RaftGroupId(0).into()), [A]);
     let (map, told) = (world.cluster.map().clone(), Rc::new(Cell::new(0)));
     let count = told.clone();
     world.cluster.network.intercept(move |packet| {
@@ -55,7 +73,7 @@ fn an_idle_cluster_tells_nobody() -> Judgement {
         Delivery::Pass
     });
     world.cluster.kill(A);
-    world.run_for(LONG)?;
+    world.run_for(span)?;
     assert_eq!((world.cluster.leaders(RaftGroupId(0).into()).len(), told.get()), (1, 0));
     Ok(())
 }

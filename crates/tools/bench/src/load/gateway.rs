@@ -22,7 +22,7 @@ use super::clock::Pacer;
 use super::update_task::UpdateTask;
 use super::{POLL, Shared};
 use crate::job::{Arrivals, Order};
-use crate::measure::Tally;
+use crate::measure::{Failure, Tally};
 
 /// Four seconds of an executor's work at 250,000 updates a second on 32 cores. An update that
 /// arrives beyond this is not sent, and counts as infinitely slow.
@@ -124,7 +124,7 @@ impl Gateway {
         let shared = &self.shared;
         let heat = shared.merchants.draw_heat(rng);
         if self.in_flight() >= IN_FLIGHT_MAX || now > intended + LATENESS_MAX {
-            return self.tally.lock().ended(intended, heat, false, now);
+            return self.tally.lock().ended(intended, heat, Some(Failure::NotBegun), now);
         }
         let order = loop {
             match shared.waiting[self.number].lock().pop_ready(heat, intended) {

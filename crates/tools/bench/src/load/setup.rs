@@ -24,7 +24,11 @@ pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
     // No limit in bytes could trim the cold partitions and still leave the hot one a second.
     let age = plan.keep_for.unwrap_or(Retention::default().age);
     let retention = Retention { age, bytes: Some(plan.keep_bytes.as_u64()), compaction: None };
-    create_table(client).await?;
+    if plan.is_ordered {
+        create(retrying(|| client.create_ordered_table(TABLE, None)).await)?;
+    } else {
+        create_table(client).await?;
+    }
     for name in [STREAM].into_iter().chain(plan.plant.map(|_| DECOY_STREAM)) {
         create(retrying(|| client.create_stream(name, None, retention)).await)?;
     }

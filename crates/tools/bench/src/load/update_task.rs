@@ -23,6 +23,7 @@ use super::caller::is_open;
 use super::gateway::Gateway;
 use super::{Shared, audit};
 use crate::job::{Order, RESENT, Update};
+use crate::measure::{Cause, Failure};
 use crate::verify::{Stored, Violation};
 
 /// The share of claims that are read back. All of them would double the job's reads.
@@ -95,13 +96,17 @@ impl UpdateTask {
 
         let answer = read_and_commit(shared, &timed_clients[client], &order, &update).await;
 
-        let (committed, now) =
-            (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
-        tally.lock().ended(intended, order.heat, committed, now);
+        let failure = match &answer {
+            Ok((_, outcome)) => Failure::of_batch(outcome),
+            Err(Unread::NoAnswer(failure)) => Some(*failure),
+            Err(Unread::WrongAnswer) => Some(Failure::Get(Cause::Other)),
+        };
+        let (committed, now) = (failure.is_none(), shared.clock.now());
+        tally.lock().ended(intended, order.heat, failure, now);
         shared.pauses.iter().for_each(|pauses| pauses.ended(partitions, committed, now));
         match answer {
             Ok((sent, outcome)) => self.follow_up(order, &sent, outcome, now).await,
-            Err(Unread::NoAnswer) => self.pass_on(order, now),
+            Err(Unread::NoAnswer(_)) => self.pass_on(order, now),
             Err(Unread::WrongAnswer) => {}
         }
     }
@@ -230,7 +235,7 @@ impl UpdateTask {
 
 /// Why an update got no further than its read.
 enum Unread {
-    NoAnswer,
+    NoAnswer(Failure),
     /// The order is then given up, so that one fault is reported once.
     WrongAnswer,
 }
@@ -248,7 +253,7 @@ async fn read_and_commit<'a>(
             match client.get(update.status_key()).await {
                 Ok(found) => break found,
                 Err(error) if error.is_retryable() && repeats() => {}
-                Err(_) => return Err(Unread::NoAnswer),
+                Err(error) => return Err(Unread::NoAnswer(Failure::of_get(&error))),
             }
         };
         let at = shared.clock.now();

@@ -3,13 +3,14 @@
 //! Latency counts if the update was *meant to start* in the measured span, however late it ends.
 //! A commit counts only if it is also *acknowledged* in the span, so no backlog adds to the rate.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::{Bystanders, Latencies, Timeline};
+use super::{Bystanders, Failure, Latencies, Timeline};
 use crate::job::Heat;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub struct Tally {
     measured: Range<Instant>,
     pub commits: u64,
     pub updates: Latencies,
+    pub failures: BTreeMap<String, u64>,
     /// Those of them that were not the hot merchant's.
     pub others: Latencies,
     /// All of them again, by the second in which they were meant to start.
@@ -49,11 +51,15 @@ impl Tally {
         }
     }
 
-    pub fn ended(&mut self, intended: Instant, heat: Heat, committed: bool, now: Instant) {
+    pub fn ended(&mut self, intended: Instant, heat: Heat, failure: Option<Failure>, now: Instant) {
+        let committed = failure.is_none();
         let latency = committed.then(|| now - intended);
         if self.measured.contains(&intended) {
             self.commits += u64::from(committed && self.measured.contains(&now));
             self.updates.record(latency);
+            if let Some(failure) = failure {
+                *self.failures.entry(failure.to_string()).or_default() += 1;
+            }
             self.second((intended - self.measured.start).as_secs() as usize).record(latency);
             if heat == Heat::Other {
                 self.others.record(latency);
@@ -75,6 +81,7 @@ impl Tally {
     pub fn delivered(&mut self, intended: Instant, is_bystander: bool, now: Instant) {
         if self.measured.contains(&intended) {
             self.deliveries.record(Some(now - intended));
+            self.timeline.record_delivery(intended, now - intended);
         }
         if is_bystander {
             self.slowest_bystander = self.slowest_bystander.max(Some(now - intended));
@@ -84,6 +91,9 @@ impl Tally {
     pub fn absorb(&mut self, other: &Self) {
         self.commits += other.commits;
         self.updates.absorb(&other.updates);
+        for (failure, count) in &other.failures {
+            *self.failures.entry(failure.clone()).or_default() += count;
+        }
         self.others.absorb(&other.others);
         for (nth, theirs) in other.by_second.iter().enumerate() {
             self.second(nth).absorb(theirs);
@@ -105,12 +115,21 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::measure::Cause;
+
+    #[test]
+    fn the_failures_of_several_generators_add_up() {
+        let mut tally = Tally::new(Instant(10)..Instant(20));
+        tally.ended(Instant(11), Heat::Hot, Some(Failure::Get(Cause::Busy)), Instant(12));
+        tally.absorb(&serde_json::from_slice(&serde_json::to_vec(&tally).unwrap()).unwrap());
+        assert_eq!(tally.failures, [("get: busy".into(), 2)].into());
+    }
 
     #[test]
     fn a_backlog_at_either_end_adds_nothing_to_the_rate() {
         let mut tally = Tally::new(Instant(10)..Instant(20));
         for (intended, acknowledged) in [(5, 12), (11, 13), (19, 25)] {
-            tally.ended(Instant(intended), Heat::Hot, true, Instant(acknowledged));
+            tally.ended(Instant(intended), Heat::Hot, None, Instant(acknowledged));
         }
         assert_eq!((tally.commits, tally.updates.count()), (1, 2));
     }

@@ -23,7 +23,11 @@ pub struct Timeline(Vec<Moment>);
 pub struct Moment {
     pub updates: u64,
     pub late: u64,
+    pub failed: u64,
     pub slowest_ms: Millis,
+    /// The same without those that failed, and the slowest delivery of their events.
+    pub slowest_commit_ms: Millis,
+    pub slowest_delivery_ms: Millis,
 }
 
 impl Moment {
@@ -37,7 +41,10 @@ impl Sum for Moment {
         let add = |a: Self, b: Self| Self {
             updates: a.updates + b.updates,
             late: a.late + b.late,
-            slowest_ms: Millis(a.slowest_ms.0.max(b.slowest_ms.0)),
+            failed: a.failed + b.failed,
+            slowest_ms: a.slowest_ms.max(b.slowest_ms),
+            slowest_commit_ms: a.slowest_commit_ms.max(b.slowest_commit_ms),
+            slowest_delivery_ms: a.slowest_delivery_ms.max(b.slowest_delivery_ms),
         };
         moments.fold(Self::default(), add)
     }
@@ -50,6 +57,15 @@ impl Timeline {
         moment.late += u64::from(latency.is_none_or(|latency| latency > ACKNOWLEDGED_WITHIN));
         let ms = latency.map_or(f64::INFINITY, |latency| Millis::from(latency).0);
         moment.slowest_ms.0 = moment.slowest_ms.0.max(ms);
+        match latency {
+            Some(_) => moment.slowest_commit_ms.0 = moment.slowest_commit_ms.0.max(ms),
+            None => moment.failed += 1,
+        }
+    }
+
+    pub fn record_delivery(&mut self, intended: Instant, latency: Duration) {
+        let moment = self.at(step(intended));
+        moment.slowest_delivery_ms = moment.slowest_delivery_ms.max(latency.into());
     }
 
     pub fn absorb(&mut self, other: &Self) {
@@ -82,6 +98,18 @@ impl Timeline {
         starts.find(|&from| stays_good(from)).map(|from| from - fault)
     }
 
+    /// How long after the start of `span` the last of its events was delivered that came over a second
+    /// later than the slowest commit of its time.
+    pub fn consumer_recovery(&self, span: Range<Instant>) -> Duration {
+        let moments = self.0.iter().zip(0..).take(step(span.end)).skip(step(span.start));
+        let delivered = moments.filter_map(|(moment, step)| {
+            let [commit, delivery] = [moment.slowest_commit_ms, moment.slowest_delivery_ms]
+                .map(|ms| Duration::from_secs_f64(ms.0 / 1000.0));
+            (delivery > commit + SECOND).then(|| Instant(0) + STEP * (step + 1) + delivery)
+        });
+        delivered.max().map_or(Duration::ZERO, |at| at - span.start)
+    }
+
     fn at(&mut self, step: usize) -> &mut Moment {
         if self.0.len() <= step {
             self.0.resize(step + 1, Moment::default());
@@ -110,6 +138,19 @@ mod tests {
     fn a_lull_between_two_bad_spells_is_no_recovery() {
         let timeline = ten_seconds(|ms| matches!(ms, 2000..2300 | 4000..4500));
         assert_eq!(timeline.recovery(Instant(2_000_000)), Some(Duration::from_millis(2500)));
+    }
+
+    #[test]
+    fn consumers_have_recovered_once_no_delivery_is_a_second_behind_the_commits() {
+        let mut timeline = Timeline::default();
+        for (second, commit, delivery) in [(0, 0, 9), (2, 0, 3), (4, 0, 2), (7, 3, 4)] {
+            timeline.record(Instant(0) + SECOND * second, Some(SECOND * commit));
+            timeline.record_delivery(Instant(0) + SECOND * second, SECOND * delivery);
+        }
+        assert_eq!(
+            timeline.consumer_recovery(Instant(1_000_000)..Instant(9_000_000)),
+            5 * SECOND + STEP
+        );
     }
 
     #[test]

@@ -190,7 +190,7 @@ impl Run<'_> {
         if !fault.has_catch_up() {
             return Ok(None);
         }
-        cluster.lock().restart(node)?;
+        testbed.restart(node)?;
         meter.open(address);
         let clock = self.load.shared.clock;
         let restarted = clock.now();

@@ -43,6 +43,7 @@ pub struct FaultImpact {
     pub write_pause_ms: Option<Millis>,
     pub bystander_consumer_pause_ms: Option<Millis>,
     pub recovery_s: Option<f64>,
+    pub consumer_recovery_s: f64,
     pub attempts_per_commit_after_fault: Option<f64>,
     pub returned_at_s: Option<f64>,
     pub catch_up_s: Option<f64>,
@@ -87,7 +88,7 @@ impl Run<'_> {
         timeline: &Timeline,
     ) -> Vec<FaultImpact> {
         let Readings { outages, traces, .. } = readings;
-        let hot = self.load.shared.payloads.hot_partition();
+        let (hot, end) = (self.load.shared.payloads.hot_partition(), self.load.shared.measured.end);
         let attempts_before = |at: Instant| {
             traces.iter().take(step_of(at)).next_back().map(|it| it.attempts).unwrap_or_default()
         };
@@ -114,6 +115,7 @@ impl Run<'_> {
                 write_pause_ms: steps.map(|it| it.write_pause).max().map(Millis::from),
                 bystander_consumer_pause_ms: bystanders.map(Millis::from),
                 recovery_s: timeline.recovery(at).map(seconds),
+                consumer_recovery_s: seconds(timeline.consumer_recovery(at..next.unwrap_or(end))),
                 attempts_per_commit_after_fault: attempts.per_commit().map(|it| round(it, 4)),
                 returned_at_s: returned.map(since_start),
                 catch_up_s: caught_up.zip(returned).map(|(to, from)| seconds(to - from)),
@@ -124,6 +126,13 @@ impl Run<'_> {
         };
         faults.iter().enumerate().map(fault_impact).collect()
     }
+}
+
+/// The longest write pause that ended in each second from `start`.
+pub(super) fn pauses_by_second(traces: &[Trace], start: Instant) -> Vec<Millis> {
+    let seconds =
+        traces.get(step_of(start)..).unwrap_or_default().chunks(step_of(Instant(1_000_000)));
+    seconds.filter_map(|steps| Some(steps.iter().map(|it| it.write_pause).max()?.into())).collect()
 }
 
 /// When something happened to the last of a fault's nodes, if it has happened to all.

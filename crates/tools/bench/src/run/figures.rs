@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
+use super::fault_impact::pauses_by_second;
 use super::{FaultImpact, Readings, Run};
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::load::Shared;
@@ -45,6 +46,7 @@ impl Run<'_> {
             p999_ms: quantile(&tally.updates, 0.999),
             max_ms: quantile(&tally.updates, 1.0),
             failed: tally.updates.infinite(),
+            failures: tally.failures.clone(),
             others_failed: tally.others.infinite(),
             others_p99_ms: quantile(&tally.others, 0.99),
             consumer_p50_ms: quantile(&tally.deliveries, 0.5),
@@ -68,6 +70,8 @@ impl Run<'_> {
             recovery_after_majority_s: strike
                 .and_then(|strike| tally.timeline.recovery(strike.majority_at?))
                 .map(seconds),
+            consumer_recovery_s: strike
+                .map(|it| seconds(tally.timeline.consumer_recovery(it.at..measured.end))),
             attempts_per_commit_after_fault: strike
                 .and_then(|strike| strike.attempts_per_commit)
                 .map(|ratio| round(ratio, 4)),
@@ -90,6 +94,7 @@ impl Run<'_> {
             timeline: self.sampler.samples(),
             seconds: tally.timeline.by_second(measured.start..measured.end.min(ended)),
             p99_ms_by_second: tally.by_second.iter().map(|it| quantile(it, 0.99)).collect(),
+            write_pause_ms_by_second: pauses_by_second(&readings.traces, measured.start),
             around_fault: strike.map(|strike| tally.timeline.around(strike.at)),
             faults: self.fault_impacts(&readings, &tally.timeline),
         };
@@ -139,6 +144,7 @@ fn with_worst_of_faults(report: Report) -> Report {
         write_pause_ms: worst(all(), |it| it.write_pause_ms),
         bystander_consumer_pause_ms: worst(all(), |it| it.bystander_consumer_pause_ms),
         recovery_s: worst(all(), |it| it.recovery_s),
+        consumer_recovery_s: worst(all(), |it| Some(it.consumer_recovery_s)),
         attempts_per_commit_after_fault: worst(all(), |it| it.attempts_per_commit_after_fault),
         catch_up_s: worst(returned, |it| it.catch_up_s),
         around_fault: all().next().map(|first| first.around_fault.clone()),

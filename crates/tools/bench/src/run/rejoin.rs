@@ -50,7 +50,7 @@ impl Run<'_> {
         let node = self.kill(&victim, testbed, meter).await?;
         let had = keys(&status);
         self.progress.say(format_args!("{receiver} had {had} keys of about {share}."));
-        testbed.cluster.lock().restart(node)?;
+        testbed.restart(node)?;
         meter.open(&victim);
         Ok(())
     }

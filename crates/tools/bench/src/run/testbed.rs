@@ -105,6 +105,11 @@ impl Testbed {
         })
     }
 
+    /// Starts the node again on the cores that it had, so that it takes none of the generator's.
+    pub fn restart(&self, node: usize) -> Result<(), Error> {
+        Ok(self.core_allocation.among_others(|| self.cluster.lock().restart(node))?)
+    }
+
     /// The node adds the time in this file to each sync, if the run's fault is a slow disk.
     pub fn fsync_delay_file(&self, node: usize) -> PathBuf {
         delay_file(self.dir.path(), node)

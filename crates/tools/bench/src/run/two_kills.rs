@@ -32,7 +32,7 @@ impl Run<'_> {
         let node = self.kill(first, testbed, meter).await?;
         sleep(FIRST_DOWN_FOR).await;
         let successor = self.single_out_hot_leader().await?;
-        testbed.cluster.lock().restart(node)?;
+        testbed.restart(node)?;
         meter.open(first);
         let kill_second = async {
             sleep(SECOND_KILL_AFTER).await;

@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 
 pub use self::choice::Choice;
 pub use self::metrics::Metrics;
-use self::source::ClientSource;
+pub use self::source::ClientSource;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::kernel;
@@ -76,7 +76,7 @@ Examples:
 #[derive(clap::Args)]
 pub struct Location {
     /// A directory, or s3://BUCKET/PREFIX with credentials in AWS_* variables
-    location: String,
+    pub location: String,
 }
 
 #[derive(clap::Args)]

@@ -19,10 +19,14 @@ pub fn check(dir: &Path) -> Result<(), Failure> {
     require_only(dir, if dir.join(CLAIM).exists() { &WRITTEN } else { &[] })
 }
 
+pub fn is_claimed_for(dir: &Path, cluster: ClusterId) -> bool {
+    fs::read_to_string(dir.join(CLAIM)).is_ok_and(|it| it == cluster.to_string())
+}
+
 /// Deletes what this cluster's standby has written, and claims the directory. It must be locked.
 pub fn empty_for(dir: &Path, cluster: ClusterId) -> Result<(), Failure> {
     check(dir)?;
-    let is_ours = fs::read_to_string(dir.join(CLAIM)).is_ok_and(|it| it == cluster.to_string());
+    let is_ours = is_claimed_for(dir, cluster);
     for path in data_in(dir).filter(|name| name != CLAIM).map(|name| dir.join(name)) {
         if !is_ours {
             let why =

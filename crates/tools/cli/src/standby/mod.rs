@@ -2,6 +2,7 @@
 //! `docs/second-site.md`.
 
 mod directory;
+mod forget;
 mod promote;
 mod run;
 
@@ -29,6 +30,12 @@ Examples:
     /// Give up a promotion that has not chosen its cut, so that the old cluster commits again
     #[command(after_help = "Example:\n  kore standby cancel s3://backups/kore")]
     Cancel(promote::Cancel),
+    /// Let a restarted cluster take writes, if you know that its standby has not been promoted
+    #[command(after_help = "\
+Examples:
+  kore standby forget --servers 10.0.0.1:7420
+  kore standby forget s3://backups/kore --servers 10.0.0.1:7420")]
+    Forget(forget::Forget),
 }
 
 impl Verb {
@@ -37,6 +44,7 @@ impl Verb {
         match self {
             Self::Run(run) => run.run(&runtime, output),
             Self::Promote(promote) => Ok(output.print(&runtime.block_on(promote.run())?)?),
+            Self::Forget(forget) => Ok(output.print(&runtime.block_on(forget.run())?)?),
             Self::Cancel(cancel) => Ok(output.print(&runtime.block_on(cancel.run())?)?),
         }
     }

@@ -64,14 +64,38 @@ impl Run {
         if let Some(address) = self.metrics {
             runtime.block_on(metrics.clone().serve(address))?;
         }
+        let mut is_first_try = true;
         loop {
             let first = runtime.block_on(first_cut(repository))?;
             let map = self.cluster.map(&first.for_standby(), None, false)?;
             let nodes = self.cluster.nodes_of(&map, &disks)?;
-            directories().try_for_each(|dir| directory::empty_for(dir, map.cluster))?;
-            let standby =
-                Standby::new(Restore::begin(repository, &first, &map, None, node_disks(&nodes))?);
-            read_groups("restoring", &standby.groups(), |it| runtime.block_on(standby.load(it)))?;
+            if let Err(error) = runtime.block_on(repository.set_has_standby(true)) {
+                note(format!(
+                    "warning: the first cluster does not know of this standby, so it would take \
+                     writes if it returned after a promotion: {error}"
+                ));
+            }
+            let bare = first.for_standby();
+            let begin = |from| Restore::begin(repository, from, &map, None, node_disks(&nodes));
+            let may_resume = std::mem::take(&mut is_first_try)
+                && directories().all(|dir| directory::is_claimed_for(dir, map.cluster));
+            let mut kept = may_resume.then(|| begin(&bare).ok()).flatten().map(Standby::new);
+            if let Some(standby) = &kept
+                && !resume(runtime, repository, standby, &first)?
+            {
+                note("warning: the standby cannot go on from its files, so it begins from a base");
+                kept = None;
+            }
+            let standby = match kept {
+                Some(standby) => standby,
+                None => {
+                    directories().try_for_each(|dir| directory::empty_for(dir, map.cluster))?;
+                    let standby = Standby::new(begin(&first)?);
+                    let load = |group| runtime.block_on(standby.load(group));
+                    read_groups("restoring", &standby.groups(), load)?;
+                    standby
+                }
+            };
             note(format!("The standby is at {}, and follows the backup.", Time(first.taken)));
             let mut session = Session { runtime, repository, metrics, standby, at: first.clone() };
             let End::Promoted(cut) = session.follow()? else {
@@ -149,6 +173,29 @@ impl Session<'_> {
         standby.expire(&next)?;
         self.at = next;
         Ok(true)
+    }
+}
+
+/// Takes an earlier process's files to the cut `to`, and returns whether they lead there.
+fn resume(
+    runtime: &Runtime,
+    repository: &Repository,
+    standby: &Standby,
+    to: &Manifest,
+) -> Result<bool, Error> {
+    let groups = standby.groups();
+    let saved = for_each_group(&groups, |group| standby.reload(group).ok_or(()));
+    let Some(oldest) = saved.into_iter().flatten().min() else { return Ok(false) };
+    let catch_up = || {
+        let from = runtime.block_on(repository.at(oldest))?;
+        if let Some(next) = runtime.block_on(repository.step(&from, to.taken))? {
+            for_each_group(&groups, |group| runtime.block_on(standby.advance(group, &next)))?;
+        }
+        standby.expire(to)
+    };
+    match catch_up() {
+        Err(Error::NothingSoOld | Error::Damaged { .. }) => Ok(false),
+        other => other.map(|()| standby.is_whole_at(to)),
     }
 }
 

@@ -101,6 +101,15 @@ impl Store {
     }
 }
 
+/// Has the replicas drop what they keep for a stopped backup. They keep entries for only four.
+pub async fn cause_gap(kore: &Kore) {
+    for _ in 0..4 {
+        let other = Store::new();
+        let _follower = other.follow(kore, "");
+        other.next_point().await;
+    }
+}
+
 /// How many events can be read from the stream.
 pub fn events(cluster: &Cluster) -> usize {
     let fetch =
@@ -154,8 +163,9 @@ async fn a_continuous_backup_gives_back_a_table_as_it_was_before_it_was_dropped(
 }
 
 #[tokio::test]
-async fn a_continuous_backup_needs_a_new_base_after_all_nodes_restart_but_not_after_its_own() {
-    let (mut kore, store) = (Kore::start(1).await, Store::new());
+async fn a_continuous_backup_needs_a_new_base_once_its_entries_are_dropped_but_not_after_its_restart()
+ {
+    let (kore, store) = (Kore::start(1).await, Store::new());
     let first = store.follow(&kore, "");
     store.next_point().await;
     drop(first);
@@ -166,12 +176,9 @@ async fn a_continuous_backup_needs_a_new_base_after_all_nodes_restart_but_not_af
     assert_eq!(store.run("verify", "--json").json()["events"], 10);
     assert!(follower.metric("kore_backup_lag_seconds").await.is_finite());
 
-    // A node would apply the last point again, and keep what follows, unless later writes show that it committed.
     drop(follower);
     pay(&kore, 10..20).await;
-    kore.nodes.kill(0);
-    kore.nodes.restart(0).unwrap();
-    kore.settle().await;
+    cause_gap(&kore).await;
     let follower = store.follow(&kore, "--metrics 127.0.0.1:0");
     store.next_point().await;
     assert_eq!(
@@ -255,4 +262,23 @@ async fn a_second_follower_of_a_location_ends_the_first_and_goes_on_with_its_poi
     store.next_point().await;
     assert_eq!(store.list("windows").len(), 1);
     assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
+}
+
+#[tokio::test]
+async fn a_continuous_backup_has_no_gap_after_all_nodes_restart_from_later_checkpoints() {
+    let (mut kore, store, by_hand) = (Kore::start(3).await, Store::new(), Store::new());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    drop(follower);
+    pay(&kore, 0..10).await;
+    // This has every replica write a checkpoint.
+    kore.run(&format!("backup create {}", by_hand.location())).text();
+    pay(&kore, 10..20).await;
+    (0..3).for_each(|node| kore.nodes.kill(node));
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    assert_eq!((store.list("windows").len(), store.list("backups").len()), (1, 1));
+    assert_eq!(store.run("verify", "--at latest --json").json()["events"], 20);
 }

@@ -39,17 +39,8 @@ pub async fn refusal_at(
     direct: bool,
     batch: impl Into<pb::Batch>,
 ) -> Invalid {
-    let options = Some(
-        kore_wire::CallOptions {
-            timeout: TEST_TIMEOUT,
-            direct,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        }
-        .into(),
-    );
+    let options =
+        Some(kore_wire::CallOptions { direct, ..kore_wire::CallOptions::new(TEST_TIMEOUT) }.into());
     let request = pb::BatchRequest { batch: Some(batch.into()), options };
     let answer = from_result(kore.plain(node).await.batch(request).await).unwrap();
     match CallResponse::try_from(answer).unwrap().response {

@@ -19,14 +19,7 @@ use tonic::transport::Channel;
 use crate::support::{BINARY, Kore, STREAM, TEST_TIMEOUT, key, soon};
 
 async fn call(node: &mut KoreClient<Channel>, request: Request) -> CallResponse {
-    let options = kore_wire::CallOptions {
-        timeout: TEST_TIMEOUT,
-        direct: false,
-        coordinator: None,
-        unconfirmed: false,
-        date: None,
-        checks_id_age: false,
-    };
+    let options = kore_wire::CallOptions::new(TEST_TIMEOUT);
     let call = pb::Call::from(Call { correlation_id: 1, options, request });
     let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();
     soon(answers.message()).await.unwrap().unwrap().try_into().unwrap()

@@ -19,14 +19,7 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
     kore.client.put(key("k"), vec![7; value_bytes]).await.unwrap();
     let mut calls = framed::MAGIC.to_vec();
     for number in 0..gets {
-        let options = CallOptions {
-            timeout: TEST_TIMEOUT,
-            direct: number % 2 == 0,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions { direct: number % 2 == 0, ..CallOptions::new(TEST_TIMEOUT) };
         let call = Call { correlation_id: number, options, request: Request::Get(key("k")) };
         framed::put_message(&pb::Call::from(call), &mut calls);
     }

@@ -316,6 +316,28 @@ async fn a_node_that_cannot_confirm_its_map_deletes_nothing() {
     until("they go", async || start_offset_on_disk(&kore, 0) == end).await;
 }
 
+/// The change waits in the node's socket, and those who could confirm it are gone when it wakes.
+#[tokio::test]
+async fn a_node_that_wakes_to_a_short_retention_deletes_nothing_until_it_can_ask() {
+    let (mut kore, age) = (start("256MiB").await, Duration::from_secs(1));
+    write(&kore, STREAM, 0..5).await;
+    kore.drain().await;
+    tokio::time::sleep(4 * age).await;
+    kore.nodes.freeze(2);
+    let retention = Some(Retention { age, ..Retention::default() });
+    let change = StreamChange { retention, ..StreamChange::default() };
+    kore.client.alter_stream(STREAM, change).await.unwrap();
+    // The commit index follows with a heartbeat.
+    tokio::time::sleep(age / 2).await;
+    (0..2).for_each(|node| kore.nodes.freeze(node));
+    kore.nodes.thaw(2);
+
+    tokio::time::sleep(4 * age).await;
+    assert_eq!(start_offset_on_disk(&kore, 2), 0);
+    (0..2).for_each(|node| kore.nodes.thaw(node));
+    until("they go", async || start_offset_on_disk(&kore, 2) == 5).await;
+}
+
 pub fn start_offset_on_disk(kore: &Kore, node: usize) -> u64 {
     let files = fs::read_dir(kore.nodes.data_dir(node).join("events")).unwrap();
     let offset = |name: String| name.strip_suffix(".floor")?.rsplit('.').next()?.parse().ok();

@@ -50,17 +50,7 @@ async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
     let late = join(&kore.nodes);
     let address = format!("http://{}", late.address(0));
     let mut late = pb::kore_client::KoreClient::connect(address).await.unwrap();
-    let options = Some(
-        kore_wire::CallOptions {
-            timeout: TEST_TIMEOUT,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        }
-        .into(),
-    );
+    let options = Some(kore_wire::CallOptions::new(TEST_TIMEOUT).into());
     for partition in 0..Kore::PARTITIONS {
         let key = kore.key_on(partition, "k");
         let batch = Some(Batch::new().put(key.clone(), "forwarded").into());

@@ -39,6 +39,7 @@ mod groups;
 mod grpc_errors;
 mod health;
 mod history;
+mod hot_balance;
 mod http;
 mod identity;
 mod joining;

@@ -63,22 +63,22 @@ async fn stall(transport: Transport, connections: usize, bytes: usize) {
 }
 
 #[tokio::test]
-async fn half_sent_framed_calls() {
+async fn half_sent_framed_calls_do_not_fill_memory() {
     stall(Transport::Framed, 160, 4_000_000).await;
 }
 
 #[tokio::test]
-async fn half_sent_grpc_calls() {
+async fn half_sent_grpc_calls_do_not_fill_memory() {
     stall(Transport::Grpc, 160, 4_000_000).await;
 }
 
 #[tokio::test]
-async fn half_sent_subscriptions() {
+async fn half_sent_subscriptions_do_not_fill_memory() {
     stall(Transport::Tail, 640, 1_000_000).await;
 }
 
 #[tokio::test]
-async fn half_sent_kafka_requests() {
+async fn half_sent_kafka_requests_do_not_fill_memory() {
     stall(Transport::Kafka, 400, 2_000_000).await;
 }
 
@@ -93,20 +93,13 @@ async fn a_sender_that_stalls_is_disconnected_though_there_is_room() {
 }
 
 fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
-    let options = kore_wire::CallOptions {
-        timeout: TEST_TIMEOUT,
-        direct: false,
-        coordinator: None,
-        unconfirmed: false,
-        date: None,
-        checks_id_age: false,
-    };
+    let options = kore_wire::CallOptions::new(TEST_TIMEOUT);
     Call { correlation_id: number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
 }
 
 /// Answers that nobody reads pile up while the leader serves a client that does read.
 #[tokio::test]
-async fn pipelined_large_gets_through_a_follower() {
+async fn pipelined_large_gets_through_a_follower_do_not_fill_memory() {
     const GETS: u64 = 1000;
     let kore = start(3).await;
     kore.client.put(kore.key_on(1, "large"), vec![7; limits::VALUE_BYTES]).await.unwrap();
@@ -164,7 +157,7 @@ async fn a_connection_that_asks_for_more_than_the_budget_gets_the_answers_that_f
 }
 
 #[tokio::test]
-async fn whole_batches_that_wait_for_a_slow_disk() {
+async fn whole_batches_that_wait_for_a_slow_disk_do_not_fill_memory() {
     let flags = vec![format!("--memory-limit={LIMIT}")];
     let fsync_delay = Some(Duration::from_millis(300));
     let options =
@@ -181,7 +174,7 @@ async fn whole_batches_that_wait_for_a_slow_disk() {
 }
 
 #[tokio::test]
-async fn kafka_groups_with_large_subscriptions() {
+async fn kafka_groups_with_large_subscriptions_do_not_fill_memory() {
     let kore = start(1).await;
     let join = |group, bytes| join_group(&kore, group, bytes);
     // Each is answered only once its group has waited half a second for more members.

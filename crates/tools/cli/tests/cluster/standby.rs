@@ -1,21 +1,22 @@
 //! The runbooks of a second site. `cargo xtask backups --follow` tests a switch under load, after faults.
 
 use std::fs;
-use std::time::SystemTime;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
-use kore_backup::protocol::{NodeRequest, encode};
+use kore_backup::protocol::{NodeRequest, NodeResponse, decode, encode};
 use kore_client::Client;
 use kore_local::Cluster;
 use kore_model::{
-    CutId, CutRequest, FenceChange, LogEnd, LogIndex, NodeId, Outcome, PromotionId, RaftGroupId,
-    RestorePoint, SeriesId, Term,
+    CutId, CutRequest, CutResponse, FenceChange, LogEnd, LogIndex, NodeId, Outcome, PromotionId,
+    RaftGroupId, RestorePoint, SeriesId, Term,
 };
 use tempfile::NamedTempFile;
 
 use crate::backup::{self, pay, payment};
-use crate::backup_follow::{Running, Store, events};
+use crate::backup_follow::{Running, Store, cause_gap, events};
 use crate::support::command::{Finished, command, finish};
-use crate::support::{Kore, committed, key, until};
+use crate::support::{Kore, STREAM, TABLE, committed, key, until};
 
 fn standby(store: &Store, verb: &str, flags: &str) -> Finished {
     finish(&mut command(&format!("standby {verb} {} {flags}", store.location())))
@@ -100,18 +101,17 @@ async fn a_planned_switch_to_the_standby_and_back_loses_nothing() {
 
 #[tokio::test]
 async fn a_standby_outlasts_a_gap_and_a_lost_site_which_is_fenced_when_it_returns() {
-    let (mut kore, store) = (Kore::start(1).await, Store::new());
+    let (kore, store) = (Kore::start(1).await, Store::new());
     let follower = store.follow(&kore, "");
     store.next_point().await;
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     let machine = stand_by(&store, &second, 0).await;
     drop(follower);
     pay(&kore, 0..10).await;
-    kore.nodes.kill(0);
-    kore.nodes.restart(0).unwrap();
-    kore.settle().await;
+    cause_gap(&kore).await;
     let follower = store.follow(&kore, "");
     catch_up(&machine).await;
+    assert!(machine.log().contains("have a gap"));
     drop(follower);
     pay(&kore, 10..15).await;
 
@@ -237,4 +237,159 @@ async fn a_standby_deletes_nothing_that_it_did_not_write() {
     fs::remove_file(dir.join("standby")).unwrap();
     standby(&store, "run", &flags).failed(1, &["is not empty"]);
     assert!(dir.join("checkpoints").exists());
+}
+
+#[tokio::test]
+async fn a_fenced_cluster_changes_no_table_stream_or_user_until_the_fence_is_lifted() {
+    let (kore, store) = (Kore::secured(3).await, Store::new());
+    fence(&kore, &store).await;
+    let changes = [
+        "table create later".to_owned(),
+        "table create ordered --ordered".into(),
+        "stream create later".into(),
+        format!("stream alter {STREAM} --quota 1GiB"),
+        format!("stream drop {STREAM} --yes"),
+        format!("table drop {TABLE} --yes"),
+        "user create later".into(),
+    ];
+    for change in &changes {
+        assert!(kore.run(change).stderr.contains("its standby is taking over"), "{change}");
+    }
+    standby(&store, "cancel", "").text();
+    let _follower = store.follow(&kore, "");
+    until("it commits again", async || !is_fenced(&kore.client).await).await;
+    changes.iter().for_each(|change| _ = kore.run(change).text());
+}
+
+#[tokio::test]
+async fn a_fenced_cluster_says_why_it_lists_and_describes_no_group() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    fence(&kore, &store).await;
+    for line in ["group list", "group describe ledger"] {
+        assert!(kore.run(line).stderr.contains("its standby is taking over"), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn a_user_who_may_only_read_a_backup_soon_gets_no_more_pauses_while_an_admin_does() {
+    let kore = Kore::secured(1).await;
+    let pause = async |client: &Client| {
+        let node = client.backup_connection(&client.map(), NodeId(1)).await.unwrap();
+        let steps = NodeRequest::Steps(vec![(RaftGroupId(0), CutRequest::Pause(Duration::MAX))]);
+        match decode(&node.call(encode(&steps)).await.unwrap()) {
+            Some(NodeResponse::Steps(mut answers)) => answers.remove(0),
+            other => panic!("steps got {other:?}"),
+        }
+    };
+    let reader = kore.log_in(&kore.create_user("archive", "read:backup").await).await;
+    until("its ration is spent", async || pause(&reader).await == CutResponse::Rationed).await;
+    assert_ne!(pause(&kore.client).await, CutResponse::Rationed);
+}
+
+/// Leaves a cluster that knows of its standby, with no follower running.
+async fn announce_standby(kore: &Kore, store: &Store) {
+    let _follower = store.follow(kore, "");
+    store.next_point().await;
+    stand_by(store, &Cluster::prepare(Kore::options(1)).unwrap(), 0).await;
+    for _ in 0..2 {
+        store.next_point().await;
+    }
+}
+
+fn restart_all(kore: &mut Kore, nodes: usize) {
+    (0..nodes).for_each(|node| kore.nodes.kill(node));
+    (0..nodes).for_each(|node| kore.nodes.restart(node).unwrap());
+}
+
+#[tokio::test]
+async fn a_lost_site_that_returns_without_its_follower_takes_no_write() {
+    let (mut kore, store) = (Kore::start(3).await, Store::new());
+    announce_standby(&kore, &store).await;
+    standby(&store, "promote", "--yes --site-is-lost").text();
+    restart_all(&mut kore, 3);
+    assert!(is_fenced(&kore.client).await);
+    assert!(kore.run("table create later").stderr.contains("kore standby forget"));
+    assert!(kore.run("cluster status").stdout.contains("kore standby forget"));
+
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    kore.run("standby forget").text();
+    assert!(is_fenced(&kore.client).await);
+}
+
+#[tokio::test]
+async fn a_cluster_whose_standby_was_not_promoted_needs_its_follower_only_after_all_nodes_restart()
+{
+    let (mut kore, store) = (Kore::secured(3).await, Store::new());
+    announce_standby(&kore, &store).await;
+    let has_passed = async |kore: &Kore, node: usize| {
+        let ask = async || {
+            let (map, node) = (kore.client.map(), NodeId(node as u32 + 1));
+            let node = kore.client.backup_connection(&map, node).await.ok()?;
+            decode(&node.call(encode(&NodeRequest::HasPassedCheck)).await.ok()?)
+        };
+        until("it takes writes", async || matches!(ask().await, Some(NodeResponse::Done))).await;
+    };
+    for node in 0..3 {
+        kore.nodes.kill(node);
+        kore.nodes.restart(node).unwrap();
+        has_passed(&kore, node).await;
+        kore.settle().await;
+    }
+    pay(&kore, 0..10).await;
+
+    for (has_follower, payments) in [(true, 10..20), (false, 20..30)] {
+        restart_all(&mut kore, 3);
+        kore.client.get(key("probe")).await.unwrap();
+        let _follower = has_follower.then(|| store.follow(&kore, ""));
+        if !has_follower {
+            kore.run(&format!("standby forget {}", store.location())).text();
+        }
+        for node in 0..3 {
+            has_passed(&kore, node).await;
+        }
+        pay(&kore, payments).await;
+    }
+}
+
+/// Overwrites the bases' objects, so that whoever copies one fails.
+fn spoil_bases(dir: &Path) {
+    for path in fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()) {
+        match path.file_name().unwrap().to_str().unwrap() {
+            "log" | "manifest" => {}
+            _ if path.is_dir() => spoil_bases(&path),
+            _ => fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_standby_that_was_killed_reads_no_base_again_unless_its_files_lack_events() {
+    for has_lost_events in [false, true] {
+        let (kore, store) = (Kore::start(1).await, Store::new());
+        pay(&kore, 0..10).await;
+        let _follower = store.follow(&kore, "");
+        store.next_point().await;
+        let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+        let machine = stand_by(&store, &second, 0).await;
+        pay(&kore, 10..20).await;
+        catch_up(&machine).await;
+        drop(machine);
+        pay(&kore, 20..30).await;
+        match has_lost_events {
+            true => fs::remove_dir_all(second.data_dir(0).join("events")).unwrap(),
+            false => spoil_bases(store.location().as_ref()),
+        }
+
+        let machine = stand_by(&store, &second, 0).await;
+        assert_eq!(machine.log().contains("begins from a base"), has_lost_events);
+        let receipt = committed(kore.client.commit_outcome(payment(30)).await);
+        standby(&store, "promote", "--yes").text();
+        let client = take_over(vec![machine], &mut second).await;
+        assert_eq!(committed(client.commit_outcome(payment(30)).await), receipt);
+        for order in 0..=30 {
+            assert!(client.get(key(format!("order/{order}"))).await.unwrap().is_some());
+        }
+        assert_eq!(events(&second), 31);
+    }
 }

@@ -3,12 +3,13 @@
 //! Its home is partition 0, on nodes 0, 1 and 2. It also has a key and an event on partition 3,
 //! which is on nodes 3, 4 and 0 and so keeps a majority throughout.
 
+use std::future::ready;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use kore_client::Start;
 use kore_local::Cluster;
-use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
+use kore_model::{Batch, Key, NotAttempted, Offset, PartitionId, RequestId, Response};
 use kore_wire::status::from_result;
 use kore_wire::{CallResponse, pb};
 
@@ -39,12 +40,8 @@ impl Stuck {
             let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
             let options = Some(
                 kore_wire::CallOptions {
-                    timeout: TEST_TIMEOUT,
                     direct: true,
-                    coordinator: None,
-                    unconfirmed: false,
-                    date: None,
-                    checks_id_age: false,
+                    ..kore_wire::CallOptions::new(TEST_TIMEOUT)
                 }
                 .into(),
             );
@@ -117,13 +114,14 @@ async fn an_undecided_batch_delays_no_event_and_is_settled_after_its_coordinator
     let mut kore = Kore::start(5).await;
     let stuck = Stuck::new(&mut kore).await;
 
-    let mut tail = kore.client.tail(STREAM, Start::OLDEST).await.unwrap();
-    let mut leftovers: Vec<_> =
-        (0..2 * stuck.earlier).map(|it| format!("stuck{}", it / 2)).collect();
-    while !leftovers.is_empty() {
+    // Home has no majority, so the events that lost rounds left there may come or not.
+    let mut tail =
+        kore.client.tail(STREAM, Start::OLDEST).await.unwrap().try_filter(|it| {
+            ready(it.partition.0 != 0 || it.record.offset >= Offset(stuck.earlier))
+        });
+    for round in 0..stuck.earlier {
         let value = soon(tail.next()).await.unwrap().unwrap().record.event.value.unwrap();
-        let expected = leftovers.iter().position(|leftover| value == *leftover);
-        leftovers.remove(expected.unwrap_or_else(|| panic!("{value:?} was delivered")));
+        assert_eq!(value, format!("stuck{round}"));
     }
     let began = Instant::now();
     let mut next = 0;
@@ -141,11 +139,16 @@ async fn an_undecided_batch_delays_no_event_and_is_settled_after_its_coordinator
     }
     drop(tail);
     let hasty = kore.client.with_timeout(BRIEFLY);
-    let (read, write) = tokio::join!(
-        hasty.get(stuck.away.clone()),
-        hasty.commit_outcome(Batch::new().put(stuck.away.clone(), "barged in"))
-    );
-    assert!(read.is_err() && matches!(write, Outcome::NotAttempted(_)), "{read:?} {write:?}");
+    // A client reports an unknown outcome if the refusal comes late, so only the node has a deadline.
+    let barging = Batch::new().put(stuck.away.clone(), "barged in");
+    let barging = barging.with_id(RequestId::chosen(stuck.away.bytes.clone(), 60 * TEST_TIMEOUT));
+    let options = Some(kore_wire::CallOptions::new(BRIEFLY).into());
+    let request = pb::BatchRequest { batch: Some(barging.into()), options };
+    let mut leader = kore.plain(3).await;
+    let (read, write) = tokio::join!(hasty.get(stuck.away.clone()), soon(leader.batch(request)));
+    let write = CallResponse::try_from(from_result(write).unwrap()).unwrap().response;
+    assert!(read.is_err(), "{read:?}");
+    assert_eq!(write, Response::NotAttempted(NotAttempted::Contended));
     assert!(kore.replica(3, 3).await.oldest_intent > Some(BRIEFLY));
     assert!(
         kore.run("cluster status")

@@ -36,6 +36,10 @@ struct Scenario {
     timeout: Option<Duration>,
     /// Whether partition 0 starts with a deposed leader beside its own.
     has_deposed: bool,
+    /// Whether the batches share only adds, so that each stream partition may have its own order.
+    has_free_order: bool,
+    /// Whether a younger add can put the oldest batch's bound in doubt. Rule 8 then has it retry.
+    has_bound_in_doubt: bool,
     /// What can come of running the batches one at a time.
     serial: HashSet<Outcome>,
 }
@@ -74,6 +78,14 @@ impl Scenario {
 
     fn after_an_election(self) -> Self {
         Self { has_deposed: true, ..self }
+    }
+
+    fn in_free_order(self) -> Self {
+        Self { has_free_order: true, ..self }
+    }
+
+    fn with_a_bound_in_doubt(self) -> Self {
+        Self { has_bound_in_doubt: true, ..self }
     }
 
     fn timeout(self, timeout: Duration) -> Self {

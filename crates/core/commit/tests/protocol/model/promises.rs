@@ -15,7 +15,7 @@ use kore_partition::{LocalRead, RowKey};
 use super::Scenario;
 use super::world::{Step, World};
 use crate::cluster::{LeaderId, partitions};
-use crate::notation::{CATALOG, STREAM, TABLE};
+use crate::notation::{CATALOG, STREAM};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A coordinator's vote timeout. A deadlock would last this long.
@@ -32,7 +32,8 @@ pub enum Promise {
     NotAttemptedMeansNotRun,
     /// Every caller is answered, every retry gets a final outcome, and no intent or record remains.
     NothingIsLeftStuck,
-    /// Outcomes, values and the order of events are those of running the batches one at a time.
+    /// Outcomes, values, changes and the order of events are those of running the batches one at a
+    /// time.
     Serializable,
     /// With no faults, the oldest batch needs only one attempt. It is the first that is sent to
     /// partition 0.
@@ -42,11 +43,35 @@ pub enum Promise {
 }
 
 /// How a run ended, but for versions, which depend on how many attempts were made.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Outcome {
     outcomes: Vec<Option<ReceiptSummary>>,
     values: Vec<Option<Bytes>>,
     streams: BTreeMap<RaftGroupId, Vec<Event>>,
+    changes: BTreeMap<RaftGroupId, Vec<Option<Bytes>>>,
+}
+
+impl Outcome {
+    /// Adds that do not depend on each other have no one order. But whatever order a stream partition
+    /// has, running the batches in it must give the same outcomes.
+    fn is_serial(&self, scenario: &Scenario) -> bool {
+        if !scenario.has_free_order {
+            return scenario.serial.contains(self);
+        }
+        let mut streams = partitions().map(Some).chain([None]);
+        streams.all(|it| scenario.serial.iter().any(|serial| serial.only(it) == self.only(it)))
+    }
+
+    /// The same with only one stream partition, or with `None`, only the change stream.
+    fn only(&self, kept: Option<RaftGroupId>) -> Self {
+        let mut only = self.clone();
+        only.streams.retain(|&partition, _| Some(partition) == kept);
+        only.changes.retain(|_, _| kept.is_none());
+        for (_, offsets) in only.outcomes.iter_mut().flatten() {
+            offsets.retain(|it| Some(RaftGroupId(it.partition.0)) == kept);
+        }
+        only
+    }
 }
 
 /// What a committed batch read, and where its events went.
@@ -73,7 +98,7 @@ pub fn heal(scenario: &Scenario, world: &mut World) {
     run_to_completion(scenario, world);
     let outcome = outcome(scenario, world);
     world.require(Promise::NothingIsLeftStuck, outcome.is_some());
-    world.require(Promise::Serializable, outcome.is_some_and(|it| scenario.serial.contains(&it)));
+    world.require(Promise::Serializable, outcome.is_some_and(|it| it.is_serial(scenario)));
     *world = World { is_healed: true, broken: world.broken, ..World::new(scenario) };
 }
 
@@ -127,7 +152,12 @@ fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
     let writes = scenario.batches.iter().flat_map(|batch| &batch.writes);
     let values = writes.map(|write| get(world, &write.key).map(value));
     let (outcomes, values) = (outcomes.collect::<Option<_>>()?, values.collect::<Option<_>>()?);
-    Some(Outcome { outcomes, values, streams: world.streams.clone() })
+    Some(Outcome {
+        outcomes,
+        values,
+        streams: world.streams.clone(),
+        changes: world.changes.clone(),
+    })
 }
 
 /// Whether a consumer or a get could see some part of the batch. No two put the same value.
@@ -165,7 +195,10 @@ fn get(world: &World, key: &Key) -> Option<Option<Row>> {
         .leader(CATALOG.layout().group_of(CATALOG.partition_of_key(&key.bytes)))
         .partition;
     match partition.get(
-        &RowKey { table: TABLE, bytes: key.bytes.clone() },
+        &RowKey {
+            table: CATALOG.table(&key.table).expect("the notation names it"),
+            bytes: key.bytes.clone(),
+        },
         partition.position(),
         Default::default(),
     ) {

@@ -5,31 +5,31 @@ use std::time::Duration;
 use super::Scenario;
 
 #[test]
-fn one_batch() {
+fn promises_hold_for_one_batch() {
     Scenario::new(2, 3).send(0, 0, "add balance@1 1, emit credited@0").check();
 }
 
 #[test]
-fn one_batch_after_an_election() {
+fn promises_hold_for_one_batch_after_an_election() {
     Scenario::new(2, 2).after_an_election().send(0, 0, "add balance@1 1, emit credited@0").check();
 }
 
 #[test]
-fn one_batch_with_its_id_and_its_event_away() {
+fn promises_hold_for_one_batch_with_its_id_and_its_event_away() {
     Scenario::new(2, 2)
         .send(0, 1, "if order@1 absent, put order@1 paid, put copy@0 paid, emit paid@1")
         .check();
 }
 
 #[test]
-fn one_batch_on_three_partitions() {
+fn promises_hold_for_one_batch_on_three_partitions() {
     Scenario::new(3, 0)
         .send(0, 1, "if order@1 absent, put order@1 paid, put copy@0 paid, emit paid@2")
         .check();
 }
 
 #[test]
-fn one_batch_with_a_short_deadline() {
+fn promises_hold_for_one_batch_with_a_short_deadline() {
     Scenario::new(2, 2)
         .send(0, 0, "put order@1 paid, emit paid@1")
         .timeout(Duration::from_millis(100))
@@ -37,7 +37,7 @@ fn one_batch_with_a_short_deadline() {
 }
 
 #[test]
-fn one_claim_at_two_homes() {
+fn promises_hold_for_one_claim_at_two_homes() {
     Scenario::new(3, 0)
         .send(0, 0, "if claim@1 absent, put claim@1 ann, emit claimed@0")
         .copy_to(2)
@@ -45,7 +45,7 @@ fn one_claim_at_two_homes() {
 }
 
 #[test]
-fn a_failed_condition_and_the_write_that_it_lacked() {
+fn promises_hold_for_a_failed_condition_and_the_write_that_it_lacked() {
     Scenario::new(2, 2)
         .send(0, 1, "if order@1 present, put order@1 refunded, emit refunded@0")
         .send(1, 1, "put order@1 paid")
@@ -53,7 +53,7 @@ fn a_failed_condition_and_the_write_that_it_lacked() {
 }
 
 #[test]
-fn one_key_with_events_elsewhere() {
+fn promises_hold_for_one_key_with_events_elsewhere() {
     Scenario::new(2, 1)
         .send(0, 0, "read order@0, put order@0 paid, emit paid@1")
         .send(1, 1, "read order@0, put order@0 shipped, emit shipped@1")
@@ -61,7 +61,7 @@ fn one_key_with_events_elsewhere() {
 }
 
 #[test]
-fn write_skew() {
+fn promises_hold_for_write_skew() {
     Scenario::new(2, 0)
         .send(0, 0, "if bob@1 absent, put ann@0 off")
         .send(1, 1, "if ann@0 absent, put bob@1 off")
@@ -69,7 +69,7 @@ fn write_skew() {
 }
 
 #[test]
-fn escrow_adds_of_which_the_balance_covers_one() {
+fn promises_hold_for_escrow_adds_of_which_the_balance_covers_one() {
     Scenario::new(3, 0)
         .send(0, 0, "add balance@1 1")
         .send(1, 0, "escrow balance@1 -1 floor 0, emit paid-ann@0")
@@ -78,7 +78,7 @@ fn escrow_adds_of_which_the_balance_covers_one() {
 }
 
 #[test]
-fn an_unbounded_add_against_an_escrow_add() {
+fn promises_hold_for_an_unbounded_add_against_an_escrow_add() {
     Scenario::new(2, 0)
         .send(0, 0, "escrow balance@1 -1 floor -1, emit paid@0")
         .send(1, 1, "add balance@1 -1, emit charged@0")
@@ -86,7 +86,67 @@ fn an_unbounded_add_against_an_escrow_add() {
 }
 
 #[test]
-fn an_audit_of_shared_adds() {
+fn promises_hold_for_a_withdrawal_that_needs_a_deposit_with_its_event_away() {
+    Scenario::new(2, 1)
+        .send(0, 0, "add balance@0 1, emit deposited@1")
+        .send(1, 1, "escrow balance@0 -1 floor 0, emit spent@1")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_a_deposit_that_needs_the_room_that_a_withdrawal_makes_on_a_participant() {
+    Scenario::new(3, 0)
+        .send(0, 0, "escrow balance@1 -1 floor -1, emit audited@1, emit spent@2")
+        .send(2, 2, "escrow balance@1 1 ceiling 0, emit deposited@2")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_an_unbounded_add_against_an_escrow_add_with_its_event_away() {
+    Scenario::new(2, 1)
+        .with_a_bound_in_doubt()
+        .send(0, 0, "escrow balance@0 -1 floor -1, emit paid@1")
+        .send(1, 1, "add balance@0 -1, emit charged@1")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_escrow_adds_at_home_with_two_events_and_a_change_stream() {
+    Scenario::new(2, 0)
+        .in_free_order()
+        .send(0, 0, "escrow watched@0 -1 floor -3, emit paid-ann@0, emit audited-ann@1")
+        .send(0, 0, "escrow watched@0 -2 floor -3, emit paid-bob@0, emit audited-bob@1")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_a_withdrawal_that_needs_either_of_two_deposits() {
+    Scenario::new(2, 0)
+        .in_free_order()
+        .send(0, 0, "add watched@0 1, emit deposited-ann@1")
+        .send(0, 0, "add watched@0 2, emit deposited-bob@0")
+        .send(0, 0, "escrow watched@0 -1 floor 0, emit spent@1")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_a_change_stream_of_adds_whose_order_another_key_shows() {
+    Scenario::new(2, 0)
+        .send(0, 0, "put order@0 paid, add watched@1 1")
+        .send(0, 0, "read order@0, add watched@1 -2")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_a_change_stream_of_one_add_at_home_and_one_away() {
+    Scenario::new(2, 0)
+        .send(0, 0, "put order@0 paid, add watched@1 1")
+        .send(1, 1, "read order@0, add watched@1 -2, emit charged@0")
+        .check();
+}
+
+#[test]
+fn promises_hold_for_an_audit_of_shared_adds() {
     Scenario::new(3, 0)
         .send(0, 0, "add ann@0 -1, add bob@1 1")
         .send(1, 1, "read ann@0, read bob@1")
@@ -95,7 +155,7 @@ fn an_audit_of_shared_adds() {
 }
 
 #[test]
-fn three_batches_in_a_ring() {
+fn promises_hold_for_three_batches_in_a_ring() {
     Scenario::new(3, 0)
         .send(0, 0, "read a@0, put a@0 first, put b@1 first")
         .send(1, 1, "read b@1, put b@1 second, put c@2 second")
@@ -104,12 +164,12 @@ fn three_batches_in_a_ring() {
 }
 
 #[test]
-fn one_batch_with_a_remote_coordinator() {
+fn promises_hold_for_one_batch_with_a_remote_coordinator() {
     Scenario::new(2, 2).send(0, 0, "add balance@1 1, emit credited@0").via(1).check();
 }
 
 #[test]
-fn a_remote_coordinator_after_an_election_at_home() {
+fn promises_hold_for_a_remote_coordinator_after_an_election_at_home() {
     Scenario::new(2, 1)
         .after_an_election()
         .send(0, 0, "if order@1 absent, put order@1 paid, emit paid@0")
@@ -118,7 +178,7 @@ fn a_remote_coordinator_after_an_election_at_home() {
 }
 
 #[test]
-fn a_remote_coordinator_with_the_id_on_a_third_partition() {
+fn promises_hold_for_a_remote_coordinator_with_the_id_on_a_third_partition() {
     Scenario::new(3, 1)
         .send(0, 2, "if order@1 absent, put order@1 paid, emit paid@0")
         .via(1)
@@ -126,7 +186,7 @@ fn a_remote_coordinator_with_the_id_on_a_third_partition() {
 }
 
 #[test]
-fn a_remote_coordinator_and_a_rival_with_an_intent_at_its_home() {
+fn promises_hold_for_a_remote_coordinator_and_a_rival_with_an_intent_at_its_home() {
     Scenario::new(2, 0)
         .send(0, 0, "if bob@1 absent, put ann@0 off")
         .send(0, 0, "if ann@0 absent, put bob@1 off")

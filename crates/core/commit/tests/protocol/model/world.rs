@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::mem::take;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_commit::Message;
 use kore_model::{Event, FinalOutcome, RaftGroupId, Response};
 use kore_partition::Unordered;
@@ -42,9 +43,12 @@ pub struct World {
     /// What each batch's callers know.
     pub callers: Vec<CallerState>,
     pub streams: BTreeMap<RaftGroupId, Vec<Event>>,
+    /// The values in each partition of the change stream.
+    pub changes: BTreeMap<RaftGroupId, Vec<Option<Bytes>>>,
     /// The log that commits only by a step. The others commit each proposal at once.
     pub slow: Option<RaftGroupId>,
     pub faults: u8,
+    pub may_oldest_retry: bool,
     pub is_healed: bool,
     pub broken: Option<Promise>,
 }
@@ -63,8 +67,10 @@ impl World {
             network: Unordered::default(),
             callers: vec![CallerState::default(); scenario.batches.len()],
             streams: BTreeMap::new(),
+            changes: BTreeMap::new(),
             slow: None,
             faults: 0,
+            may_oldest_retry: scenario.has_bound_in_doubt,
             is_healed: false,
             broken: None,
         }
@@ -185,6 +191,10 @@ impl World {
             match output {
                 ClusterOutput::Sent(envelope) => self.send(envelope),
                 ClusterOutput::Replied(batch, response) => self.answer(batch, response),
+                // The notation's events have no headers, and every change has some.
+                ClusterOutput::Published(partition, _, change) if !change.headers.is_empty() => {
+                    self.changes.entry(partition).or_default().push(change.value);
+                }
                 ClusterOutput::Published(partition, offset, event) => {
                     let stream = self.streams.entry(partition).or_default();
                     let is_next = offset.0 == stream.len() as u64 && !stream.contains(&event);
@@ -199,7 +209,10 @@ impl World {
         if let Message::Prepare { attempt, priority, .. } = envelope.message {
             let first = priority.first;
             let is_oldest = (first.home.0, first.sequence) == (0, 1) && self.faults == 0;
-            self.require(Promise::TheOldestNeverAborts, !is_oldest || attempt == first);
+            self.require(
+                Promise::TheOldestNeverAborts,
+                !is_oldest || self.may_oldest_retry || attempt == first,
+            );
         }
         self.network.push(envelope);
     }
@@ -217,9 +230,20 @@ impl World {
 
 impl Hash for World {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let Self { cluster, network, callers, streams, slow, faults, is_healed, broken } = self;
+        let Self {
+            cluster,
+            network,
+            callers,
+            streams,
+            changes,
+            slow,
+            faults,
+            may_oldest_retry,
+            is_healed,
+            broken,
+        } = self;
         (cluster.now, &cluster.leaders, network, callers, streams).hash(state);
-        (slow, faults, is_healed, broken).hash(state);
+        (changes, slow, faults, may_oldest_retry, is_healed, broken).hash(state);
     }
 }
 

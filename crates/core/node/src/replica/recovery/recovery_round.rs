@@ -144,4 +144,14 @@ mod tests {
         recovery.record(NodeId(4), response(&recovery, 4));
         assert!(!recovery.has_found_latest_leader(NodeId(5)));
     }
+
+    /// Node 4 may have passed an entry on to a peer that had responded, and then lost its disk.
+    #[test]
+    fn responses_from_before_a_peer_was_retired_complete_no_round() {
+        let mut recovery = heard_from(&[1, 2, 3]);
+        let late = response(&recovery, 3);
+        recovery.set_peers(VOTERS[..3].to_vec());
+        recovery.record(NodeId(3), late);
+        assert_eq!(Vec::from_iter(recovery.unanswered()), VOTERS[..3]);
+    }
 }

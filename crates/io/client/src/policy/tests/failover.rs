@@ -49,6 +49,21 @@ fn a_backlog_is_spread_out_after_a_leader_update_and_fresh_calls_go_first() {
 }
 
 #[test]
+fn a_client_that_is_told_of_the_new_leader_asks_no_survivor_for_it() {
+    let mut story = Story::new();
+    story.kill(A);
+    for _ in 0..2 {
+        story.put();
+        story.wait_ms(10);
+    }
+    let refreshes = story.dispatcher.stats().metadata_refreshes;
+    story.send_leader_update(B, B, Term(2));
+    story.wait_ms(300);
+    assert_eq!(story.sent_to(), [B, B]);
+    assert_eq!(story.dispatcher.stats().metadata_refreshes, refreshes);
+}
+
+#[test]
 fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
     let mut story = Story::new();
     story.step(Input::Broken(C));

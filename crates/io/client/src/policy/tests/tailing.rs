@@ -87,3 +87,27 @@ fn partitions_that_trickle_in_do_not_each_keep_a_subscription() {
     assert!(tail.all_are_served());
     assert!(opened.into_iter().filter_map(|id| tail.node(id)).count() <= 4);
 }
+
+#[test]
+fn a_failover_does_not_reopen_the_partitions_of_a_healthy_node() {
+    for fail in [TailSubscriptions::close, TailSubscriptions::mark_silent] {
+        let mut tail = TailSubscriptions::new((0..5).map(|partition| at(partition, 0)));
+        for last in 0..4 {
+            tail.assign(|partition| (partition.0 <= last).then_some(A));
+        }
+        let failed = tail.assign(|_| Some(B))[0].id;
+        fail(&mut tail, failed);
+        assert_eq!(tail.assign(|_| Some(A))[0].from, [at(4, 0)]);
+    }
+}
+
+#[test]
+fn a_partition_is_not_redirected_to_a_follower_whose_node_is_silent() {
+    let mut tail = TailSubscriptions::new([at(0, 0), at(1, 0)]);
+    let leader = |partition: StreamPartition| Some([A, B][partition.0 as usize]);
+    let opened = tail.assign(leader);
+    tail.mark_silent(opened[1].id);
+    tail.prefer_follower(opened[0].id, StreamPartition(0), B);
+    tail.stop(opened[0].id, StreamPartition(0));
+    assert_eq!(tail.assign(leader)[0].node, A);
+}

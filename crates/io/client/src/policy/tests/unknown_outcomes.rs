@@ -1,6 +1,6 @@
 //! A call is reported as not attempted exactly when none of its copies can have been run.
 
-use kore_model::{AbortReason, Invalid, limits};
+use kore_model::{AbortReason, CopyDate, Invalid, limits};
 
 use super::*;
 
@@ -118,6 +118,23 @@ fn a_call_in_doubt_ends_before_its_chosen_id_could_be_forgotten() {
     story.wait_ms(1000);
     assert_eq!(story.sent_to(), [A, A]);
     assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
+}
+
+#[test]
+fn a_relayed_copy_keeps_its_date_and_is_sent_again_only_after_a_redirect() {
+    let endings = [unknown(UnknownOutcome::Interrupted), unknown(UnknownOutcome::TooOld), busy(1)];
+    for (ending, date) in endings.into_iter().zip([Some(CopyDate(7)), Some(CopyDate(8)), None]) {
+        let mut story = Story::new();
+        story.time = Some(Timestamp(70_000));
+        let id = RequestId::chosen("invoice".into(), Duration::from_secs(3600));
+        let batch = Batch::new().put(Key::new("orders", "order"), "paid").with_id(id);
+        let call = story.submit(ClientTask::Relay(Request::Batch(batch).into(), date));
+        story.answer(not_leader(Some(B)));
+        story.wait_ms(100);
+        story.answer(ending.clone());
+        let dates = Vec::from_iter(story.sent.iter().map(|(_, call)| call.options.date));
+        assert_eq!((dates, story.response(call)), (vec![date; 2], Some(ending)));
+    }
 }
 
 #[test]

@@ -540,13 +540,94 @@ async fn a_client_that_is_disconnected_again_and_again_does_not_flood_the_log() 
 }
 
 #[tokio::test]
-async fn asking_for_kafkas_topic_of_offsets_makes_no_empty_one() {
+async fn asking_for_kafkas_topic_of_transactions_makes_no_empty_one() {
     let kore = Kore::start(1).await;
     let mut wire = Wire::to(&kore, 0).await;
     until("it is refused", async || {
-        let answer = wire.call(12, &about(&["__consumer_offsets"])).await;
+        let answer = wire.call(12, &about(&["__transaction_state"])).await;
         result(answer.topics[0].error_code) == Err(Code::InvalidTopicException)
     })
     .await;
-    assert!(!kore.client.streams().await.unwrap().contains_key("__consumer_offsets"));
+    assert!(!kore.client.streams().await.unwrap().contains_key("__transaction_state"));
+}
+
+#[tokio::test]
+async fn kafkas_topic_of_offsets_has_commits_from_before_and_after_its_first_use_and_deletions() {
+    const OFFSETS: &str = "__consumer_offsets";
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    commit(&mut wire, "early", &[STREAM.into()], 1).await;
+    assert!(!kore.client.streams().await.unwrap().contains_key(OFFSETS));
+    until("it is made", async || {
+        let answer = wire.call(12, &about(&[OFFSETS]).with_allow_auto_topic_creation(false)).await;
+        answer.topics[0].error_code == 0 && answer.topics[0].is_internal
+    })
+    .await;
+    let mut forged = produce(0, batch(&events(["forged"])));
+    forged.topic_data[0].name = text(OFFSETS);
+    assert_eq!(appended(wire.call(PRODUCE, &forged).await), Err(Code::InvalidTopicException));
+
+    let mut request = fetch(&[(0, 0)]);
+    request.topics[0].topic = text(OFFSETS);
+    let until_last_is = async |wire: &mut Wire, group: &str, expected: Option<&[u8]>| {
+        let key = [b"\0\x01\0\x05", group.as_bytes(), b"\0\x08payments\0\0\0\0"].concat();
+        until("it is published", async || {
+            let records = records(&wire.fetch(&request).await[0]);
+            let last = records.iter().rfind(|it| it.key.as_deref() == Some(&key));
+            last.is_some_and(|it| it.value.as_deref().map(|it| &it[..it.len() - 8]) == expected)
+        })
+        .await
+    };
+    let offset_1 = Some(&b"\0\x03\0\0\0\0\0\0\0\x01\xff\xff\xff\xff\0\0"[..]);
+    until_last_is(&mut wire, "early", offset_1).await;
+    commit(&mut wire, "later", &[STREAM.into()], 1).await;
+    until_last_is(&mut wire, "later", offset_1).await;
+    wire.call(2, &DeleteGroupsRequest::default().with_groups_names(vec![text("early")])).await;
+    until_last_is(&mut wire, "early", None).await;
+}
+
+#[tokio::test]
+async fn an_assignment_of_replicas_gives_a_topic_only_its_number_of_partitions() {
+    use kafka_protocol::messages::create_topics_request::*;
+
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let broker = wire.call(12, &about(&[])).await.brokers[0].node_id.0;
+    let mut create = async |assigned: &[(i32, i32)]| {
+        let assigned = assigned.iter().map(|&(partition, broker)| {
+            let it = CreatableReplicaAssignment::default().with_partition_index(partition);
+            it.with_broker_ids(vec![broker.into()])
+        });
+        let topic = CreatableTopic::default().with_name(text("placed")).with_num_partitions(-1);
+        let topic = topic.with_replication_factor(-1).with_assignments(assigned.collect());
+        let made = wire.call(7, &CreateTopicsRequest::default().with_topics(vec![topic])).await;
+        result(made.topics[0].error_code).map(|()| made.topics[0].num_partitions)
+    };
+    assert_eq!(create(&[(0, broker + 1)]).await, Err(Code::InvalidReplicaAssignment));
+    assert_eq!(create(&[(0, broker), (2, broker)]).await, Err(Code::InvalidReplicaAssignment));
+    assert_eq!(create(&[(1, broker), (0, broker)]).await, Ok(2));
+}
+
+#[tokio::test]
+async fn no_election_is_needed_and_no_feature_changes_its_level() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let asked = elect_leaders_request::TopicPartitions::default().with_topic(text(STREAM));
+    let asked = Some(vec![asked.with_partitions(vec![0, 99])]);
+    let elect = ElectLeadersRequest::default().with_topic_partitions(asked);
+    for version in wire.versions::<ElectLeadersRequest>() {
+        let topics = wire.call(version, &elect).await.replica_election_results;
+        let codes =
+            Vec::from_iter(topics[0].partition_result.iter().map(|it| result(it.error_code)));
+        assert_eq!(codes, [Err(Code::ElectionNotNeeded), Err(Code::UnknownTopicOrPartition)]);
+    }
+    for version in wire.versions::<UpdateFeaturesRequest>() {
+        for (level, expected) in [(2, Ok(())), (1, Err(Code::InvalidUpdateVersion))] {
+            let update = update_features_request::FeatureUpdateKey::default();
+            let update = update.with_feature(text("transaction.version"));
+            let updates = vec![update.with_max_version_level(level)];
+            let request = UpdateFeaturesRequest::default().with_feature_updates(updates);
+            assert_eq!(result(wire.call(version, &request).await.error_code), expected);
+        }
+    }
 }

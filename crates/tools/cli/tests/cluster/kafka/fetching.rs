@@ -7,8 +7,9 @@ use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
 use kore_client::{Fetch, Page, Start};
+use kore_control::StreamChange;
 use kore_local::Options;
-use kore_model::{Event, NotAttempted, RaftGroupId, Retention, StreamPartition, Timestamp};
+use kore_model::{Batch, Event, NotAttempted, RaftGroupId, Retention, StreamPartition, Timestamp};
 use kore_wire::pb;
 
 use super::wire::*;
@@ -230,6 +231,21 @@ async fn a_time_is_looked_up_by_when_events_were_created() {
 
 #[tokio::test]
 async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
+    look_up_times(async |_, wire, events| _ = wire.produce(0, batch(&events)).await.unwrap()).await;
+}
+
+/// The node encodes these itself, whereas a producer's record batch brings its own latest time.
+#[tokio::test]
+async fn a_time_is_looked_up_exactly_among_events_that_batches_appended() {
+    look_up_times(async |kore, _, events| {
+        let key = kore.event_on(0, "").key;
+        let append = |all: Batch, it| all.append(STREAM, Event { key: key.clone(), ..it });
+        kore.client.commit(events.into_iter().fold(Batch::new(), append)).await.unwrap();
+    })
+    .await;
+}
+
+async fn look_up_times(write: impl AsyncFn(&Kore, &mut Wire, Vec<Event>)) {
     let flags = vec!["--log-size=1MiB".into()];
     let kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
     let mut wire = Wire::to(&kore, 0).await;
@@ -238,7 +254,7 @@ async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
     let time = |n: u64| if (2000..4000).contains(&n) { n } else { now + 3_600_000 + n };
     let event = |n| Event { created: Some(Timestamp(time(n))), ..Event::new("k", vec![7; 500]) };
     for first in (0..6000).step_by(100) {
-        wire.produce(0, batch(&Vec::from_iter((first..first + 100).map(event)))).await.unwrap();
+        write(&kore, &mut wire, (first..first + 100).map(event).collect()).await;
     }
     for n in [0, 299, 1999, 4000, 4321, 5999] {
         assert_eq!(list(&mut wire, 6, time(n) as i64).await, (n as i64, time(n) as i64));
@@ -293,6 +309,9 @@ async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_histo
         begins(&kore, 1).await > 0 && begins(&kore, 2).await > 0
     })
     .await;
+    // The new node must not come by a start offset through its own retention.
+    let change = StreamChange { retention: Some(Retention::FOR_EVER), ..StreamChange::default() };
+    kore.client.alter_stream(STREAM, change).await.unwrap();
 
     kore.nodes.wipe(0).unwrap();
     kore.nodes.restart(0).unwrap();

@@ -538,3 +538,23 @@ async fn a_node_restarts_within_its_memory_though_a_small_segment_stands_for_far
     let peak = kore.client.node_status(kore.nodes.address(0)).await.unwrap().peak_rss_bytes;
     assert!(peak < 256 << 20, "{peak} bytes");
 }
+
+#[tokio::test]
+async fn a_follower_that_has_forwarded_much_sends_an_idempotent_producer_to_the_leader() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let large = [Event::new("key", vec![7; 600_000])];
+    let (mut sent, mut redirects) = (0, 0);
+    for node in 0..3 {
+        let mut wire = Wire::to(&kore, node).await;
+        for _ in 0..3 {
+            let records = stamped(PRODUCER, 0, sent, &large);
+            let first_try = wire.produce(0, records.clone()).await;
+            redirects += u32::from(first_try == Err(Code::NotLeaderOrFollower));
+            assert_eq!(insist(&mut wire, records).await, Ok(sent.into()));
+            sent += 1;
+        }
+    }
+    assert!(redirects > 0);
+    assert_eq!(kore.end(0).await, Offset(9));
+}

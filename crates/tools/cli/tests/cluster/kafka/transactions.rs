@@ -1,6 +1,10 @@
 //! A transaction's records and offsets appear together when it commits, and otherwise never.
 
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
 use bytes::{BufMut, Bytes};
+use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
@@ -15,13 +19,14 @@ use super::wire::*;
 use crate::backup;
 use crate::clocks::{HOUR, WallClock, until_all_are};
 use crate::support::command::{command, finish};
-use crate::support::{Kore, STREAM, until};
+use crate::support::{Kore, STREAM, key, until};
 
 const GROUP: &str = "ledger";
 
 /// A transactional producer. It speaks version 2 of the protocol if `is_new`.
 struct Producer {
     wire: Wire,
+    name: TransactionalId,
     is_new: bool,
     id: ProducerId,
     epoch: i16,
@@ -75,15 +80,20 @@ impl Producer {
         Self::on(Wire::to(kore, 0).await, is_new, timeout_ms).await
     }
 
-    async fn on(mut wire: Wire, is_new: bool, timeout_ms: i32) -> Self {
-        let it = insist(&mut wire, 5, &init(timeout_ms), |it| it.error_code).await.unwrap();
-        Self { wire, is_new, id: it.producer_id, epoch: it.producer_epoch, sequences: [0; _] }
+    async fn on(wire: Wire, is_new: bool, timeout_ms: i32) -> Self {
+        Self::named(text("tx"), wire, is_new, timeout_ms).await
+    }
+
+    async fn named(name: TransactionalId, mut wire: Wire, is_new: bool, timeout_ms: i32) -> Self {
+        let init = init(timeout_ms).with_transactional_id(Some(name.clone()));
+        let it = insist(&mut wire, 5, &init, |it| it.error_code).await.unwrap();
+        Self { wire, name, is_new, id: it.producer_id, epoch: it.producer_epoch, sequences: [0; _] }
     }
 
     async fn add_partition(&mut self, partition: i32) -> Result<(), Code> {
         let topic = AddPartitionsToTxnTopic::default().with_name(text(STREAM));
         let request = AddPartitionsToTxnRequest::default()
-            .with_v3_and_below_transactional_id(text("tx"))
+            .with_v3_and_below_transactional_id(self.name.clone())
             .with_v3_and_below_producer_id(self.id)
             .with_v3_and_below_producer_epoch(self.epoch)
             .with_v3_and_below_topics(vec![topic.with_partitions(vec![partition])]);
@@ -113,7 +123,10 @@ impl Producer {
 
     fn produce(&self, partition: i32, first: i32, events: &[Event]) -> (i16, ProduceRequest) {
         let request = produce(partition, transactional(self.id, self.epoch, first, events));
-        (if self.is_new { 12 } else { PRODUCE }, request.with_transactional_id(Some(text("tx"))))
+        (
+            if self.is_new { 12 } else { PRODUCE },
+            request.with_transactional_id(Some(self.name.clone())),
+        )
     }
 
     async fn send_offset(&mut self, member: Option<&Member>, offset: i64) -> Result<(), Code> {
@@ -127,7 +140,7 @@ impl Producer {
     }
 
     fn end_request(&self, commits: bool) -> EndTxnRequest {
-        let request = EndTxnRequest::default().with_transactional_id(text("tx"));
+        let request = EndTxnRequest::default().with_transactional_id(self.name.clone());
         request.with_producer_id(self.id).with_producer_epoch(self.epoch).with_committed(commits)
     }
 
@@ -564,10 +577,83 @@ async fn a_transaction_is_refused_long_before_it_fills_a_nodes_memory() {
         producer.send(nth % 5, &large).await.unwrap();
     }
     assert_eq!(producer.send(0, &large).await, Err(Code::RecordListTooLarge));
+    assert_eq!(
+        producer.send_at(6, &large).await,
+        Err(Code::RecordListTooLarge),
+        "the next in flight"
+    );
     producer.end(false).await.unwrap();
     producer.send(0, &large).await.unwrap();
     producer.end(true).await.unwrap();
     assert_eq!(kore.end(0).await, Offset(1));
+}
+
+#[tokio::test]
+async fn a_producer_that_resends_from_beyond_a_gap_is_told_so_and_does_not_wait_for_ever() {
+    let kore = Kore::start(1).await;
+    let mut producer = Producer::new(&kore, true).await;
+    producer.send(0, &events(["first"])).await.unwrap();
+    assert_eq!(producer.send_at(2, &events(["third"])).await, Err(Code::NotEnoughReplicas));
+    assert_eq!(producer.send_at(2, &events(["third"])).await, Err(Code::OutOfOrderSequenceNumber));
+}
+
+#[tokio::test]
+async fn many_transactions_leave_a_nodes_memory_to_native_batches_and_all_commit_in_the_end() {
+    const PRODUCERS: u64 = 18;
+    const RECORDS: u64 = 20;
+
+    /// Stages 20 MB, and returns false if it is told to abort.
+    async fn stage(producer: &mut Producer) -> bool {
+        let large = [Event { value: Some(vec![7; 999_000].into()), ..Event::default() }];
+        let mut staged = 0;
+        while staged < RECORDS {
+            match producer.send_at(staged as i32, &large).await {
+                Ok(_) => staged += 1,
+                Err(Code::RecordListTooLarge) => return false,
+                Err(code) if code.is_retriable() => {
+                    tokio::time::sleep(Duration::from_millis(200)).await
+                }
+                Err(code) => panic!("{code}"),
+            }
+        }
+        true
+    }
+
+    // The node that the producers call has more memory than another replica.
+    let mut options = Kore::options(3);
+    options.own_flags =
+        ["600MB", "600MB", "400MB"].map(|it| vec![format!("--memory-limit={it}")]).into();
+    let kore = Kore::start_with(options).await;
+    let mut producers = Vec::new();
+    for nth in 0..PRODUCERS {
+        producers.push(Producer::named(text(nth), Wire::to(&kore, 0).await, true, 600_000).await);
+    }
+    // None commits until one has been told to abort, so together they would fill a node.
+    let (aborts, commits) = (Cell::new(0), Cell::new(0));
+    let transact = async |producer: &mut Producer| {
+        while !stage(producer).await {
+            aborts.set(aborts.get() + 1);
+            producer.end(false).await.unwrap();
+        }
+        until("one is told to abort", async || aborts.get() > 0).await;
+        producer.end(true).await.unwrap();
+        commits.set(commits.get() + 1);
+    };
+    let (began, most) = (Instant::now(), 4 * crate::support::TEST_TIMEOUT);
+    let write_natively = async {
+        while commits.get() < PRODUCERS {
+            assert!(began.elapsed() < most, "{aborts:?} have aborted, and {commits:?} committed");
+            kore.client.commit(Batch::new().put(key("order"), "paid")).await.unwrap();
+            for node in 0..3 {
+                let memory =
+                    kore.client.node_status(kore.nodes.address(node)).await.unwrap().memory;
+                assert!(!memory.is_near, "node {node} refuses native batches: {memory:?}");
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::join!(join_all(producers.iter_mut().map(&transact)), write_natively);
+    assert_eq!(kore.end(0).await, Offset(PRODUCERS * RECORDS));
 }
 
 #[tokio::test]

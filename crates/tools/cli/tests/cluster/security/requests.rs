@@ -27,14 +27,7 @@ use crate::support::users::grants;
 use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
-const OPTIONS: CallOptions = CallOptions {
-    timeout: TEST_TIMEOUT,
-    direct: false,
-    coordinator: None,
-    unconfirmed: false,
-    date: None,
-    checks_id_age: false,
-};
+const OPTIONS: CallOptions = CallOptions::new(TEST_TIMEOUT);
 
 enum Rpc {
     Call(Request),

@@ -136,9 +136,9 @@ final class BatchCall extends Call<Receipt> {
   }
 
   @Override
-  int coordinator(ClusterMap map, int home, long now) {
+  int coordinator(ClusterMap map, int home, int busy, long now) {
     try {
-      return router.hotHomes.coordinator(map, home, batch, now);
+      return router.hotHomes.coordinator(map, home, busy, batch, now);
     } catch (NotAttemptedException unknownStream) {
       // Only a node may refuse the batch, because it looks the ID up first.
       return ClusterMap.NO_GROUP;

@@ -59,6 +59,7 @@ abstract class Call<T> {
   private int sentTo;
   private int sentFor;
   private int coordinator;
+  private int busyCoordinator = ClusterMap.NO_GROUP;
   private boolean needsHome;
 
   /** Exempts the call from the retry budget, because such a backlog is finite. */
@@ -94,7 +95,7 @@ abstract class Call<T> {
   abstract T decode(CallResponse response);
 
   /** Returns the group that should coordinate in place of the routed one, or {@code NO_GROUP}. */
-  int coordinator(ClusterMap map, int home, long now) {
+  int coordinator(ClusterMap map, int home, int busy, long now) {
     return ClusterMap.NO_GROUP;
   }
 
@@ -194,7 +195,7 @@ abstract class Call<T> {
     int group;
     try {
       group = route(map);
-      coordinator = needsHome ? ClusterMap.NO_GROUP : coordinator(map, group, now);
+      coordinator = needsHome ? ClusterMap.NO_GROUP : coordinator(map, group, busyCoordinator, now);
     } catch (NotAttemptedException refusal) {
       onInvalid(refusal, true);
       return;
@@ -334,6 +335,9 @@ abstract class Call<T> {
   }
 
   private void onRefusal(NotAttempted refusal) {
+    if (refusal.hasBusy()) {
+      busyCoordinator = coordinator;
+    }
     if (refusal.hasNotLeader()) {
       var hint = refusal.getNotLeader();
       int group = hint.hasPartition() ? hint.getPartition() : ClusterMap.CONTROL;
@@ -425,7 +429,7 @@ abstract class Call<T> {
   /** A name is reported as unknown only if it is missing from a map that is as new as a barrier. */
   private void checkName(NotAttemptedException refusal, boolean isFromOwnMap, ClusterMap latest) {
     try {
-      coordinator(latest, route(latest), Time.now());
+      coordinator(latest, route(latest), busyCoordinator, Time.now());
       checkPartitions(latest);
     } catch (NotAttemptedException still) {
       refuse(still);

@@ -25,9 +25,9 @@ final class HotHomes {
 
   /**
    * Returns the partition whose leader should coordinate the batch, or {@code NO_GROUP} for its
-   * home.
+   * home. A retry gets the same one, unless that is the one which was {@code busy}.
    */
-  int coordinator(ClusterMap map, int home, dev.kore.proto.v1.Batch batch, long now) {
+  int coordinator(ClusterMap map, int home, int busy, dev.kore.proto.v1.Batch batch, long now) {
     Hint hint = hints.get(home);
     if (hint == null || batch.getReadsCount() > 0) {
       return ClusterMap.NO_GROUP;
@@ -45,12 +45,16 @@ final class HotHomes {
         return ClusterMap.NO_GROUP;
       }
     }
+    int onlyChoice = ClusterMap.NO_GROUP;
     for (int i = batch.getWritesCount() - 1; i >= 0; i--) {
       int group = map.groupOf(batch.getWrites(i).getKey());
       if (!hints.containsKey(group)) {
-        return group;
+        if (group != busy) {
+          return group;
+        }
+        onlyChoice = group;
       }
     }
-    return ClusterMap.NO_GROUP;
+    return onlyChoice;
   }
 }

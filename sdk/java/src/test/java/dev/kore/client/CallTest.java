@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ class CallTest {
   private final Deque<CallResponse.Builder> script = new ArrayDeque<>();
 
   private final BlockingQueue<dev.kore.proto.v1.Call> calls = new LinkedBlockingQueue<>();
+  private volatile int partitions = 1;
   private ServerSocket listener;
   private KoreClient client;
 
@@ -102,7 +104,8 @@ class CallTest {
         dev.kore.proto.v1.ClusterMap.newBuilder()
             .setVersion(1)
             .setControl(placement)
-            .addPartitions(placement)
+            .setSettings(dev.kore.proto.v1.ClusterSettings.newBuilder().setPartitions(partitions))
+            .addAllPartitions(Collections.nCopies(partitions, placement.build()))
             .addStreams(StreamInfo.newBuilder().setName("s").setId(1).setPartitions(1))
             .addMembers(
                 dev.kore.proto.v1.Member.newBuilder()
@@ -139,6 +142,23 @@ class CallTest {
 
   private synchronized void respondWith(CallResponse.Builder... responses) {
     script.addAll(List.of(responses));
+  }
+
+  @Test
+  void retryKeepsItsCoordinatorUnlessThatWasBusy() throws IOException {
+    stop();
+    partitions = 8;
+    start();
+    client.router.hotHomes.learn(List.of(0));
+    var wide = new Batch().append("s", Event.of("key", "value"));
+    for (int n = 0; n < 20; n++) {
+      wide.put(Key.of("t", "k" + n), "v");
+    }
+    respondWith(INTERRUPTED, BUSY, INTERRUPTED, MALFORMED);
+    assertThrows(UnknownOutcomeException.class, () -> client.commit(wide));
+    var named = calls.stream().map(it -> it.getOptions().getCoordinator()).toList();
+    assertEquals(List.of(named.get(0), named.get(0), named.get(3), named.get(3)), named);
+    assertEquals(2, named.stream().filter(it -> it != 0).distinct().count());
   }
 
   @Test

@@ -139,7 +139,8 @@ class ClusterTest {
                   .map(Batch::message)
                   .anyMatch(
                       it ->
-                          client.router.hotHomes.coordinator(map, map.home(it), it, Time.now())
+                          client.router.hotHomes.coordinator(
+                                  map, map.home(it), ClusterMap.NO_GROUP, it, Time.now())
                               >= 0);
           batches.stream()
               .map(client::commitAsync)
