@@ -35,6 +35,7 @@ mod fast_gets;
 mod follower_reads;
 mod founding;
 mod framed;
+mod freed_memory;
 mod full_disks;
 mod generators;
 mod greed;
