@@ -12,12 +12,21 @@ const PATHS: [&str; 2] = ["epochs", "epochs.copy"];
 const RESERVED_BYTES: usize = 48 << 10;
 
 /// Returns the contents of each valid copy. A missing, damaged or unreadable copy is left out.
-pub fn read(disk: &dyn Disk) -> Vec<Vec<u8>> {
+/// It fails if no copy is valid and one cannot be read, since that one may hold epochs.
+pub fn read(disk: &dyn Disk) -> Result<Vec<Vec<u8>>> {
     let read = |path: &str| -> Result<Option<Vec<u8>>> {
         let file = disk.open(path)?;
         Ok(checksummed::decode(path, &file.read(0, file.size()? as usize)?)?.map(<[u8]>::to_vec))
     };
-    PATHS.into_iter().filter_map(|path| read(path).ok()?).collect()
+    let (mut copies, mut failure) = (Vec::new(), None);
+    for path in PATHS {
+        match read(path) {
+            Ok(copy) => copies.extend(copy),
+            Err(Error::Missing { .. }) => {}
+            Err(error) => failure = Some(error),
+        }
+    }
+    failure.filter(|_| copies.is_empty()).map_or(Ok(copies), Err)
 }
 
 /// Overwrites both copies. They are durable when it returns.

@@ -35,6 +35,12 @@ pub enum Error {
     /// kernel must read the rest of the page.
     #[error("{path} cannot be read at byte {at}: the device reports an error")]
     Unreadable { path: String, at: u64 },
+    #[error(
+        "{path} cannot be read at byte {at}: the device reports an error. No peer has a copy, so the \
+         file is left as it is. Start the node again once the device works. If the sector is bad for \
+         good, restore a backup, or give up what it held: replace the file with a copy made by ddrescue"
+    )]
+    OnlyCopyUnreadable { path: String, at: u64 },
     /// What was written since the last sync may be gone, even if a later sync succeeds.
     #[error("{path} could not be synced: {cause}")]
     Sync { path: String, cause: io::Error },

@@ -3,7 +3,6 @@
 //! Its contents are opaque here. See `journal/identity.md`.
 
 use crate::disk::directory_of;
-use crate::error::unless_damaged;
 use crate::{Disk, Error, Result, checkpoints, events, mirrored};
 
 const PATH: &str = "identity";
@@ -34,7 +33,11 @@ pub fn mark_secured(disk: &dyn Disk) -> Result<()> {
 }
 
 pub fn is_secured(disk: &dyn Disk) -> Result<bool> {
-    Ok(disk.list(directory_of(SECURED_MARK))?.iter().any(|name| name == SECURED_MARK))
+    has_mark(disk, SECURED_MARK)
+}
+
+fn has_mark(disk: &dyn Disk, path: &str) -> Result<bool> {
+    Ok(disk.list(directory_of(path))?.iter().any(|name| name == path))
 }
 
 fn set_mark(disk: &dyn Disk, path: &str) -> Result<()> {
@@ -50,7 +53,7 @@ pub fn end_restore(disk: &dyn Disk) -> Result<()> {
 /// Returns the path of a restore's mark, or of some checkpoint or event file, if there is any. Those files do not name
 /// their node, so a node must not take a new identity in a directory that has one.
 pub fn find_data(disk: &dyn Disk) -> Result<Option<String>> {
-    if unless_damaged(disk.open(RESTORE_MARK))?.is_some() {
+    if has_mark(disk, RESTORE_MARK)? {
         return Ok(Some(RESTORE_MARK.into()));
     }
     for directory in [checkpoints::DIRECTORY, events::file_name::DIRECTORY] {

@@ -176,7 +176,10 @@ impl CheckpointThread {
                 Input::CheckpointRead { partition, to, from, chunk }
             }
             CheckpointTask::Remove => {
-                self.node.checkpoints.remove(partition).unwrap_or_else(|it| halt(it));
+                // A full file system may refuse even a deletion, and no later task may pass this one.
+                while is_disk_full_or_halt(self.node.checkpoints.remove(partition)) {
+                    sleep(PAUSE_WHEN_FULL);
+                }
                 self.ledger.release(partition);
                 if self.delayed.remove(&partition).is_none() {
                     return;

@@ -49,7 +49,7 @@ impl Fence {
         wall: Timestamp,
         record: Option<FlushRecord>,
     ) -> Result<Self, Error> {
-        let copies = epochs::read(&*disk);
+        let copies = epochs::read(&*disk)?;
         let copies = copies.iter().filter_map(|bytes| postcard::take_from_bytes(bytes).ok());
         let (copies, rests): (Vec<Epochs>, Vec<_>) = copies.unzip();
         // The first copy is written first.

@@ -201,6 +201,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let ClusterMembership { node: id, map, is_single_node, revoked_keys, .. } = membership.clone();
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
+    directory.set_failed_reads_fatal(is_single_node || map.settings.replicas == 1);
     let generation = generation::read();
     let record = open_flush_record(options, identity.disk);
     let last_flush = record.as_ref().and_then(FlushRecordFile::read);
@@ -260,6 +261,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let began = Instant::now();
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
     let members = threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
+    directory.set_failed_reads_fatal(false);
     info!(took = ?began.elapsed(), "replayed the log");
     match (was_single_node, is_single_node) {
         (Some(false), true) if members > 1 => return Err(Error::NotSingleNode { members }),

@@ -27,7 +27,7 @@ pub use self::frame::CheckpointPosition;
 use self::frame::{CheckpointFrame, FramePosition, HEADER_BYTES};
 use self::reuse::{ROOM_PER_BYTE_MAX, ReusedFiles};
 use self::writer::{FrameWriter, WritePosition};
-use crate::error::{unless_damaged, unless_missing};
+use crate::error::{unless_damaged, unless_full, unless_missing};
 use crate::{Disk, Error, File, Result, checksummed, file_number, mirrored};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";
@@ -76,7 +76,7 @@ impl Checkpoints {
                     state.checkpoint_ends.insert(partition, start);
                     state.last_file = state.last_file.max(start.file);
                 }
-                None => disk.remove(&path)?,
+                None => unless_full(disk.remove(&path))?,
             }
         }
         // The previous process may have died between renaming a draft and syncing the directory.
@@ -262,7 +262,13 @@ impl Checkpoints {
         if self.draft_bytes().contains_key(&partition) {
             self.state.lock().write_positions.remove(&partition);
         }
-        unless_missing(self.disk.remove_gradually(&draft_path(partition)))
+        self.remove_unused(&draft_path(partition))
+    }
+
+    /// A full file system may refuse even a deletion. The file then stays until the next start, or until
+    /// a draft takes its name.
+    fn remove_unused(&self, path: &str) -> Result<()> {
+        unless_full(unless_missing(self.disk.remove_gradually(path)))
     }
 
     /// Durably deletes the partition's file and its draft. If a power cut brought the file back, it

@@ -11,7 +11,7 @@ use kore_model::RaftGroupId;
 
 use super::{Checkpoints, DIRECTORY, draft_path, file_path};
 use crate::Result;
-use crate::error::{unless_damaged, unless_missing};
+use crate::error::unless_damaged;
 
 /// About as many as there are rewrites at once on a busy node.
 const SPARES_MAX: usize = 4;
@@ -40,7 +40,7 @@ impl Checkpoints {
     pub fn release_spare_room(&self) -> Result<()> {
         let ReusedFiles { spares, with_slack, .. } = std::mem::take(&mut self.state.lock().reused);
         for number in spares {
-            unless_missing(self.disk.remove_gradually(&spare_path(number)))?;
+            self.remove_unused(&spare_path(number))?;
         }
         for partition in with_slack {
             let _no_saves = self.saving.write();
@@ -81,7 +81,7 @@ impl Checkpoints {
             return Ok(());
         }
         drop(state);
-        unless_missing(self.disk.remove_gradually(&path))
+        self.remove_unused(&path)
     }
 }
 

@@ -1,6 +1,7 @@
 //! [`Disk`] on the operating system's file system.
 //!
-//! It keeps to the directory that it has locked, whatever is later mounted on that path.
+//! It keeps to the directory that it has locked, whatever is later mounted on that path. A read
+//! that fails is repeated before it counts as damage.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
@@ -8,6 +9,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -24,6 +26,8 @@ const PAGE_BYTES: usize = 4096;
 const FREED_AT_ONCE_BYTES: u64 = 1 << 20;
 /// After freeing that much, we leave the device to others for as long as it took, up to this.
 const FREEING_PAUSE_MAX: Duration = Duration::from_millis(2);
+/// The pause before each repeat of a failed read. They are short, because a worker may be waiting.
+const REREAD_PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(10)];
 
 /// A data directory, which is locked against other processes for as long as it is open.
 #[derive(Debug)]
@@ -33,8 +37,15 @@ pub struct RealDisk {
     directory: fs::File,
     direct: Option<DirectIo>,
     writeback: Arc<Writeback>,
+    failed_reads: FailedReads,
     /// The kernel releases this lock however the process ends.
     _lock: fs::File,
+}
+
+/// What a read that keeps failing means.
+#[derive(Clone, Debug, Default)]
+struct FailedReads {
+    are_fatal: Arc<AtomicBool>,
 }
 
 /// How to bypass the page cache, on a file system that allows it.
@@ -51,6 +62,7 @@ struct RealFile {
     direct: Option<(fs::File, DirectIo)>,
     /// Paces writes. It is `None` for the log and for checkpoints, which bypass the page cache.
     writeback: Option<Arc<Writeback>>,
+    failed_reads: FailedReads,
 }
 
 impl RealDisk {
@@ -70,6 +82,7 @@ impl RealDisk {
             Ok(()) => Ok(Self {
                 direct: DirectIo::of(&lock),
                 writeback: Arc::default(),
+                failed_reads: FailedReads::default(),
                 root: pinned,
                 directory,
                 _lock: lock,
@@ -89,6 +102,13 @@ impl RealDisk {
         is_same_file(&self.directory, path)
     }
 
+    /// While this is set, a failed read outside the log is [`Error::OnlyCopyUnreadable`], and not damage.
+    /// It is for the start of a node that has no peer, since recovery discards what is damaged. The log
+    /// sets that aside instead.
+    pub fn set_failed_reads_fatal(&self, are_fatal: bool) {
+        self.failed_reads.are_fatal.store(are_fatal, SeqCst);
+    }
+
     fn with_full_path<T>(
         &self,
         path: &str,
@@ -98,13 +118,15 @@ impl RealDisk {
     }
 
     fn file(&self, path: &str, options: &OpenOptions) -> Result<RealFile> {
-        let opened = options.open(self.root.join(path));
-        let cached = opened.map_err(|cause| Error::reading(path, 0, cause))?.into();
+        let is_log = directory_of(path) == crate::wal::DIRECTORY;
+        let failed_reads = if is_log { FailedReads::default() } else { self.failed_reads.clone() };
+        let cached = failed_reads.repeat(path, 0, || options.open(self.root.join(path)))?.into();
         Ok(RealFile {
             path: path.into(),
             cached,
             direct: None,
             writeback: Some(self.writeback.clone()),
+            failed_reads,
         })
     }
 }
@@ -228,11 +250,10 @@ impl File for RealFile {
         let mut filled = 0;
         while filled < buffer.len() {
             let at = offset + filled as u64;
-            match self.cached.read_at(&mut buffer[filled..], at) {
-                Ok(0) => break,
-                Ok(read) => filled += read,
-                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                Err(cause) => return Err(Error::reading(&self.path, at, cause)),
+            let read = || self.cached.read_at(&mut buffer[filled..], at);
+            match self.failed_reads.repeat(&self.path, at, read)? {
+                0 => break,
+                read => filled += read,
             }
         }
         Ok(filled)
@@ -272,6 +293,27 @@ impl File for RealFile {
 
     fn drop_cached(&self, from: u64) -> Result<()> {
         writeback::drop_cached(&self.cached, from).map_err(|cause| Error::sync(&self.path, cause))
+    }
+}
+
+impl FailedReads {
+    fn repeat<T>(&self, path: &str, at: u64, mut read: impl FnMut() -> io::Result<T>) -> Result<T> {
+        let mut pauses = REREAD_PAUSES.into_iter();
+        loop {
+            let error = match read() {
+                Ok(value) => return Ok(value),
+                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => continue,
+                Err(cause) => Error::reading(path, at, cause),
+            };
+            let Error::Unreadable { path, at } = error else { return Err(error) };
+            match pauses.next() {
+                Some(pause) => sleep(pause),
+                None if self.are_fatal.load(SeqCst) => {
+                    return Err(Error::OnlyCopyUnreadable { path, at });
+                }
+                None => return Err(Error::Unreadable { path, at }),
+            }
+        }
     }
 }
 
@@ -315,4 +357,19 @@ fn create_durably(directory: &Path) -> io::Result<()> {
     create_durably(parent)?;
     fs::create_dir_all(directory)?;
     fs::File::open(parent)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_read_is_damage_only_if_its_repeats_fail_too() {
+        let read_after = |failures: usize| {
+            let mut errors = (0..failures).map(|_| io::Error::from_raw_os_error(libc::EIO));
+            FailedReads::default().repeat("file", 0, || errors.next().map_or(Ok(()), Err))
+        };
+        assert!(read_after(1).is_ok() && read_after(2).is_ok());
+        assert!(read_after(usize::MAX).unwrap_err().is_damage());
+    }
 }

@@ -32,6 +32,7 @@ pub use self::flush::Flush;
 use self::flush::WriteHandle;
 pub use self::reader::{WalReader, WalReplay};
 use self::scan::{FlushBoundary, FlushScanner};
+pub(crate) use self::segment::DIRECTORY;
 use self::segment_pool::SegmentPool;
 pub use self::segment_pool::WalPreallocator;
 use crate::{Disk, Result};

@@ -78,7 +78,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushB
         zero_orphans(&**disk, tail.segment, &beyond.orphans)?;
         for from in beyond.unreadable {
             if let Some(segment) = WalSegment::open(&**disk, from.segment)? {
-                unless_full(replace(&**disk, &segment, from))?;
+                unless_full(replace(&**disk, &segment, from, None))?;
             }
         }
         if saved.is_none() {
@@ -158,22 +158,24 @@ fn zero_orphans(disk: &dyn Disk, number: u32, orphans: &[BlockAddress]) -> Resul
 /// Sets a copy of the segment aside, and then zeroes the segment from the tail on.
 fn zero_from_tail(disk: &dyn Disk, segment: &WalSegment, tail: BlockAddress) -> Result<()> {
     let WalSegment { header, file } = segment;
-    let aside = disk.create(&aside_path(disk, tail.segment)?)?;
-    let is_readable = copy(&**file, &*aside)?;
+    let aside = aside_path(disk, tail.segment)?;
+    let is_readable = copy(&**file, &*disk.create(&aside)?)?;
     disk.sync_directory(DIRECTORY)?;
     if !is_readable {
-        return replace(disk, segment, tail);
+        return replace(disk, segment, tail, Some(&aside));
     }
     segment::write_zeroes(&**file, tail.offset()..header.size.max(file.size()?))?;
     file.sync()
 }
 
 /// Replaces the segment with a new file that holds its blocks before `end`. A bad sector may stay
-/// bad after it is overwritten, so the log must not continue over one.
+/// bad after it is overwritten, so the log must not continue over one. It may also become
+/// readable again, so the old file then takes the place of its incomplete copy at `aside`.
 fn replace(
     disk: &dyn Disk,
     WalSegment { header, file }: &WalSegment,
     end: BlockAddress,
+    aside: Option<&str>,
 ) -> Result<()> {
     let draft = disk.create(DRAFT)?;
     draft.resize(header.size.max(end.offset()))?;
@@ -186,7 +188,15 @@ fn replace(
         draft.write_at(offset, &file.read(offset, len)?)?;
     }
     draft.sync()?;
-    disk.rename(DRAFT, &path)?;
+    match aside {
+        None => disk.rename(DRAFT, &path)?,
+        Some(aside) => {
+            if disk.exchange(DRAFT, &path)? {
+                disk.sync_directory(DIRECTORY)?;
+                disk.rename(DRAFT, aside)?;
+            }
+        }
+    }
     disk.sync_directory(DIRECTORY)
 }
 

@@ -82,7 +82,7 @@ fn a_crash_leaves_a_copy_of_the_old_epochs_or_of_the_new() {
         disk.halt_after(halt);
         let finished = epochs::write(&disk, b"new").is_ok();
         disk.crash(seed);
-        let copies = epochs::read(&disk);
+        let copies = epochs::read(&disk).unwrap();
         assert!(!copies.is_empty() && (!finished || copies == [b"new", b"new"]));
     }
 }

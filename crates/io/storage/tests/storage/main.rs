@@ -6,6 +6,7 @@ mod compaction;
 mod compression;
 mod events;
 mod failed_syncs;
+mod full_deletions;
 mod history;
 mod holds;
 mod identity;

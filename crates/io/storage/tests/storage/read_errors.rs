@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_model::RaftGroupId;
 use kore_storage::BadSector::{Permanent, Remapped};
-use kore_storage::{Checkpoints, Error, MemoryDisk, Result, WalHealth, identity};
+use kore_storage::{Checkpoints, Disk, Error, MemoryDisk, Result, WalHealth, epochs, identity};
 
 use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
 
@@ -92,4 +92,24 @@ fn an_unreadable_identity_is_repaired_from_its_copy_and_never_taken_for_a_new_di
     disk.break_sector("identity", 0, Permanent);
     disk.break_sector("identity.copy", 0, Permanent);
     assert!(matches!(identity::read(&disk), Err(Error::Unreadable { .. })));
+}
+
+#[test]
+fn unreadable_epochs_are_not_taken_for_none() {
+    let disk = MemoryDisk::new();
+    epochs::write(&disk, b"fenced").unwrap();
+    disk.break_sector("epochs", 0, Permanent);
+    assert_eq!(epochs::read(&disk).unwrap(), [b"fenced"]);
+    disk.break_sector("epochs.copy", 0, Permanent);
+    assert!(matches!(epochs::read(&disk), Err(Error::Unreadable { .. })));
+}
+
+/// A copy would have zeroes for the sector, even if that became readable again.
+#[test]
+fn an_unreadable_segment_of_the_log_is_itself_set_aside() {
+    let (disk, _) = filled(10);
+    disk.break_sector(&segment(0), HEADER_BYTES, Permanent);
+    open(&disk).unwrap();
+    let aside = disk.open(&format!("{}.damaged-0", segment(0))).unwrap();
+    assert!(matches!(aside.read(HEADER_BYTES, 1), Err(Error::Unreadable { .. })));
 }

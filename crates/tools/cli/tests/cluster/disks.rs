@@ -18,7 +18,7 @@ use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, until};
 /// A hundred of these fill the log.
 const VALUE_BYTES: usize = 10_000;
 
-async fn start(options: Options, env: Env) -> Kore {
+pub async fn start(options: Options, env: Env) -> Kore {
     let flags = vec!["--log-size=1MiB".into()];
     Kore::start_with(Options { flags, env, timeout: TEST_TIMEOUT, ..options }).await
 }
@@ -28,14 +28,14 @@ fn value(number: usize) -> String {
 }
 
 /// A row and an event, both on partition 0.
-async fn write(kore: &Kore, number: usize) {
+pub async fn write(kore: &Kore, number: usize) {
     let put = Batch::new().put(kore.key_on(0, &number.to_string()), value(number));
     committed(
         kore.client.commit_outcome(put.append(STREAM, kore.event_on(0, value(number)))).await,
     );
 }
 
-async fn assert_kept(kore: &Kore, count: usize) {
+pub async fn assert_kept(kore: &Kore, count: usize) {
     assert!(kore.values(0).await == Vec::from_iter((0..count).map(value)), "events were lost");
     for number in 0..count {
         let row = kore.value(&kore.key_on(0, &number.to_string())).await;
@@ -54,7 +54,7 @@ fn log_files(kore: &Kore, node: usize) -> Vec<PathBuf> {
 
 /// Writes on from `count`, until the log no longer has what was written before that. Returns the
 /// new count.
-async fn write_until_trimmed(kore: &Kore, node: usize, mut count: usize) -> usize {
+pub async fn write_until_trimmed(kore: &Kore, node: usize, mut count: usize) -> usize {
     let newest = log_files(kore, node).pop().unwrap();
     until("the log is trimmed", async || {
         for number in count..count + 10 {

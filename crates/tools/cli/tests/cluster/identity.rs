@@ -130,7 +130,7 @@ async fn a_new_replica_saves_the_epoch_of_a_holder_that_it_has_not_met() {
         // The node has locked its own directory.
         let copy = tempfile::tempdir().unwrap();
         fs::copy(kore.nodes.data_dir(node).join("epochs"), copy.path().join("epochs")).ok()?;
-        let bytes = epochs::read(&RealDisk::open(copy.path()).unwrap()).pop()?;
+        let bytes = epochs::read(&RealDisk::open(copy.path()).unwrap()).unwrap().pop()?;
         postcard::from_bytes::<Epochs>(&bytes).unwrap().of(NodeId(5))
     };
     until("it has saved that epoch", async || saved(0).is_some() && saved(0) == saved(1)).await;

@@ -32,6 +32,7 @@ mod disks;
 mod docs;
 mod edge;
 mod exports;
+mod failed_reads;
 mod fast_gets;
 mod follower_reads;
 mod founding;

@@ -1,0 +1,66 @@
+//! A device that fails reads while a node starts, and works again later.
+
+use std::fs;
+use std::path::PathBuf;
+
+use kore_disk_faults::BadSectors;
+
+use crate::disks::{assert_kept, start, write, write_until_trimmed};
+use crate::support::{Kore, until};
+
+fn checkpoint(kore: &Kore, node: usize) -> PathBuf {
+    kore.nodes.data_dir(node).join("checkpoints/00000.checkpoint")
+}
+
+#[tokio::test]
+async fn a_lone_node_leaves_a_checkpoint_that_it_cannot_read_as_it_is() {
+    let mut bad_sectors = BadSectors::new().unwrap();
+    let mut kore = start(Kore::options(1), bad_sectors.env()).await;
+    write(&kore, 0).await;
+    let count = write_until_trimmed(&kore, 0, 1).await;
+    kore.nodes.kill(0);
+    let (path, log) = (checkpoint(&kore, 0), kore.nodes.log_file(0));
+    let before = fs::read(&path).ok();
+    // The header, and then the first frame.
+    for byte in [0, 4096] {
+        bad_sectors.add(&path, byte).unwrap();
+        kore.nodes.restart(0).unwrap();
+        until("it stops", async || {
+            let has_stopped = kore.nodes.exit_status(0).is_some();
+            assert!(fs::read(&path).ok() == before, "the file was changed");
+            has_stopped
+        })
+        .await;
+        assert!(fs::read_to_string(&log).unwrap().contains("No peer has a copy"));
+        bad_sectors.remove(|_| true).unwrap();
+    }
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    assert_kept(&kore, count).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 1710")]
+async fn a_checkpoint_that_no_replica_can_read_at_its_start_is_kept_by_one() {
+    let mut bad_sectors = BadSectors::new().unwrap();
+    let mut kore = start(Kore::options(3), bad_sectors.env()).await;
+    write(&kore, 0).await;
+    let mut count = 1;
+    for node in 0..3 {
+        count = write_until_trimmed(&kore, node, count).await;
+        until("it has a checkpoint", async || checkpoint(&kore, node).exists()).await;
+    }
+    kore.nodes.kill_all();
+    for node in 0..3 {
+        bad_sectors.add(&checkpoint(&kore, node), 0).unwrap();
+        kore.nodes.restart(node).unwrap();
+    }
+    for address in kore.nodes.addresses() {
+        until("it has started", async || kore.client.node_status(&address).await.is_ok()).await;
+    }
+    let dirs = (0..3).map(|node| kore.nodes.data_dir(node).join("checkpoints"));
+    let files = dirs.flat_map(|dir| fs::read_dir(dir).unwrap());
+    let mut contents = files.filter_map(|file| fs::read(file.unwrap().path()).ok());
+    let is_kept = contents.any(|bytes| bytes.windows(100).any(|it| it == [b'0'; 100]));
+    assert!(is_kept, "known issue 1710: no checkpoint has the first row");
+}
