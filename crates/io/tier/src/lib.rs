@@ -32,7 +32,7 @@ pub use self::context::{LogConditions, LogContext, NodeConditions};
 pub use self::format::{Chunk, ChunkIndex, Damaged, NewObject, ObjectBuilder};
 pub use self::keeper::{Found, LogKeeper, Request};
 pub use self::name::{ObjectName, TierLog, TierRoot};
-pub use self::reader::{ReadError, TierReader};
+pub use self::reader::{ReadError, ReadFailures, TierReader};
 
 /// Retention deletes whole objects, so each holds only this fraction of the retained bytes or time.
 const OBJECTS_PER_RETENTION: u32 = 8;

@@ -50,6 +50,11 @@ pub struct ReadError {
 type PartKey = (TierLog, ObjectName, u64);
 type Fetch = Shared<BoxFuture<'static, Result<Bytes, ReadError>>>;
 
+/// Learns of each request that fails, even if its reader has given up by then.
+pub trait ReadFailures: std::fmt::Debug + Send + Sync {
+    fn note_failed_read(&self, error: &ReadError);
+}
+
 /// Reads objects for all of a node's consumers, through one cache.
 #[derive(Debug)]
 pub struct TierReader {
@@ -60,13 +65,18 @@ pub struct TierReader {
     /// Whether the last request took longer than [`SLOW_REQUEST`].
     is_store_slow: Arc<AtomicBool>,
     cache: Arc<Mutex<PartCache<PartKey, Fetch>>>,
+    failures: Option<Arc<dyn ReadFailures>>,
 }
 
 impl TierReader {
     pub fn new(store: Arc<dyn ObjectStore>, runtime: Handle, cache_bytes: u64) -> Self {
         let cache = Arc::new(Mutex::new(PartCache::new(cache_bytes)));
         let requests = Arc::new(Semaphore::new(REQUESTS_MAX));
-        Self { store, runtime, requests, is_store_slow: Arc::default(), cache }
+        Self { store, runtime, requests, is_store_slow: Arc::default(), cache, failures: None }
+    }
+
+    pub fn reporting_to(self, failures: Arc<dyn ReadFailures>) -> Self {
+        Self { failures: Some(failures), ..self }
     }
 
     /// Returns the record batch that holds `from`, and as many more of its chunk as fit in
@@ -185,6 +195,7 @@ impl TierReader {
             let (store, path) = (self.store.clone(), log.path(object));
             let (requests, cache) = (self.requests.clone(), self.cache.clone());
             let (is_store_slow, began) = (self.is_store_slow.clone(), Instant::now());
+            let failures = self.failures.clone();
             let task = self.runtime.spawn(async move {
                 let request = async {
                     let _permit = requests.acquire().await;
@@ -201,7 +212,9 @@ impl TierReader {
                     Err(_) => "the store did not answer".into(),
                 };
                 cache.lock().remove(key);
-                Err(ReadError { path: path.to_string(), why, is_not_found, is_damaged })
+                let error = ReadError { path: path.to_string(), why, is_not_found, is_damaged };
+                failures.inspect(|it| it.note_failed_read(&error));
+                Err(error)
             });
             task.map(|joined| joined.expect("a panic ends the process")).boxed().shared()
         };

@@ -50,8 +50,7 @@ impl Fanout {
         let (events, (tier, log)) = (&self.node.events, self.tier_log(stream, partition)?);
         tier.pacer.wait().await;
         let epoch = events.first_term(partition);
-        let (batches, next) =
-            in_time(tier, tier.reader.read(events, &log, from, max_bytes)).await??;
+        let (batches, next) = in_time(tier.reader.read(events, &log, from, max_bytes)).await??;
         tier.pacer.charge(batches.len());
         tier.read_bytes.fetch_add(batches.len() as u64, Relaxed);
         // A replica that has diverged may list objects that reach past the events that it shares.
@@ -70,7 +69,7 @@ impl Fanout {
     ) -> Offset {
         let Some((tier, log)) = self.tier_log(stream, partition) else { return from };
         let skip = tier.reader.skip_older(&self.node.events, &log, from, timestamp);
-        in_time(tier, skip).await.unwrap_or(from)
+        in_time(skip).await.unwrap_or(from)
     }
 
     /// The error for a page that could not be read. Events in the tier are not missing, even while the
@@ -98,10 +97,7 @@ impl Fanout {
     }
 }
 
-async fn in_time<T>(tier: &Tier, read: impl Future<Output = Result<T, ReadError>>) -> Option<T> {
-    let result = timeout(READ_TIMEOUT, read).await.ok()?;
-    // An object that is gone may just have expired. The node looks into that, and reports a real loss.
-    let note =
-        |error: &ReadError| _ = (!error.is_not_found).then(|| tier.failure.note(error.to_string()));
-    result.inspect_err(note).ok()
+/// The request itself reports its failure to the status, because it may outlast this wait.
+async fn in_time<T>(read: impl Future<Output = Result<T, ReadError>>) -> Option<T> {
+    timeout(READ_TIMEOUT, read).await.ok()?.ok()
 }

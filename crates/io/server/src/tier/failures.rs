@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use kore_tier::{ReadError, ReadFailures};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
@@ -12,13 +13,23 @@ const SHOWN_FOR: Duration = Duration::from_secs(15);
 const CHARS_MAX: usize = 300;
 
 /// The last failure of a request to the store.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct RecentFailure(Mutex<Option<Failure>>);
 
+#[derive(Debug)]
 struct Failure {
     why: String,
     began: Instant,
     last: Instant,
+}
+
+impl ReadFailures for RecentFailure {
+    fn note_failed_read(&self, error: &ReadError) {
+        // An object that is gone may just have expired. The node looks into that, and reports a real loss.
+        if !error.is_not_found {
+            self.note(error.to_string());
+        }
+    }
 }
 
 impl RecentFailure {

@@ -49,7 +49,7 @@ pub struct Tier {
     place: DiskPlace,
     pub reader: TierReader,
     pub pacer: ReadPacer,
-    pub failure: RecentFailure,
+    pub failure: Arc<RecentFailure>,
     state: Mutex<StoreState>,
     watch: Mutex<Watch>,
     uploads: Semaphore,
@@ -72,14 +72,16 @@ impl Tier {
     ) -> Arc<Self> {
         let memory = memory_limit / MEMORY_DIVISOR;
         node.events.use_tier(settings.local_limits());
+        let failure = Arc::new(RecentFailure::default());
         Arc::new(Self {
             node,
-            reader: TierReader::new(store.clone(), runtime, memory.min(CACHE_BYTES_MAX)),
+            reader: TierReader::new(store.clone(), runtime, memory.min(CACHE_BYTES_MAX))
+                .reporting_to(failure.clone()),
             store,
             unfinished,
             settings,
             place,
-            failure: RecentFailure::default(),
+            failure,
             pacer: ReadPacer::new(),
             state: StoreState::Unknown.into(),
             watch: Mutex::default(),

@@ -674,3 +674,40 @@ async fn a_map_that_is_recovered_from_before_the_tier_finds_its_objects() {
     assert_eq!(kore.client.status().await.map.tier, tier);
     assert!(kore.replay(2).await == records);
 }
+
+/// Opening a named pipe waits for ever, so each request outlasts its reader. The marker still answers.
+#[tokio::test]
+async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up() {
+    let dir = TempDir::new().unwrap();
+    let mut kore = Kore::start_with(options(dir.path().to_str().unwrap(), None)).await;
+    write(&kore, STREAM, 0..10).await;
+    until_only_in_tier(&kore).await;
+    // The log must not have the events either.
+    for number in 0..40 {
+        let put = Batch::new().put(kore.key_on(0, "filler"), vec![number; 100_000]);
+        committed(kore.client.commit_outcome(put).await);
+    }
+    restart_all(&mut kore).await;
+    for path in objects(dir.path()) {
+        fs::remove_file(&path).unwrap();
+        assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+    }
+    until("the status shows a failed read", async || {
+        direct(&kore, 0, Start::Offset(Offset(0))).await;
+        let tier = kore.client.node_status(kore.nodes.address(0)).await.unwrap().tier;
+        tier.and_then(|it| it.failure).is_some_and(|it| it.contains("did not answer"))
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 1711")]
+async fn a_cluster_stays_healthy_while_a_rolling_restart_turns_the_tier_on() {
+    let (dir, mut kore) = (TempDir::new().unwrap(), Kore::start(3).await);
+    kore.nodes.stop(0).unwrap();
+    kore.nodes.options_mut().flags.push(format!("--tier={}", dir.path().display()));
+    kore.nodes.restart(0).unwrap();
+    let is_on = async || kore.client.status().await.map.tier.is_some();
+    until("the tier is on", is_on).await;
+    assert!(!status_says(&kore, "without --tier").await, "known issue 1711");
+}
