@@ -137,6 +137,9 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
             "See `kore cluster status` and `kore stream gaps --help`."
         }
         NotAttempted::DiskFull => "Make room on the nodes' disks, and try again.",
+        NotAttempted::NearLimit { resource: kore_model::Resource::Disk, .. } => {
+            "Delete or drop data, or make room on the node's file system, and try again. Raise --disk-limit only if that has room."
+        }
         NotAttempted::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
         NotAttempted::StreamFull { .. } => {
             "See `kore stream list`. Lower its --retention or raise its --quota with `kore stream alter`."

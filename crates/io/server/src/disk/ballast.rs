@@ -46,6 +46,11 @@ impl Ballast {
         Self { path, bytes, lent: 0, excess_since: None }
     }
 
+    /// Forgets the room that the file no longer has. An operator may have deleted or emptied it.
+    pub fn measure(&mut self) {
+        self.bytes = self.bytes.min(self.path.metadata().map_or(0, |it| it.len()));
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -56,6 +61,7 @@ impl Ballast {
 
     /// Frees up to `bytes` for a draft's write. Returns false if nothing is left.
     pub fn lend(&mut self, bytes: u64) -> bool {
+        self.measure();
         let before = self.bytes;
         self.resize(before.saturating_sub(bytes));
         self.lent += before - self.bytes;
@@ -65,6 +71,7 @@ impl Ballast {
     /// Brings the ballast to the size of a draft of `needed` bytes, as far as `free` allows. Call it
     /// regularly, and as soon as a draft has ended.
     pub fn adjust(&mut self, needed: u64, is_rewriting: bool, free: FreeSpace, now: Instant) {
+        self.measure();
         if is_rewriting && self.lent > 0 {
             return;
         }
@@ -104,6 +111,18 @@ mod tests {
 
     fn free(mebibytes: u64) -> FreeSpace {
         FreeSpace { bytes: mebibytes * MIB, reserve: 10 * MIB, lacks_inodes: false }
+    }
+
+    #[test]
+    fn a_deleted_ballast_is_made_again_and_lends_nothing_meanwhile() {
+        let (dir, now) = (tempfile::tempdir().unwrap(), Instant::now());
+        let mut ballast = Ballast::open(dir.path());
+        for _ in 0..2 {
+            ballast.adjust(4 * MIB, false, free(100), now);
+            assert_eq!(Ballast::open(dir.path()).bytes(), 4 * MIB);
+            std::fs::remove_file(dir.path().join(NAME)).unwrap();
+        }
+        assert!(!ballast.lend(MIB));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use super::maintenance::is_disk_full_or_halt;
+use super::maintenance::{FreeSpace, is_disk_full_or_halt};
 use super::rewrite_room::RewriteLedger;
 use crate::os::machine::{self, thread_cpu};
 use crate::shared::node::Node;
@@ -29,7 +29,10 @@ const NEAR_LIMIT_LEAVE: u64 = 80;
 /// what the log holds.
 const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
-/// Above this percentage of its disk limit, a node keeps no event that is in the tier.
+/// Above this percentage of its memory limit, a node returns each freed page to the kernel at once. It
+/// is below [`NEAR_LIMIT_LEAVE`], so that deletes take the node clear of that.
+const SHORT_OF_MEMORY: u64 = 75;
+/// Above this percentage of its usable disk, a node keeps no event that is in the tier.
 const SHORT_OF_DISK: u64 = 70;
 /// Below this percentage of its limit, and of what its file system can hold of it, a node spends room
 /// to save writes: it reuses checkpoint files, and rewrites them later.
@@ -64,6 +67,8 @@ pub struct GaugeReadings {
     pub memory: ResourceUsage,
     pub disk: ResourceUsage,
     pub at_disk_limit: bool,
+    /// See [`usable_disk`].
+    usable_disk: u64,
 }
 
 impl ResourceGauges {
@@ -74,7 +79,7 @@ impl ResourceGauges {
 
 impl GaugeReadings {
     pub fn is_short_of_disk(&self) -> bool {
-        self.disk.used > self.disk.limit / 100 * SHORT_OF_DISK
+        self.disk.used > self.usable_disk / 100 * SHORT_OF_DISK
     }
 
     fn update_disk_limit(&mut self, node: &Node, used: u64, limit: u64) {
@@ -135,6 +140,7 @@ pub fn monitor_memory(
         let used = resident + reserved();
         // The allocator takes some seconds to give back what is freed.
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
+        kore_heap::return_freed_pages(used.saturating_sub(exempt) > limit / 100 * SHORT_OF_MEMORY);
         let room = memory_room(used, resident, exempt, limit, machine);
         node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
         let mut readings = gauges.readings.lock();
@@ -166,15 +172,16 @@ pub fn monitor_disk(
         is_large = is_near(used, 0, limit, is_large);
         let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
         let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
+        let free = ledger.free_space();
         let is_plentiful = assessment.room == RewriteRoom::Ample
-            && used
-                < limit.min(used.saturating_add(ledger.free_space().bytes)) / 100 * PLENTIFUL_BELOW
+            && used < limit.min(used.saturating_add(free.bytes)) / 100 * PLENTIFUL_BELOW
             && !node.is_disk_full.load(Relaxed);
         let latest = if is_plentiful { RewriteRoom::Plentiful } else { assessment.room };
         if std::mem::replace(&mut room, latest) != latest {
             node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
         }
         let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
+        readings.usable_disk = usable_disk(used, limit, free);
         readings.update_disk_limit(node, used, limit);
         readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
         drop(readings);
@@ -187,6 +194,11 @@ pub fn monitor_disk(
             is_disk_full_or_halt(node.checkpoints.release_spare_room());
         }
     });
+}
+
+/// The disk limit, or less if the file system would reach its reserve first.
+fn usable_disk(used: u64, limit: u64, free: FreeSpace) -> u64 {
+    limit.min(used.saturating_add(free.bytes).saturating_sub(free.reserve))
 }
 
 fn repeat_reading(mut read: impl FnMut()) {
@@ -212,6 +224,17 @@ fn is_near(used: u64, exempt: u64, limit: u64, was_near: bool) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_is_short_of_disk_once_others_have_nearly_filled_its_file_system() {
+        let is_short = |bytes| {
+            let free = FreeSpace { bytes, reserve: 500, lacks_inodes: false };
+            let disk = ResourceUsage { used: 3000, limit: 10_000, is_near: false };
+            let usable_disk = usable_disk(disk.used, disk.limit, free);
+            GaugeReadings { disk, usable_disk, ..GaugeReadings::default() }.is_short_of_disk()
+        };
+        assert!(!is_short(7000) && !is_short(2000) && is_short(1500));
+    }
 
     #[test]
     fn what_clients_hold_does_not_bring_a_node_near_its_limit() {

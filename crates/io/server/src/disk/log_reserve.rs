@@ -54,6 +54,7 @@ impl LogReserve {
 
     fn refill_within(&self, free: FreeSpace) -> bool {
         let mut file = self.file.lock();
+        file.measure();
         if self.wanted.saturating_sub(file.bytes()) + free.reserve <= free.bytes {
             if file.bytes() != self.wanted {
                 file.resize(self.wanted);

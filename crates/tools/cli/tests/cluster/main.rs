@@ -37,6 +37,7 @@ mod fast_gets;
 mod follower_reads;
 mod founding;
 mod framed;
+mod freed_memory;
 mod full_disks;
 mod generators;
 mod greed;
