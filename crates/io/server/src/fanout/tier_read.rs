@@ -24,12 +24,11 @@ impl Fanout {
         let retained = || events.retained_offsets(stream, partition);
         let first = match cursor.at {
             Start::Offset(offset) => offset,
-            Start::Time(time) => in_time(
-                tier,
-                tier.reader.offset_at(events, &log, events.earliest_date(partition, time)),
-            )
-            .await??
-            .max(retained().start),
+            Start::Time(time) => {
+                in_time(tier.reader.offset_at(events, &log, events.earliest_date(partition, time)))
+                    .await??
+                    .max(retained().start)
+            }
             Start::End => return None,
         };
         // An object may begin before the log start offset.
