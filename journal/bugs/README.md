@@ -500,3 +500,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1350-raced-poll-then-awaited](bug-1350-raced-poll-then-awaited.md) | A TypeScript tail's raced poll still skipped events. | Each poll knows whether it was raced. | Fixed. |
 | [bug-1351-polling-ahead-starves](bug-1351-polling-ahead-starves.md) | A TypeScript program that polled ahead got no events. | The first result to be read has them. | Fixed. |
 | [bug-1352-slow-members-fence-each-other](bug-1352-slow-members-fence-each-other.md) | Members with slow handlers fence each other. | None yet. | Open. |
+| [bug-1700-failed-read-deletes-checkpoint](bug-1700-failed-read-deletes-checkpoint.md) | One failed read at a start deleted a sound checkpoint. | A failed read is repeated, and a node with the only copy stops rather than discard what it cannot read. | Fixed. |
+| [bug-1701-full-disk-at-unlink](bug-1701-full-disk-at-unlink.md) | A deletion that found the disk full stopped a node, or spoiled its backups. | An unused checkpoint file that cannot be deleted is left for later. | Fixed. |
+| [bug-1702-healthy-while-tier-reads-fail](bug-1702-healthy-while-tier-reads-fail.md) | The status was healthy while every read of the tier failed. | A request to the store reports its own failure, whether or not its reader still waits. | Fixed. |
+| [bug-1703-deletes-free-no-memory](bug-1703-deletes-free-no-memory.md) | Freed rows stayed resident, so writes stayed refused. | Above 75% of its memory limit, a node returns the pages of each freed block at once. | Fixed. |
+| [bug-1704-shared-disk-and-deleted-ballast](bug-1704-shared-disk-and-deleted-ballast.md) | A node misjudged the room on a shared disk, and a deleted ballast. | The tier's mark of 70% counts the file system's free space, and the ballast is measured before each use. | Fixed. |
+| [bug-1710-no-replica-can-read-at-start](bug-1710-no-replica-can-read-at-start.md) | Replicas that all fail to read a checkpoint as they start all discard it. | Not made. Set the file aside until the group is restored. | Open. |
+| [bug-1711-rolling-restart-with-tier](bug-1711-rolling-restart-with-tier.md) | A rolling restart that adds a tier stops at the first node. | Not made. Enable the tier once all nodes have the flag. | Open. |
