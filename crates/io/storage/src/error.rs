@@ -36,9 +36,10 @@ pub enum Error {
     #[error("{path} cannot be read at byte {at}: the device reports an error")]
     Unreadable { path: String, at: u64 },
     #[error(
-        "{path} cannot be read at byte {at}: the device reports an error. No peer has a copy, so the \
-         file is left as it is. Start the node again once the device works. If the sector is bad for \
-         good, restore a backup, or give up what it held: replace the file with a copy made by ddrescue"
+        "{path} cannot be read at byte {at}: the device reports an error. No running peer is sure to \
+         have a copy, so the file is left as it is. Start the node again once the device works, or its \
+         peers run. If neither can be, restore a backup, or give up what the sector held: \
+         replace the file with a copy made by ddrescue"
     )]
     OnlyCopyUnreadable { path: String, at: u64 },
     /// What was written since the last sync may be gone, even if a later sync succeeds.

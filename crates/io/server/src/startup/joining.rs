@@ -291,7 +291,7 @@ pub async fn propose(
 
 /// A node that is starting may not know of a revocation, and a removed node may still be its seed. So
 /// a response is silence if the map in any of them revokes its sender's key.
-async fn ask_all(
+pub(super) async fn ask_all(
     security: &Security,
     addresses: &[String],
     hello: &Hello,

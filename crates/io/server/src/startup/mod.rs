@@ -10,6 +10,7 @@ pub mod frozen_identity;
 pub mod identity;
 pub mod joining;
 pub mod orders;
+mod other_copies;
 pub mod outage_log;
 pub mod planner;
 mod revoked_keys;
@@ -201,7 +202,12 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let ClusterMembership { node: id, map, is_single_node, revoked_keys, .. } = membership.clone();
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
-    directory.set_failed_reads_fatal(is_single_node || map.settings.replicas == 1);
+    directory.guard_unreadable(Some(other_copies::may_discard(
+        runtimes.peers.clone(),
+        security.clone(),
+        listener.node_info(),
+        map.clone(),
+    )));
     let generation = generation::read();
     let record = open_flush_record(options, identity.disk);
     let last_flush = record.as_ref().and_then(FlushRecordFile::read);
@@ -261,7 +267,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let began = Instant::now();
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
     let members = threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
-    directory.set_failed_reads_fatal(false);
+    directory.guard_unreadable(None);
     info!(took = ?began.elapsed(), "replayed the log");
     match (was_single_node, is_single_node) {
         (Some(false), true) if members > 1 => return Err(Error::NotSingleNode { members }),

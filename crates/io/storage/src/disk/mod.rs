@@ -21,7 +21,7 @@ use std::ops::Range;
 pub(crate) use aligned::AlignedBuffer;
 pub use memory::{BadSector, MemoryDisk};
 pub use privacy::create_private_directory;
-pub use real::RealDisk;
+pub use real::{MayDiscard, RealDisk};
 
 use crate::{Error, Result};
 

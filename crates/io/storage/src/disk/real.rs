@@ -9,7 +9,6 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -42,10 +41,19 @@ pub struct RealDisk {
     _lock: fs::File,
 }
 
+/// Says whether another node has a copy of what this one cannot read. It may block.
+pub type MayDiscard = Arc<dyn Fn() -> bool + Send + Sync>;
+
 /// What a read that keeps failing means.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 struct FailedReads {
-    are_fatal: Arc<AtomicBool>,
+    guard: Arc<parking_lot::Mutex<Option<MayDiscard>>>,
+}
+
+impl std::fmt::Debug for FailedReads {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("FailedReads").finish_non_exhaustive()
+    }
 }
 
 /// How to bypass the page cache, on a file system that allows it.
@@ -102,11 +110,11 @@ impl RealDisk {
         is_same_file(&self.directory, path)
     }
 
-    /// While this is set, a failed read outside the log is [`Error::OnlyCopyUnreadable`], and not damage.
-    /// It is for the start of a node that has no peer, since recovery discards what is damaged. The log
-    /// sets that aside instead.
-    pub fn set_failed_reads_fatal(&self, are_fatal: bool) {
-        self.failed_reads.are_fatal.store(are_fatal, SeqCst);
+    /// While a guard is set and says no, a failed read outside the log is [`Error::OnlyCopyUnreadable`],
+    /// and not damage. It is for a node's start, since recovery discards what is damaged. The log sets
+    /// that aside instead.
+    pub fn guard_unreadable(&self, guard: Option<MayDiscard>) {
+        *self.failed_reads.guard.lock() = guard;
     }
 
     fn with_full_path<T>(
@@ -297,6 +305,11 @@ impl File for RealFile {
 }
 
 impl FailedReads {
+    fn may_discard(&self) -> bool {
+        let guard = self.guard.lock().clone();
+        guard.is_none_or(|may_discard| may_discard())
+    }
+
     fn repeat<T>(&self, path: &str, at: u64, mut read: impl FnMut() -> io::Result<T>) -> Result<T> {
         let mut pauses = REREAD_PAUSES.into_iter();
         loop {
@@ -308,7 +321,7 @@ impl FailedReads {
             let Error::Unreadable { path, at } = error else { return Err(error) };
             match pauses.next() {
                 Some(pause) => sleep(pause),
-                None if self.are_fatal.load(SeqCst) => {
+                None if !self.may_discard() => {
                     return Err(Error::OnlyCopyUnreadable { path, at });
                 }
                 None => return Err(Error::Unreadable { path, at }),

@@ -31,7 +31,7 @@ async fn a_lone_node_leaves_a_checkpoint_that_it_cannot_read_as_it_is() {
             has_stopped
         })
         .await;
-        assert!(fs::read_to_string(&log).unwrap().contains("No peer has a copy"));
+        assert!(fs::read_to_string(&log).unwrap().contains("the file is left as it is"));
         bad_sectors.remove(|_| true).unwrap();
     }
     kore.nodes.restart(0).unwrap();
@@ -40,8 +40,7 @@ async fn a_lone_node_leaves_a_checkpoint_that_it_cannot_read_as_it_is() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 1710")]
-async fn a_checkpoint_that_no_replica_can_read_at_its_start_is_kept_by_one() {
+async fn a_checkpoint_that_no_replica_can_read_at_its_start_is_kept() {
     let mut bad_sectors = BadSectors::new().unwrap();
     let mut kore = start(Kore::options(3), bad_sectors.env()).await;
     write(&kore, 0).await;
@@ -55,12 +54,17 @@ async fn a_checkpoint_that_no_replica_can_read_at_its_start_is_kept_by_one() {
         bad_sectors.add(&checkpoint(&kore, node), 0).unwrap();
         kore.nodes.restart(node).unwrap();
     }
-    for address in kore.nodes.addresses() {
-        until("it has started", async || kore.client.node_status(&address).await.is_ok()).await;
+    for node in 0..3 {
+        until("it stops", async || {
+            assert!(checkpoint(&kore, node).exists(), "the file was deleted");
+            kore.nodes.exit_status(node).is_some()
+        })
+        .await;
     }
-    let dirs = (0..3).map(|node| kore.nodes.data_dir(node).join("checkpoints"));
-    let files = dirs.flat_map(|dir| fs::read_dir(dir).unwrap());
-    let mut contents = files.filter_map(|file| fs::read(file.unwrap().path()).ok());
-    let is_kept = contents.any(|bytes| bytes.windows(100).any(|it| it == [b'0'; 100]));
-    assert!(is_kept, "known issue 1710: no checkpoint has the first row");
+    // One sector is bad for good. Its node waits for the others, which then repair it.
+    bad_sectors.remove(|_| true).unwrap();
+    bad_sectors.add(&checkpoint(&kore, 0), 0).unwrap();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    assert_kept(&kore, count).await;
 }
