@@ -119,6 +119,14 @@ impl Lab {
         wait::until("the torn batches are cleared", clear).await
     }
 
+    /// A report of a torn batch is a fault, whether it is true or not.
+    pub async fn expect_no_torn_batch(&self) -> Result<()> {
+        let groups = wait::until("every node answers", || groups(&self.load.clients.nodes)).await?;
+        let torn = groups.values().flat_map(BTreeMap::values).find(|it| it.torn_batches > 0);
+        ensure!(torn.is_none(), "a replica reports torn batches: {torn:?}");
+        Ok(())
+    }
+
     pub async fn expect_no_probation(&self, nodes: &[usize]) -> Result<()> {
         let nodes = || nodes.iter().map(|&node| self.load.clients.nodes[node].status());
         wait::until("no replica is on probation", || async {

@@ -202,6 +202,7 @@ impl Scenario {
         }
         lab.expect_service().await?;
         lab.expect_recovery().await?;
+        lab.expect_no_torn_batch().await?;
         lab.remap_log_sectors()
     }
 
