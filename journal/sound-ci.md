@@ -35,10 +35,10 @@ Deleting the records that appeared in `/dev/shm` during the run was not built. I
 | `9f08a1fc` began faults 2 s late | Undone, with [its bug](bugs/bug-1814-doubt-after-founding.md) fixed. |
 | `4a896eba` dropped the results of the threads' load | They are checked. |
 | Fillers overwrote the node's `ballast` | They have another name. |
-| `85edfe2d` clears torn batches unchecked | Not done. The simulator does fail a report of a tear where no majority lost anything. |
-| `c8f51c7b` and `start_uncompressed` | Not done. The new test `kept_events` covers retention, backups and the tier with compression. |
+| `85edfe2d` clears torn batches unchecked | Right only where the suite has made disks forget under load, which tears batches. After every other scenario, a report of a tear now fails the run, as it does in the simulator. |
+| `c8f51c7b` and `start_uncompressed` | Right. Those nine tests find an event's bytes in a file, or need repetitive events to take room. `kept_events` covers retention, backups and the tier with compression. |
 
-Simulator features can now be combined, and `--mixed` draws a set. Runs with backups draw bundles, but no other feature. Most cluster tests still have a Raft group for each partition.
+Simulator features can now be combined, and `--mixed` draws a set. Runs with backups draw bundles, but no other feature. Cluster tests of up to three nodes have five partitions in three Raft groups.
 
 ## The refused work
 

@@ -26,7 +26,7 @@ async fn one_survivor_brings_the_cluster_back_and_the_lost_nodes_stay_out() {
 
     let shown = kore.run("cluster recover --timeout 2s");
     shown.failed(2, &["cannot be undone", "--yes", "Nothing was changed"]);
-    assert!(shown.stdout.contains("nodes 2, 3") && shown.stdout.contains("6 groups"), "{shown:?}");
+    assert!(shown.stdout.contains("nodes 2, 3") && shown.stdout.contains("4 groups"), "{shown:?}");
     kore.run("cluster recover 1,2 --yes --timeout 2s").failed(4, &["node 1 answers"]);
     let unnamed = kore.run("cluster recover --yes --timeout 2s");
     assert!(unnamed.text().contains("No group has lost"), "{unnamed:?}");

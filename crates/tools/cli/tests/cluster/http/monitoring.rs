@@ -39,7 +39,7 @@ async fn metrics_count_each_request_once_and_by_its_outcome() {
         (r#"kore_requests_total{kind="get",outcome="ok"}"#, 1.0),
         (r#"kore_request_duration_seconds_bucket{kind="batch",le="+Inf"}"#, 21.0),
         (r#"kore_requests_not_attempted_total{reason="invalid"}"#, 1.0),
-        (r#"kore_raft_groups{state="leader"}"#, 6.0),
+        (r#"kore_raft_groups{state="leader"}"#, f64::from(Kore::RAFT_GROUPS + 1)),
     ] {
         assert_eq!(http.metric(series).await, count, "{series}");
     }
@@ -51,8 +51,8 @@ async fn metrics_count_each_request_once_and_by_its_outcome() {
     ] {
         assert!(http.metric(series).await > 0.0, "{series}");
     }
-    // Measuring lag loads each partition's group coordinator, which keeps a row of its own.
-    let keys = f64::from(20 + Kore::PARTITIONS);
+    // Measuring lag loads each Raft group's coordinator, which keeps a row of its own.
+    let keys = f64::from(20 + Kore::RAFT_GROUPS);
     until("all keys are counted", async || http.metric("kore_keys").await == keys).await;
     let text = http.get("/metrics").await.text;
     assert!(text.contains(r#"kore_thread_cpu_seconds_total{thread="kore-shard-2",mode="user"}"#));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kore_local::Options;
-use kore_model::{Event, Offset, RaftGroupId};
+use kore_model::{Event, Offset, PartitionId};
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -83,7 +83,7 @@ async fn no_writer_chooses_for_an_open_stream_while_the_control_group_is_down() 
     kore.settle().await;
     let map = kore.client.describe().await.unwrap();
     let node_of = |partition| {
-        let replica = map.placement(RaftGroupId(partition).into()).unwrap().replicas[0];
+        let replica = map.placement(map.group_of(PartitionId(partition))).unwrap().replicas[0];
         kore.nodes.node_at(&map.members[&replica].address).unwrap()
     };
     let mut pairs = (0..Kore::PARTITIONS).flat_map(|a| (0..a).map(move |b| (a, b)));

@@ -40,6 +40,7 @@ pub struct Kore {
 
 impl Kore {
     pub const PARTITIONS: u32 = 5;
+    pub const RAFT_GROUPS: u32 = 3;
 
     pub fn options(nodes: usize) -> Options {
         Options { nodes, partitions: Self::PARTITIONS, shards: Some(2), ..Options::new(BINARY) }
@@ -63,7 +64,11 @@ impl Kore {
         Self::start_with(options).await
     }
 
-    pub async fn start_with(options: Options) -> Self {
+    /// The usual partitions of up to three nodes share Raft groups, as a real cluster's do.
+    pub async fn start_with(mut options: Options) -> Self {
+        if options.partitions == Self::PARTITIONS && options.nodes <= Self::RAFT_GROUPS as usize {
+            options.raft_groups.get_or_insert(Self::RAFT_GROUPS);
+        }
         let room = Self::room().await;
         let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));
         let kore = Self::connect(nodes, room).await;
