@@ -19,7 +19,7 @@ use crate::peer::handshake::{self, HANDSHAKE_TIMEOUT, Hello, HelloResponse};
 use crate::security::Security;
 
 /// How long the node waits for peers that start at the same time.
-const PATIENCE: Duration = Duration::from_secs(20);
+const PEERS_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(500);
 
 /// The peers are asked only once a read has failed, and only once.
@@ -37,7 +37,7 @@ pub fn may_discard(
         }
     };
     let answer = LazyLock::new(move || {
-        has_peers && runtime.block_on(async { timeout(PATIENCE, wait).await.is_ok() })
+        has_peers && runtime.block_on(async { timeout(PEERS_TIMEOUT, wait).await.is_ok() })
     });
     Arc::new(move || *answer)
 }
