@@ -505,5 +505,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1702-healthy-while-tier-reads-fail](bug-1702-healthy-while-tier-reads-fail.md) | The status was healthy while every read of the tier failed. | A request to the store reports its own failure, whether or not its reader still waits. | Fixed. |
 | [bug-1703-deletes-free-no-memory](bug-1703-deletes-free-no-memory.md) | Freed rows stayed resident, so writes stayed refused. | Above 75% of its memory limit, a node returns the pages of each freed block at once. | Fixed. |
 | [bug-1704-shared-disk-and-deleted-ballast](bug-1704-shared-disk-and-deleted-ballast.md) | A node misjudged the room on a shared disk, and a deleted ballast. | The tier's mark of 70% counts the file system's free space, and the ballast is measured before each use. | Fixed. |
-| [bug-1710-no-replica-can-read-at-start](bug-1710-no-replica-can-read-at-start.md) | Replicas that all fail to read a checkpoint as they start all discard it. | Not made. Set the file aside until the group is restored. | Open. |
+| [bug-1710-no-replica-can-read-at-start](bug-1710-no-replica-can-read-at-start.md) | Replicas that all failed to read a checkpoint as they started all discarded it. | A node discards it only once a replica of every group has started. | Fixed. |
 | [bug-1711-rolling-restart-with-tier](bug-1711-rolling-restart-with-tier.md) | A rolling restart that adds a tier stops at the first node. | Not made. Enable the tier once all nodes have the flag. | Open. |
+| [bug-2800-search-after-an-upgrade](bug-2800-search-after-an-upgrade.md) | The search by key missed events of an earlier release. | It reads every partition of such a stream. | Fixed. |

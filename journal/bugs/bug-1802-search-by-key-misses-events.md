@@ -8,6 +8,6 @@
 
 **Cause.** The map keeps four former numbers of partitions, and only the present placement.
 
-**Fix.** A full list means that some may be missing. A change of placement now leaves a mark. A change that an earlier release made has none, so such a stream needs `all_partitions`.
+**Fix.** A full list means that some may be missing. A change of placement now leaves a mark. A change that an earlier release made has none, which was [bug 2800](bug-2800-search-after-an-upgrade.md).
 
 **Test.** `a_search_finds_events_that_were_placed_before_many_growths_or_by_another_hash`.

@@ -11,7 +11,7 @@
 //!   mark. Those entries must still apply as they did.
 
 use derive_more::Display;
-use kore_model::{Invalid, NodeId};
+use kore_model::{Catalog, Invalid, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterMap;
@@ -45,8 +45,17 @@ impl ClusterVersion {
     pub const SECURED_MARK: Self = Self(4);
     /// A stream's revision rises at each change, though it may be from the map of a cluster that was backed up.
     pub const RISING_REVISIONS: Self = Self(7);
+    /// A stream records that its keys were once placed otherwise than by Kore's hash.
+    const WAS_UNHASHED: Self = Self(7);
     /// The version that this build writes.
     pub const LATEST: Self = Self(7);
+
+    /// Migrates a catalog of this version, in an upgrade or a restore.
+    pub fn migrate(self, catalog: &mut Catalog, to: Self) {
+        if self < Self::WAS_UNHASHED && Self::WAS_UNHASHED <= to {
+            catalog.forget_places_of_keys();
+        }
+    }
 }
 
 /// The cluster versions with which one node can work.
@@ -76,6 +85,7 @@ impl ClusterMap {
 
     /// Raises the cluster version. Only a node that has marked its directory with it can get this map.
     pub(crate) fn upgrade(&mut self, version: ClusterVersion) {
+        self.cluster_version.migrate(&mut self.catalog, version);
         (self.cluster_version, self.target_cluster_version) = (version, version);
         self.members.values_mut().for_each(|it| it.versions = NodeVersions::only(version));
     }

@@ -390,3 +390,21 @@ fn first_table_of_epoch(epoch: u64, highest: u32) -> TableId {
     apply(&mut map, create).unwrap();
     map.catalog.tables["orders"]
 }
+
+#[test]
+fn an_upgrade_assumes_nothing_of_where_an_earlier_release_put_keys() {
+    let mut map = cluster(3);
+    map.cluster_version = kore_control::ClusterVersion(6);
+    let hashed = |map: &mut ClusterMap, name: &str| {
+        let retention = Default::default();
+        apply(map, MetadataChange::CreateStream { name: name.into(), partitions: None, retention })
+            .unwrap();
+        let id = map.catalog.streams[name].id;
+        kore_model::KeyClaim::native().store_in(map.catalog.topic_configs.get_mut(&id).unwrap());
+        id
+    };
+    let old = hashed(&mut map, "old");
+    apply(&mut map, MetadataChange::Upgrade(kore_control::ClusterVersion::LATEST)).unwrap();
+    let new = hashed(&mut map, "new");
+    assert_eq!([old, new].map(|it| map.catalog.knows_places_of(it, b"key")), [false, true]);
+}

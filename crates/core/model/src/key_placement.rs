@@ -93,7 +93,7 @@ impl KeyPlacement {
     /// The setting that lists the stream's last few numbers of partitions, newest first.
     const FORMER_COUNTS: &str = "kore.former.partitions";
     const FORMER_COUNTS_MAX: usize = 4;
-    /// The setting that says that some keys have been placed otherwise than by Kore's hash.
+    /// The setting that says that some keys may have been placed otherwise than by Kore's hash.
     const WAS_UNHASHED: &str = "kore.was.unhashed";
 
     /// Whether a setting stays when a change of a stream's settings leaves it out.
@@ -183,6 +183,14 @@ impl Catalog {
         let mut strays = self.topic_configs.get(&stream).into_iter().flat_map(strays);
         let is_stray = strays.any(|it| it == own.get_or_insert_with(|| fingerprint(key)));
         if is_stray { KeyPlacement::Producers } else { self.key_placement(stream) }
+    }
+
+    /// Notes that any key of today's streams may be on any partition.
+    pub fn forget_places_of_keys(&mut self) {
+        for stream in self.streams.values() {
+            let configs = self.topic_configs.entry(stream.id).or_default();
+            configs.insert(KeyPlacement::WAS_UNHASHED.into(), "true".into());
+        }
     }
 
     /// Whether [`Self::hashes_to`] holds for every partition that a hash of this key has ever chosen.

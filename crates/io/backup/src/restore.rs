@@ -73,9 +73,11 @@ pub fn restored_map(
     let settings =
         ClusterSettings { nodes: nodes.len() as u32, replicas, raft_groups, ..manifest.settings };
     let first = ClusterMap::bootstrap(cluster, settings, nodes.iter().map(member).collect());
+    let mut catalog = kore_model::Catalog { raft_groups, ..manifest.catalog.clone() };
+    manifest.cluster_version.migrate(&mut catalog, first.cluster_version);
     ClusterMap {
         version: first.version + 1,
-        catalog: kore_model::Catalog { raft_groups, ..manifest.catalog.clone() },
+        catalog,
         last_name_id: manifest.last_name_id,
         users: manifest.users.clone(),
         node_keys: manifest.revoked_keys.clone(),
