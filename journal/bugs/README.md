@@ -508,3 +508,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1710-no-replica-can-read-at-start](bug-1710-no-replica-can-read-at-start.md) | Replicas that all failed to read a checkpoint as they started all discarded it. | A node discards it only once a replica of every group has started. | Fixed. |
 | [bug-1711-rolling-restart-with-tier](bug-1711-rolling-restart-with-tier.md) | A rolling restart that adds a tier stops at the first node. | Not made. Enable the tier once all nodes have the flag. | Open. |
 | [bug-2800-search-after-an-upgrade](bug-2800-search-after-an-upgrade.md) | The search by key missed events of an earlier release. | It reads every partition of such a stream. | Fixed. |
+| [bug-2100-waiting-fetches-hold-pages](bug-2100-waiting-fetches-hold-pages.md) | Fetches that waited for `fetch.min.bytes` held pages that nothing counted. | They claim them, or answer early. | Fixed. |
+| [bug-2101-groups-work-at-once](bug-2101-groups-work-at-once.md) | Checks of idle groups, and deletions of offsets, ran for all groups at once. | One bound on rows in flight. | Fixed. |
+| [bug-2102-new-topics-grow-groups](bug-2102-new-topics-grow-groups.md) | Partitions that a group gained were not counted as its growth. | They count, and wait for room. | Fixed. |
+| [bug-2103-transaction-offsets-grow](bug-2103-transaction-offsets-grow.md) | An open transaction's row could grow without bound near the memory limit. | Its growth is counted. | Fixed. |
+| [bug-2104-answers-built-uncounted](bug-2104-answers-built-uncounted.md) | Answers about settings, groups and offsets were built whole before anything counted them. | They are streamed, or claim as they grow. | Fixed. |

@@ -22,6 +22,8 @@ pub struct GroupContext<'a> {
     pub map: &'a ClusterMap,
     pub rng: &'a mut ChaCha8Rng,
     pub metadata: &'a mut GroupMetadata,
+    /// Whether there is room for the streams and partitions that have appeared since the members subscribed.
+    pub may_grow: bool,
     pub changes: Changes,
 }
 

@@ -5,19 +5,26 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::group::GroupRequest;
+use kore_model::group::{GroupError, GroupRequest};
 use kore_model::{Name, NotAttempted, RaftGroupId, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::footprint::{self, Growth};
+use crate::pacing::RowsInFlight;
 use crate::partition_coordinator::{CoordinatorContext, Operation, PartitionCoordinator, Unloaded};
-use crate::{CoordinatorView, Effect, GroupBatchTag, GroupCaller, Input, footprint, limits};
+use crate::{CoordinatorView, Effect, GroupBatchTag, GroupCaller, Input, limits};
+
+/// A group may gain this many partitions however many rows are in flight. The limit on all groups' memory
+/// bounds those.
+const FEW_PARTITIONS: usize = 512;
 
 /// One node's group coordinator. It is a pure state machine: see [`Input`] and [`Effect`].
 #[derive(Debug)]
 pub struct GroupCoordinator {
     partitions: LoadedPartitions,
     rng: ChaCha8Rng,
+    in_flight: RowsInFlight,
 }
 
 /// The partitions whose groups are loaded, or are being loaded.
@@ -31,7 +38,8 @@ struct LoadedPartitions {
 
 impl GroupCoordinator {
     pub fn new(seed: u64) -> Self {
-        Self { partitions: LoadedPartitions::default(), rng: ChaCha8Rng::seed_from_u64(seed) }
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Self { partitions: LoadedPartitions::default(), rng, in_flight: RowsInFlight::default() }
     }
 
     /// Limits the groups' memory. A member that would take them beyond it is refused as busy.
@@ -47,8 +55,9 @@ impl GroupCoordinator {
 
     /// Handles one input, and appends what is to be done to `effects`.
     pub fn step(&mut self, view: &CoordinatorView, input: Input, effects: &mut Vec<Effect>) {
-        let partitions = &mut self.partitions;
-        let cx = &mut CoordinatorContext { map: view.map, rng: &mut self.rng, effects };
+        let Self { partitions, rng, in_flight } = self;
+        let cx =
+            &mut CoordinatorContext { map: view.map, rng, effects, in_flight, may_grow: false };
         match input {
             Input::Request { caller, group, request, user } => match limits::check_group(&group) {
                 Ok(()) => {
@@ -67,7 +76,11 @@ impl GroupCoordinator {
             Input::List { caller, partition } => {
                 partitions.serve(view, partition, caller, Operation::List, cx);
             }
-            Input::BatchDone(GroupBatchTag { partition, incarnation, purpose, .. }, response) => {
+            Input::BatchDone(
+                GroupBatchTag { partition, incarnation, purpose, bytes, .. },
+                response,
+            ) => {
+                cx.in_flight.end(bytes);
                 let coordinator = partitions
                     .loaded
                     .get_mut(&partition)
@@ -89,10 +102,11 @@ impl GroupCoordinator {
                 for partition in partitions.loaded.keys().copied().collect::<Vec<_>>() {
                     _ = partitions.check_leadership(view, partition, cx);
                 }
+                let room = &mut cx.in_flight.room_for_tick();
                 partitions
                     .loaded
                     .values_mut()
-                    .for_each(|coordinator| coordinator.tick(view.expiry, cx));
+                    .for_each(|coordinator| coordinator.tick(view.expiry, room, cx));
             }
         }
     }
@@ -111,12 +125,7 @@ impl LoadedPartitions {
             Ok(term) => term,
             Err(reason) => return cx.effects.push(Effect::Reply(caller, Err(reason.into()))),
         };
-        if let Operation::Request(group, request, user) = &operation
-            && !self.has_room(partition, group, request, user.as_ref())
-        {
-            return cx.effects.push(Effect::Reply(caller, Err(limits::BUSY)));
-        }
-        let coordinator = self.loaded.entry(partition).or_insert_with(|| {
+        self.loaded.entry(partition).or_insert_with(|| {
             self.last_incarnation += 1;
             let home = match &operation {
                 Operation::Request(group, ..) => cx.map.catalog.partition_of_group(group),
@@ -124,19 +133,63 @@ impl LoadedPartitions {
             };
             PartitionCoordinator::load(partition, home, term, self.last_incarnation, cx)
         });
-        coordinator.serve(caller, operation, cx);
+        if let Operation::Request(group, request, user) = &operation
+            && let Err(refusal) = self.admit(view, partition, group, request, user.as_ref(), cx)
+        {
+            return cx.effects.push(Effect::Reply(caller, Err(refusal)));
+        }
+        self.loaded.get_mut(&partition).expect("it is loaded").serve(caller, operation, cx);
+    }
+
+    /// Checks that there is room for what the request asks. It notes in `cx` whether the group's new
+    /// streams and partitions have room as well.
+    fn admit(
+        &self,
+        view: &CoordinatorView,
+        partition: RaftGroupId,
+        name: &Name,
+        request: &GroupRequest,
+        user: Option<&Name>,
+        cx: &mut CoordinatorContext,
+    ) -> Result<(), GroupError> {
+        let coordinator = &self.loaded[&partition];
+        let (group, is_full) = (coordinator.group(name), cx.in_flight.is_full());
+        let must_wait =
+            |partitions| partitions > FEW_PARTITIONS && (is_full || coordinator.is_refusing());
+        let take_room = |growth: Growth| {
+            if must_wait(growth.partitions) || !self.has_room(partition, name, growth.bytes(), user)
+            {
+                return Err(limits::BUSY);
+            } else if growth.partitions + growth.name_bytes > 0 {
+                (view.grow)(name, growth.on_replica(name, group))?;
+            }
+            Ok(())
+        };
+        if *request == GroupRequest::Delete && must_wait(limits::STREAM_PARTITIONS) {
+            return Err(limits::BUSY);
+        }
+        let asked = footprint::growth(group, request, cx.map);
+        let Some(group) = group else { return take_room(asked) };
+        let pending = footprint::pending_growth(group, request, cx.map);
+        cx.may_grow = take_room(asked + pending).is_ok();
+        if !cx.may_grow {
+            take_room(asked)?;
+            if !must_wait((asked + pending).partitions) {
+                cx.effects.push(Effect::WarnOfNoRoom(name.clone()));
+            }
+        }
+        Ok(())
     }
 
     fn has_room(
         &self,
         partition: RaftGroupId,
         name: &Name,
-        request: &GroupRequest,
+        growth: usize,
         user: Option<&Name>,
     ) -> bool {
         let coordinator = self.loaded.get(&partition);
         let group = coordinator.and_then(|coordinator| coordinator.group(name));
-        let growth = footprint::growth(group, request);
         let Some(bytes_max) = self.bytes_max.filter(|_| growth > 0) else { return true };
         let bytes_of = |user| growth + self.loaded.values().map(|it| it.bytes(user)).sum::<usize>();
         let total = bytes_of(None);

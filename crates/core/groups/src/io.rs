@@ -1,5 +1,6 @@
 //! The inputs and effects of a group coordinator.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kore_control::ClusterMap;
@@ -25,7 +26,11 @@ pub struct CoordinatorView<'a> {
     pub term_led: &'a dyn Fn(RaftGroupId) -> Result<Term, NotAttempted>,
     /// `None` if committed offsets never expire, or the node does not yet know the time.
     pub expiry: Option<OffsetExpiry>,
+    pub grow: GrowRows<'a>,
 }
+
+/// Takes memory on a group's replicas, for its rows to grow from one size in bytes to another.
+type GrowRows<'a> = &'a dyn Fn(&Name, Range<usize>) -> Result<(), NotAttempted>;
 
 /// The clock and the limit by which an unused Kafka group is deleted, with its committed offsets, if
 /// it has no event left to read.
@@ -65,6 +70,8 @@ pub enum Effect {
     RunBatch(GroupBatchTag, Batch),
     /// Find out whether any event is past the group's committed offsets.
     CheckLag(UnusedGroup),
+    /// Tell the operator that the group's new partitions stay unassigned until there is memory for them.
+    WarnOfNoRoom(Name),
 }
 
 /// A group that has been unused for longer than the retention.
@@ -86,6 +93,8 @@ pub struct GroupBatchTag {
     /// finishing.
     pub(crate) incarnation: u64,
     pub(crate) purpose: BatchPurpose,
+    /// What it counts for among the rows in flight.
+    pub(crate) bytes: usize,
 }
 
 /// Why the coordinator runs a batch.
@@ -94,7 +103,7 @@ pub(crate) enum BatchPurpose {
     Load,
     Save(Name),
     Read(GroupCaller, Vec<OffsetRead>),
-    /// Finds out whether an idle group has any committed offset.
+    /// Looks for a committed offset in one page of an idle group's partitions.
     CheckForOffsets(Name),
     /// Looks for a dormant group.
     Wake(Name),

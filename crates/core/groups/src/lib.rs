@@ -30,11 +30,14 @@ mod incremental;
 mod io;
 mod limits;
 mod native;
+mod pacing;
 mod partition_coordinator;
 mod reslot;
 mod store;
 mod stream_threads;
 mod streams;
+#[cfg(test)]
+mod tests;
 
 pub use coordinator::GroupCoordinator;
 pub use incremental::PatternSearch;

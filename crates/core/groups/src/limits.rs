@@ -14,6 +14,8 @@ pub const STREAM_PARTITIONS: usize = 32_768;
 /// The limit on each of these: all members' metadata, their assignments, and the offset metadata
 /// and the offsets' keys that wait to be saved.
 pub const OPAQUE_BYTES: usize = 1 << 20;
+/// What an offset's row takes in a batch, besides the group's name and the metadata.
+pub const ROW_BYTES: usize = 24;
 pub const BUSY: GroupError =
     GroupError::NotAttempted(NotAttempted::Busy { retry_after: crate::TICK });
 

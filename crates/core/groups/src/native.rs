@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kore_control::ClusterMap;
 use kore_model::group::{
     Assignment, ClientInfo, Crashes, GroupError, GroupHeartbeat, GroupResponse, GroupState,
     HandlerCall, MemberDescription,
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
 use crate::crashes::{Call, CrashedCalls};
+use crate::footprint::Growth;
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
 use crate::{GroupCaller, TICK, limits};
@@ -77,6 +79,16 @@ impl NativeMembers {
         self.by_stream.values().map(|subscribers| subscribers.members.len()).sum()
     }
 
+    /// The partitions that the heartbeat asks for, and that the group does not assign yet.
+    pub fn unassigned(&self, heartbeat: &GroupHeartbeat, map: &ClusterMap) -> Growth {
+        let asked = &heartbeat.subscription;
+        let Ok(stream) = map.catalog.stream(&asked.stream) else { return Growth::default() };
+        let count = Some(asked.partitions.len()).filter(|&it| it > 0);
+        let assigned = self.by_stream.get(&stream.id).map_or(0, |it| it.partitions.len());
+        let count = count.unwrap_or(stream.partitions as usize).saturating_sub(assigned);
+        Growth::of_stream(&asked.stream, count)
+    }
+
     /// Handles a heartbeat, which also serves to join and to acknowledge a release.
     pub fn heartbeat(
         &mut self,
@@ -85,7 +97,8 @@ impl NativeMembers {
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?.id;
-        if heartbeat.subscription.partitions.is_empty() {
+        let is_join = heartbeat.known_generation == Generation(0);
+        if heartbeat.subscription.partitions.is_empty() && (is_join || cx.may_grow) {
             self.add_new_partitions(heartbeat, cx)?;
         }
         if !self

@@ -26,6 +26,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::generations::RetiredGenerations;
 use crate::group::Group;
 use crate::io::BatchPurpose;
+use crate::pacing::{self, RowsInFlight, TickRoom};
 use crate::store::GroupStore;
 use crate::{
     Effect, GroupBatchTag, GroupCaller, OffsetExpiry, TICK, UnusedGroup, footprint, limits,
@@ -66,6 +67,9 @@ pub struct CoordinatorContext<'a> {
     pub map: &'a ClusterMap,
     pub rng: &'a mut ChaCha8Rng,
     pub effects: &'a mut Vec<Effect>,
+    pub in_flight: &'a mut RowsInFlight,
+    /// Whether the input is a request whose group has been found to have room for its new partitions.
+    pub may_grow: bool,
 }
 
 /// The coordinator must unload, and give this reason to the callers whose operations it had not
@@ -137,6 +141,11 @@ impl PartitionCoordinator {
         all.filter(|(of, _)| user.is_none() || of.as_ref() == user).map(|(_, bytes)| bytes).sum()
     }
 
+    /// Whether the partition has refused a batch that must be tried again. More would only pile up.
+    pub fn is_refusing(&self) -> bool {
+        self.stores.values().any(GroupStore::is_refused)
+    }
+
     pub fn serve(
         &mut self,
         caller: GroupCaller,
@@ -146,7 +155,7 @@ impl PartitionCoordinator {
         if self.epoch.is_none() {
             if let Operation::Request(_, request, user) = &operation {
                 *self.waiting_bytes.entry(user.clone()).or_default() +=
-                    footprint::growth(None, request);
+                    footprint::growth(None, request, cx.map).bytes();
             }
             return self.waiting.push((caller, operation));
         }
@@ -207,7 +216,7 @@ impl PartitionCoordinator {
             request => match self.store_for(&group, user.as_ref(), cx.map) {
                 Ok(store) => {
                     store.user = store.user.take().or(user);
-                    store.handle_request(caller, request, cx.map, cx.rng);
+                    store.handle_request(caller, request, cx.may_grow, cx.map, cx.rng);
                     self.drain_store(&group, cx);
                 }
                 Err(full) => self.reply(caller, Err(self.no_slot(full).into()), cx),
@@ -263,8 +272,8 @@ impl PartitionCoordinator {
                 self.reply(caller, Err(reason.into()), cx);
             }
             (BatchPurpose::CheckForOffsets(group), Response::Final(Ok(receipt))) => {
-                if self.stores.contains_key(&group) && receipt.reads.iter().all(Option::is_none) {
-                    self.update_store(&group, GroupStore::delete_if_idle, cx);
+                if self.stores.contains_key(&group) {
+                    self.update_store(&group, |it| it.on_offset_check(&receipt.reads), cx);
                 }
             }
             (
@@ -324,15 +333,24 @@ impl PartitionCoordinator {
         }
     }
 
-    pub fn tick(&mut self, expiry: Option<OffsetExpiry>, cx: &mut CoordinatorContext) {
+    pub fn tick(
+        &mut self,
+        expiry: Option<OffsetExpiry>,
+        room: &mut TickRoom,
+        cx: &mut CoordinatorContext,
+    ) {
         self.free_slots(cx.map);
+        let is_refusing = self.is_refusing();
         for group in self.stores.keys().cloned().collect::<Vec<_>>() {
             let store =
                 self.stores.get_mut(&group).expect("only draining its own store removes it");
             store.tick(cx.map, cx.rng);
             cx.effects.extend(expiry.and_then(|it| store.check_expiry(it)).map(Effect::CheckLag));
-            if store.is_idle_check_due() {
-                let reads = store.offset_keys(None, cx.map).1;
+            let has_room = room.is_left() && !is_refusing;
+            if has_room && store.may_delete_dropped() {
+                room.spend(&group, store.delete_dropped(cx.map, cx.rng));
+            } else if has_room && let Some(reads) = store.begin_offset_check() {
+                room.spend(&group, reads.len());
                 self.run(
                     &group,
                     BatchPurpose::CheckForOffsets(group.clone()),
@@ -404,7 +422,7 @@ impl PartitionCoordinator {
     fn update_store(
         &mut self,
         group: &Name,
-        update: fn(&mut GroupStore),
+        update: impl FnOnce(&mut GroupStore),
         cx: &mut CoordinatorContext,
     ) {
         update(self.stores.get_mut(group).expect("a store stays while it saves"));
@@ -441,11 +459,20 @@ impl PartitionCoordinator {
         if let Some(version) = self.epoch {
             batch = batch.expect(epoch_key(), Expect::Version(version));
         }
+        // Loads are few, and fetches of offsets take turns.
+        let bytes = match &purpose {
+            BatchPurpose::Save(group) | BatchPurpose::CheckForOffsets(group) => {
+                pacing::bytes_of_rows(group, batch.parts())
+            }
+            BatchPurpose::Load | BatchPurpose::Read(..) | BatchPurpose::Wake(_) => 0,
+        };
+        cx.in_flight.begin(bytes);
         let tag = GroupBatchTag {
             partition: self.partition,
             home,
             incarnation: self.incarnation,
             purpose,
+            bytes,
         };
         cx.effects.push(Effect::RunBatch(tag, batch));
     }

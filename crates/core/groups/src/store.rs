@@ -15,7 +15,7 @@ use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
 use kore_model::transaction::ThreadRow;
-use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name};
+use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name, Row};
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::{Changes, GroupContext};
@@ -32,6 +32,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A group with no members and no committed offsets is deleted after this long. Tools create one
 /// for each run.
 const IDLE_GROUP_TIMEOUT: Duration = Duration::from_secs(60);
+const FIRST_CHECK: Option<(Duration, usize)> = Some((IDLE_GROUP_TIMEOUT, 0));
 
 /// A group counts as unused only after this long, so that a consumer that commits offsets without
 /// joining does not rewrite the group's row twice for each commit.
@@ -40,8 +41,8 @@ const UNUSED_AFTER: Duration = Duration::from_secs(10);
 /// The longest wait before an unused group that had events left to read is checked again.
 const LAG_CHECK_PERIOD_MAX: Duration = Duration::from_secs(3600);
 
-/// What an offset's row takes in a batch, besides the group's name and the metadata.
-const ROW_BYTES: usize = 24;
+/// How many rows one batch reads, to find out whether an idle group has a committed offset.
+const CHECKED_ROWS_MAX: usize = 1024;
 
 type Replies = Vec<(GroupCaller, GroupResult)>;
 
@@ -64,6 +65,11 @@ pub struct GroupStore {
     fencing: Fencing,
     /// The group's streams, as of the last batch that committed.
     streams: TrackedStreams,
+    /// The dropped streams whose offsets have yet to be deleted. The group's row lists them until then.
+    dropped: TrackedStreams,
+    /// The `idle` at which it is next checked for committed offsets, and how many partitions are known
+    /// to have none. It is `None` once one has been found.
+    offset_check: Option<(Duration, usize)>,
     /// For how long it has had no members, and no change.
     idle: Duration,
     /// The `idle` at which its lag may be checked next.
@@ -118,6 +124,8 @@ impl GroupStore {
             owners: BTreeMap::new(),
             fencing: Fencing::default(),
             streams: TrackedStreams::default(),
+            dropped: TrackedStreams::default(),
+            offset_check: FIRST_CHECK,
             idle: Duration::ZERO,
             lag_check_due: Duration::ZERO,
             is_dormant: false,
@@ -163,7 +171,7 @@ impl GroupStore {
     /// For how long it has had no member and no change, if it could give up its slot now.
     pub fn idle_time(&self) -> Option<Duration> {
         let is_idle = self.exists && self.group.members.is_empty() && self.saving.is_none();
-        is_idle.then_some(self.idle)
+        (is_idle && self.dropped.is_empty()).then_some(self.idle)
     }
 
     pub fn is_dormant(&self) -> bool {
@@ -188,13 +196,19 @@ impl GroupStore {
         &mut self,
         caller: GroupCaller,
         request: GroupRequest,
+        may_grow: bool,
         map: &ClusterMap,
         rng: &mut ChaCha8Rng,
     ) {
-        // The offsets of dropped streams count towards what waits to be saved.
-        let mut dropped = self.with_context(map, rng, |_, _| {});
-        dropped.is_changed |= take(&mut self.is_dormant);
-        self.queue_changes(dropped);
+        let is_changed = take(&mut self.is_dormant);
+        self.queue_changes(Changes { is_changed, ..Changes::default() });
+        self.note_dropped(map);
+        // No row would list them afterwards, or one batch could soon not hold them.
+        if request == GroupRequest::Delete
+            || self.dropped.partition_count() > limits::STREAM_PARTITIONS
+        {
+            self.delete_dropped(map, rng);
+        }
         let may_add_rows =
             !matches!(request, GroupRequest::ClassicHeartbeat(_) | GroupRequest::Leave { .. });
         let reply = match request {
@@ -219,6 +233,7 @@ impl GroupStore {
                 }
                 let mut is_deleted = request == GroupRequest::Delete;
                 let mut changes = self.with_context(map, rng, |members, cx| {
+                    cx.may_grow = may_grow;
                     if let Err(error) = members.handle_request(caller, request, cx) {
                         is_deleted = false;
                         cx.reply(caller, Err(error));
@@ -277,6 +292,7 @@ impl GroupStore {
 
     /// Deletes the group, which has no event left to read, unless it has been used since the check.
     pub fn expire(&mut self, unused: &UnusedGroup, map: &ClusterMap, rng: &mut ChaCha8Rng) {
+        self.note_dropped(map);
         if self.idle_time().is_some() && self.group.unused_since == Some(unused.since) {
             (self.group.unused_since, self.exists) = (None, false);
             let changes = self.with_context(map, rng, Members::delete);
@@ -284,16 +300,46 @@ impl GroupStore {
         }
     }
 
-    /// Whether it is time to check if the group has any committed offset. It is true for one tick.
-    /// A group whose first events crash its processor has none, and stays so that it can count.
-    pub fn is_idle_check_due(&self) -> bool {
-        self.idle == IDLE_GROUP_TIMEOUT && self.saving.is_none() && !self.group.has_crashes()
+    /// Whether it has offsets of dropped streams to delete, and could start on that now.
+    pub fn may_delete_dropped(&self) -> bool {
+        // Behind a batch that is stuck, the rows would pile up uncounted.
+        !self.dropped.is_empty() && self.saving.as_ref().is_none_or(|it| it.waited <= TICK)
     }
 
-    /// Deletes the group, which the check found to have no committed offsets. Only a change since
-    /// could have given it one, and that would have reset `idle`.
-    pub fn delete_if_idle(&mut self) {
-        if self.idle >= IDLE_GROUP_TIMEOUT {
+    /// Deletes the offsets of dropped streams. Returns how many rows that takes.
+    pub fn delete_dropped(&mut self, map: &ClusterMap, rng: &mut ChaCha8Rng) -> usize {
+        let dropped = take(&mut self.dropped);
+        let changes = self.with_context(map, rng, |_, cx| cx.delete_offsets_of(&dropped));
+        self.queue_changes(changes);
+        dropped.partition_count()
+    }
+
+    /// The next rows to read, if it is time to check whether the group has any committed offset. A check
+    /// that gets no answer is repeated. A group whose first events crash its processor has no offset, and
+    /// stays so that it can count.
+    pub fn begin_offset_check(&mut self) -> Option<Vec<Key>> {
+        let (due, checked) = self.offset_check?;
+        if self.idle_time()? < due || self.group.has_crashes() {
+            return None;
+        }
+        self.offset_check = Some((self.idle + IDLE_GROUP_TIMEOUT, checked));
+        let page = self.streams.stream_partitions().skip(checked).take(CHECKED_ROWS_MAX);
+        Some(page.map(|it| self.row(GroupTable::Offsets, it)).collect())
+    }
+
+    /// Deletes the group once no page has had a committed offset. Only a change since could have given
+    /// it one, and that would have reset `idle`.
+    pub fn on_offset_check(&mut self, rows: &[Option<Row>]) {
+        let Some((_, checked)) = self.offset_check else { return };
+        if self.idle_time() < Some(IDLE_GROUP_TIMEOUT) {
+            return;
+        }
+        let checked = checked + rows.len();
+        if rows.iter().any(Option::is_some) {
+            self.offset_check = None;
+        } else if checked < self.streams.partition_count() {
+            self.offset_check = Some((IDLE_GROUP_TIMEOUT, checked));
+        } else {
             self.group.metadata.streams = TrackedStreams::default();
             (self.group.unused_since, self.exists) = (None, false);
             self.queue_changes(Changes { is_changed: true, ..Changes::default() });
@@ -341,6 +387,11 @@ impl GroupStore {
         self.queue_changes(Changes::default());
     }
 
+    /// Whether its batch has been refused, and waits to be tried again.
+    pub fn is_refused(&self) -> bool {
+        self.saving.as_ref().is_some_and(|it| it.stage == SaveStage::RetryAtNextTick)
+    }
+
     pub fn on_not_attempted(&mut self) {
         if let Some(saving) = &mut self.saving {
             saving.stage = SaveStage::RetryAtNextTick;
@@ -349,7 +400,7 @@ impl GroupStore {
 
     /// About the size of the offset rows in the next batch, without their metadata.
     fn unsaved_key_bytes(&self) -> usize {
-        self.unsaved.offsets.len() * (self.group.name.len() + ROW_BYTES)
+        self.unsaved.offsets.len() * (self.group.name.len() + limits::ROW_BYTES)
     }
 
     fn with_context(
@@ -358,12 +409,25 @@ impl GroupStore {
         rng: &mut ChaCha8Rng,
         act: impl FnOnce(&mut Members, &mut GroupContext),
     ) -> Changes {
+        self.note_dropped(map);
         let Group { metadata, members, .. } = &mut self.group;
-        let dropped = metadata.streams.take_dropped(map);
-        let mut cx = GroupContext { map, rng, metadata, changes: Changes::default() };
-        cx.delete_offsets_of(&dropped);
+        let mut cx =
+            GroupContext { map, rng, metadata, may_grow: false, changes: Changes::default() };
         act(members, &mut cx);
         cx.changes
+    }
+
+    fn note_dropped(&mut self, map: &ClusterMap) {
+        self.dropped.append(self.group.metadata.streams.take_dropped(map));
+    }
+
+    /// The value of the group's row.
+    fn encode(&mut self) -> Bytes {
+        let live = self.group.metadata.streams.clone();
+        self.group.metadata.streams.append(self.dropped.clone());
+        let row = self.group.encode();
+        self.group.metadata.streams = live;
+        row.into()
     }
 
     /// Adds the changes to the next batch, and holds their replies until everything before them is
@@ -395,7 +459,7 @@ impl GroupStore {
         let Unsaved { is_changed, offsets, replies, .. } = take(&mut self.unsaved);
         let mut rows: Vec<(Key, Option<Bytes>)> = Vec::new();
         if is_changed {
-            let row = self.group().map(Group::encode).map(Bytes::from);
+            let row = self.exists.then(|| self.encode());
             let (in_slot, dormant) = if self.is_dormant { (None, row) } else { (row, None) };
             rows.push((Self::key(self.slot), in_slot));
             if std::mem::replace(&mut self.has_dormant_row, self.is_dormant) || self.is_dormant {
@@ -433,6 +497,7 @@ impl GroupStore {
         }
         let streams = self.group.metadata.streams.clone();
         (self.idle, self.lag_check_due) = (Duration::ZERO, Duration::ZERO);
+        self.offset_check = FIRST_CHECK;
         self.saving =
             Some(Saving { batch, streams, stage: SaveStage::Due, waited: Duration::ZERO, replies });
     }
@@ -474,8 +539,8 @@ mod tests {
             map.apply(MetadataProposal { token, change }).unwrap();
             let offsets = vec![(first, CommittedOffset { offset: Offset(1), metadata: "".into() })];
             let commit = GroupRequest::CommitOffsets { identity: None, offsets };
-            store.handle_request(GroupCaller(2 * token), commit, &map, rng);
-            store.handle_request(GroupCaller(2 * token + 1), GroupRequest::Delete, &map, rng);
+            store.handle_request(GroupCaller(2 * token), commit, true, &map, rng);
+            store.handle_request(GroupCaller(2 * token + 1), GroupRequest::Delete, true, &map, rng);
         }
         store.take_batch().unwrap();
         store.on_saved();

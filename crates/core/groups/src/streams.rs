@@ -33,10 +33,9 @@ impl TrackedStreams {
         if gained == 0 {
             return Ok(false);
         }
-        let stream_partitions = self.0.values().map(|it| it.partitions).sum::<u32>() + gained;
         at_most(
             "the number of partitions of a group's streams",
-            stream_partitions as usize,
+            self.partition_count() + gained as usize,
             limits::STREAM_PARTITIONS,
         )?;
         self.0.insert(id, TrackedStream { name: name.clone(), partitions });
@@ -54,6 +53,22 @@ impl TrackedStreams {
         let dropped: BTreeMap<_, _> = dropped.map(|(id, it)| (*id, it.clone())).collect();
         self.0.retain(|id, _| !dropped.contains_key(id));
         Self(dropped)
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn partition_count(&self) -> usize {
+        self.0.values().map(|it| it.partitions as usize).sum()
+    }
+
+    pub fn name_bytes(&self) -> usize {
+        self.0.values().map(|it| it.name.len()).sum()
     }
 
     /// Adds the partitions that these streams have gained.

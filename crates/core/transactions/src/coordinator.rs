@@ -233,7 +233,9 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
                 return Ok(new);
             }
             let mut batch = self.batch(loaded.unchanged.clone(), &new);
-            batch.is_cleanup = old.is_open() && partitions.is_empty();
+            batch.is_cleanup = old.is_open()
+                && partitions.is_empty()
+                && self.host.may_grow(self.id, old.encode().len()..new.encode().len());
             if !old.is_open() {
                 batch = batch.put_with_ttl(self.lease_key(), "", new.timeout);
             }

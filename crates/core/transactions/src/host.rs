@@ -1,5 +1,7 @@
 //! What transactions need from the node that they run on, and how they fail.
 
+use std::ops::Range;
+
 use futures::future::try_join_all;
 use kore_model::group::{GroupError, GroupRequest, GroupResult};
 use kore_model::transaction::{TransactionBatch, TransactionKey, TransactionRequest};
@@ -26,6 +28,12 @@ pub trait TransactionHost: Sync {
 
     /// Whether the stream is known to have been dropped. One that is new to this node has not.
     fn has_dropped(&self, stream: StreamId) -> bool;
+
+    /// Whether an open transaction's row may grow from one size to another even near a memory limit, so
+    /// that the transaction can finish.
+    fn may_grow(&self, _id: &str, _bytes: Range<usize>) -> bool {
+        true
+    }
 
     /// Checks that the user may still write to the transaction's streams and groups.
     fn authorize_commit(&self, transaction: &Transaction) -> std::result::Result<(), Invalid>;

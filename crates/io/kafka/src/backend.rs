@@ -108,6 +108,9 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// The range from the log start offset of this node's replica to its log end offset.
     fn retained_offsets(&self, topic_partition: &TopicPartition) -> Range<Offset>;
 
+    /// See [`kore_transactions::TransactionHost::may_grow`].
+    fn may_grow_transaction(&self, id: &str, bytes: Range<usize>) -> bool;
+
     /// A counter that rises before this node's replica stores any events of a transaction.
     fn publication_count(&self, topic_partition: &TopicPartition) -> u64;
 

@@ -59,7 +59,7 @@ impl<H: BrokerBackend> Broker<H> {
     ) -> Result<(), CloseReason> {
         let (map, response) = (self.backend.map(), DescribeLogDirsResponse::default());
         if let Err(code) = self.authorize_cluster(Right::Read) {
-            return out.send_whole(&response.with_error_code(code.code())).await;
+            return out.send_whole(response.with_error_code(code.code())).await;
         }
         let asked =
             request.topics.as_ref().map(|it| it.iter().map(|it| (&it.topic, &it.partitions)));

@@ -197,7 +197,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 EncodedResponse::new(head, &Box::pin(broker.describe_producers(it)).await)
             }
             RequestBody::DescribeTransactions(it) => {
-                EncodedResponse::new(head, &Box::pin(broker.describe_transactions(it)).await)
+                return Box::pin(
+                    broker.describe_transactions(it, listing(&mut self.outgoing, &mut self.unsent)),
+                )
+                .await;
             }
             RequestBody::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
             RequestBody::ListOffsets(it) => {
@@ -207,16 +210,24 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 return broker.metadata(it, listing(&mut self.outgoing, &mut self.unsent)).await;
             }
             RequestBody::CreateTopics(it) => {
-                EncodedResponse::new(head, &broker.create_topics(it).await)
+                return Box::pin(
+                    broker.create_topics(it, listing(&mut self.outgoing, &mut self.unsent)),
+                )
+                .await;
             }
             RequestBody::DeleteTopics(it) => EncodedResponse::new(
                 head,
                 &broker.delete_topics(it, &Requester::new(&has_hung_up)).await,
             ),
-            RequestBody::DescribeConfigs(it) => EncodedResponse::new(
-                head,
-                &broker.describe_configs(it, &Requester::new(&has_hung_up)).await,
-            ),
+            RequestBody::DescribeConfigs(it) => {
+                let map = broker.map_to_describe(&it, &Requester::new(&has_hung_up)).await;
+                return Box::pin(broker.describe_configs(
+                    it,
+                    map,
+                    listing(&mut self.outgoing, &mut self.unsent),
+                ))
+                .await;
+            }
             RequestBody::AlterConfigs(it) => EncodedResponse::new(
                 head,
                 &broker.alter_configs(it, &Requester::new(&has_hung_up)).await,
@@ -265,13 +276,20 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 EncodedResponse::new(head, &response)
             }
             RequestBody::ConsumerGroupDescribe(it) => {
-                EncodedResponse::new(head, &broker.consumer_group_describe(it).await)
+                return Box::pin(
+                    broker
+                        .consumer_group_describe(it, listing(&mut self.outgoing, &mut self.unsent)),
+                )
+                .await;
             }
             RequestBody::OffsetCommit(it) => {
                 EncodedResponse::new(head, &broker.offset_commit(it).await)
             }
             RequestBody::OffsetFetch(it) => {
-                EncodedResponse::new(head, &broker.offset_fetch(head, it).await)
+                return Box::pin(
+                    broker.offset_fetch(it, listing(&mut self.outgoing, &mut self.unsent)),
+                )
+                .await;
             }
             RequestBody::OffsetDelete(it) => {
                 EncodedResponse::new(head, &broker.offset_delete(it).await)
@@ -280,7 +298,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 EncodedResponse::new(head, &broker.list_groups(it).await)
             }
             RequestBody::DescribeGroups(it) => {
-                EncodedResponse::new(head, &broker.describe_groups(head, it).await)
+                return Box::pin(
+                    broker.describe_groups(it, listing(&mut self.outgoing, &mut self.unsent)),
+                )
+                .await;
             }
             RequestBody::DeleteGroups(it) => {
                 EncodedResponse::new(head, &broker.delete_groups(it).await)

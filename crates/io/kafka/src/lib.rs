@@ -44,7 +44,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use kore_budget::ClientMemory;
+use kore_budget::{ClientMemory, FairPool};
 use tokio::sync::Semaphore;
 
 pub use self::backend::{BrokerBackend, PartitionWatcher, WholeEnd};
@@ -108,6 +108,8 @@ pub struct BrokerShared {
     memory: ClientMemory,
     read_queue: ReadQueue,
     session_budget: SessionBudget,
+    /// The bytes that fetches have read, and keep while they read or wait for more.
+    held_pages: FairPool,
     unpack_budget: Semaphore,
     leader_cache: LeaderCache,
     producer_ids: ProducerIdIssuer,
@@ -121,6 +123,7 @@ impl<H: BrokerBackend> Broker<H> {
             session_budget: SessionBudget::new(
                 memory.pool_bytes(SESSION_BYTES_MIN, SESSION_BYTES_MAX),
             ),
+            held_pages: FairPool::new(memory.responses.limit()),
             unpack_budget: Semaphore::new(
                 memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX),
             ),

@@ -3,8 +3,14 @@
 //! Ten thousand topics of 512 partitions make a response of 200 MiB, and several times that before it
 //! is encoded. So no such response is ever whole in memory. Its topics are described twice: once to
 //! find its length, which comes first, and once to send them.
+//!
+//! Groups and transactions may change between two looks. So each of those is encoded as soon as it has been
+//! read, and the response claims memory as it grows.
+
+use std::pin::pin;
 
 use bytes::{BufMut, BytesMut};
+use futures::{Stream, StreamExt};
 use kafka_protocol::protocol::Encodable;
 use kore_budget::MemoryClaim;
 use tokio::io::AsyncWrite;
@@ -12,7 +18,7 @@ use tokio::task::yield_now;
 
 use crate::error::CloseReason;
 use crate::request::RequestHead;
-use crate::response::{EncodedResponse, put_compact_length, send_parts};
+use crate::response::{EncodedResponse, UNCOUNTED_BYTES, put_compact_length, send_parts};
 
 /// A part ends with the topic that takes it past this size. Other tasks get a turn after each.
 const PART_BYTES: usize = 256 << 10;
@@ -25,8 +31,31 @@ pub struct ListingWriter<'a, W> {
 }
 
 impl<W: AsyncWrite + Unpin> ListingWriter<'_, W> {
-    pub async fn send_whole(self, response: &impl Encodable) -> Result<(), CloseReason> {
-        EncodedResponse::new(self.head, response)?.send(self.socket, self.claim).await
+    pub async fn send_whole(self, response: impl Encodable) -> Result<(), CloseReason> {
+        let encoded = EncodedResponse::new(self.head, &response)?;
+        drop(response);
+        encoded.send(self.socket, self.claim).await
+    }
+
+    /// Sends `response` with all the `items`, once it has them.
+    pub async fn gather<T: Encodable + Default, R: Encodable>(
+        self,
+        items: impl Stream<Item = T>,
+        response: impl Fn(Vec<T>) -> R,
+    ) -> Result<(), CloseReason> {
+        let Self { head, socket, claim } = self;
+        let (mut items, mut count, mut encoded) = (pin!(items), 0, BytesMut::new());
+        while let Some(item) = items.next().await {
+            let size = encoded.len() + item.compute_size(head.version)?;
+            if size > claim.bytes() + UNCOUNTED_BYTES {
+                claim.set(size)?;
+            }
+            item.encode(&mut encoded, head.version)?;
+            count += 1;
+        }
+        let (before, after) = around_topics(head, count, response)?;
+        let length = ((before.len() + encoded.len() + after.len()) as u32).to_be_bytes();
+        send_parts([&length[..], &before[..], &encoded[..], &after[..]], socket, claim).await
     }
 
     /// Sends `response` with all the `topics`, which must have the same sizes each time.

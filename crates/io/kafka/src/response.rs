@@ -17,6 +17,9 @@ use crate::request::RequestHead;
 /// Fewer bytes are cheaper to copy than to pass to the kernel as a separate part.
 const SHARED_BYTES_MIN: usize = 2 << 10;
 
+/// A response that is being built claims memory in steps of this size, so a smaller one claims none.
+pub const UNCOUNTED_BYTES: usize = 16 << 10;
+
 /// The bytes of one response, without its length prefix.
 pub struct EncodedResponse {
     parts: Vec<Bytes>,

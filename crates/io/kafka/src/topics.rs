@@ -19,10 +19,12 @@ use kafka_protocol::messages::{
 };
 use kore_control::{ClusterMap, MetadataChange, Right, StreamChange};
 use kore_model::{Invalid, NotAttempted, Response, TopicConfigs, limits};
+use tokio::io::AsyncWrite;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use crate::error::KafkaError;
+use crate::error::{CloseReason, KafkaError};
+use crate::listing::ListingWriter;
 use crate::request::millis;
 use crate::requester::{ConfirmedMap, Requester};
 use crate::topic_partition::{Topic, text};
@@ -40,7 +42,11 @@ const KAFKAS_OWN_TOPICS: [&str; 3] =
     ["__consumer_offsets", "__transaction_state", "__share_group_state"];
 
 impl<H: BrokerBackend> Broker<H> {
-    pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
+    pub(crate) async fn create_topics(
+        &self,
+        request: CreateTopicsRequest,
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
         let (deadline, validate_only) = (deadline(request.timeout_ms), request.validate_only);
         let counts = &request.topics.iter().map(|topic| topic.name.clone()).counts();
         let create = |topic: CreatableTopic| async move {
@@ -48,20 +54,28 @@ impl<H: BrokerBackend> Broker<H> {
                 1 => self.create_topic(&topic, validate_only, deadline).await,
                 _ => Err(KafkaError::new(Code::InvalidRequest, NAMED_TWICE)),
             };
-            let ((code, why), map) = (KafkaError::code_and_message(&created), self.backend.map());
+            let id =
+                Topic::named(&self.backend.map(), &topic.name).map_or(Uuid::nil(), |it| it.id());
+            (topic.name, id, created)
+        };
+        let topics = request.topics.into_iter().unique_by(|topic| topic.name.clone()).collect_vec();
+        let created: Vec<_> =
+            stream::iter(topics).map(create).buffered(CONCURRENT_CHANGES).collect().await;
+        let map = self.backend.map();
+        let results = (0..created.len()).map(|nth| {
+            let (name, id, created) = &created[nth];
+            let (code, why) = KafkaError::code_and_message(created);
             let mut result = CreatableTopicResult::default().with_error_code(code);
             if let Ok((partitions, configs)) = created {
-                let configs = configs::describe_topic(&map, &configs).into_iter().map(creatable);
-                result.topic_id = Topic::named(&map, &topic.name).map_or(Uuid::nil(), |it| it.id());
-                result.num_partitions = partitions as i32;
+                let configs = configs::describe_topic(&map, configs).into_iter().map(creatable);
+                result.topic_id = *id;
+                result.num_partitions = *partitions as i32;
                 result.replication_factor = replication_factor(&map);
                 result.configs = Some(configs.collect());
             }
-            result.with_name(topic.name).with_error_message(why)
-        };
-        let topics = request.topics.into_iter().unique_by(|topic| topic.name.clone()).collect_vec();
-        let results = stream::iter(topics).map(create).buffered(CONCURRENT_CHANGES);
-        CreateTopicsResponse::default().with_topics(results.collect().await)
+            result.with_name(name.clone()).with_error_message(why)
+        });
+        out.send(results, |all| CreateTopicsResponse::default().with_topics(all)).await
     }
 
     /// Creates each of the topics with default settings, and returns how that went. It is no error

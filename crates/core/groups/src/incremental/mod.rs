@@ -22,8 +22,10 @@ mod tests;
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use kore_control::ClusterMap;
 use kore_model::group::{
     Assignor, GroupError, GroupResponse, GroupResult, GroupState, HeartbeatResult,
     IncrementalDetails, IncrementalHeartbeat, MemberDescription, MemberEpoch, MemberIdentity,
@@ -38,6 +40,7 @@ use self::member::Member;
 pub use self::patterns::PatternSearch;
 use self::subscriptions::{Subscription, Subscriptions};
 use crate::context::GroupContext;
+use crate::footprint::Growth;
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
 use crate::{TICK, footprint, limits};
@@ -63,10 +66,20 @@ impl IncrementalMembers {
         self.len() * footprint::MEMBER_BYTES + self.subscriptions.bytes()
     }
 
-    /// How many bytes the heartbeat could add. One that repeats what is known adds none.
-    pub fn growth(&self, heartbeat: &IncrementalHeartbeat) -> usize {
+    /// How many partitions the group assigns.
+    pub fn target_count(&self) -> usize {
+        self.members.values().map(|it| it.target.len()).sum()
+    }
+
+    /// What the heartbeat asks to add. One that repeats what is known adds nothing.
+    pub fn growth(&self, heartbeat: &IncrementalHeartbeat, map: &ClusterMap) -> Growth {
         let member = self.members.get(&heartbeat.member);
-        self.subscriptions.growth(member.map(|it| it.subscription), heartbeat)
+        self.subscriptions.growth(member.map(|it| it.subscription), heartbeat, map)
+    }
+
+    /// What the subscriptions have gained in this map.
+    pub fn pending_growth(&self, heartbeat: &IncrementalHeartbeat, map: &ClusterMap) -> Growth {
+        self.subscriptions.pending_growth(&heartbeat.matches, map)
     }
 
     /// Handles a heartbeat, which also serves to join, to leave and to acknowledge a release.
@@ -182,8 +195,11 @@ impl IncrementalMembers {
     }
 
     pub fn describe_members(&self, streams: &TrackedStreams) -> Vec<MemberDescription> {
+        let mut shared = BTreeMap::new();
         let describe = |(name, member): (&Name, &Member)| {
             let Subscription { names, pattern } = self.subscriptions.get(member.subscription);
+            let names =
+                shared.entry(member.subscription).or_insert_with(|| Arc::new(names.clone()));
             let held: BTreeSet<_> = member.held().map(|(&it, _)| it).collect();
             MemberDescription {
                 member: name.clone(),

@@ -13,7 +13,8 @@ use kore_model::{Invalid, Name, StreamId, StreamInfo, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
-use crate::{footprint, limits};
+use crate::footprint::{self, Growth};
+use crate::limits;
 
 /// A group's patterns are all matched again whenever the map changes.
 const PATTERNS_MAX: usize = 16;
@@ -34,8 +35,8 @@ pub struct Subscriptions {
     /// The version of the map in which they were resolved. A new coordinator may have an older map,
     /// and must not take a stream that it has yet to hear of for a dropped one.
     map_version: u64,
-    /// Whether that version holds. It does not if a pattern was matched in an older map. In a row that
-    /// was just loaded, it may be of the cluster from which this one was restored.
+    /// Whether that version holds. It does not if a pattern was matched in an older map, or a stream had
+    /// no room. In a row that was just loaded, it may be of the cluster from which this one was restored.
     #[serde(skip)]
     is_version_ours: bool,
 }
@@ -67,15 +68,53 @@ impl Subscriptions {
         self.by_id.values().map(|it| it.subscription.bytes() + streams(it)).sum()
     }
 
-    /// How many bytes a heartbeat could add, from a member that has this subscription or is new.
-    pub fn growth(&self, of: Option<SubscriptionId>, heartbeat: &IncrementalHeartbeat) -> usize {
-        let new = |old: &Subscription| old.after(heartbeat).bytes().saturating_sub(old.bytes());
+    /// What a heartbeat asks to add, from a member that has this subscription or is new.
+    pub fn growth(
+        &self,
+        of: Option<SubscriptionId>,
+        heartbeat: &IncrementalHeartbeat,
+        map: &ClusterMap,
+    ) -> Growth {
+        let new = |old: &Subscription| match old.after(heartbeat) {
+            new if self.by_id.values().any(|it| it.subscription == new) => Growth::default(),
+            new => {
+                Growth::of_members(new.bytes().saturating_sub(old.bytes()))
+                    + self.unassigned([&new], &heartbeat.matches, map)
+            }
+        };
         match of {
-            Some(_) if heartbeat.streams.is_none() && heartbeat.pattern.is_none() => 0,
+            Some(_) if heartbeat.streams.is_none() && heartbeat.pattern.is_none() => {
+                Growth::default()
+            }
             Some(id) => new(self.get(id)),
-            None if heartbeat.epoch != MemberEpoch::Join => 0,
-            None => footprint::MEMBER_BYTES + new(&Subscription::default()),
+            None if heartbeat.epoch != MemberEpoch::Join => Growth::default(),
+            None => Growth::of_members(footprint::MEMBER_BYTES) + new(&Subscription::default()),
         }
+    }
+
+    /// What [`Self::refresh`] would add.
+    pub fn pending_growth(&self, matches: &PatternMatches, map: &ClusterMap) -> Growth {
+        match self.is_behind(map) {
+            true => self.unassigned(self.by_id.values().map(|it| &it.subscription), matches, map),
+            false => Growth::default(),
+        }
+    }
+
+    /// The partitions that these subscriptions ask for, and that none has resolved yet.
+    fn unassigned<'a>(
+        &self,
+        of: impl IntoIterator<Item = &'a Subscription>,
+        matches: &PatternMatches,
+        map: &ClusterMap,
+    ) -> Growth {
+        let names =
+            BTreeSet::from_iter(of.into_iter().flat_map(|it| it.streams(matches, map)).flatten());
+        let resolved = self.partitions();
+        names.into_iter().fold(Growth::default(), |sum, name| {
+            let StreamInfo { id, partitions, .. } = map.catalog.streams[name];
+            let count = partitions.saturating_sub(resolved.get(&id).copied().unwrap_or(0));
+            sum + Growth::of_stream(name, count as usize)
+        })
     }
 
     /// Returns the subscription of a member that had `id`, after this heartbeat.
@@ -100,7 +139,7 @@ impl Subscriptions {
     ) -> Result<SubscriptionId, GroupError> {
         if let Some((&id, _)) = self.by_id.iter().find(|(_, it)| it.subscription == subscription) {
             return Ok(id);
-        } else if self.is_ahead_of(cx.map) {
+        } else if self.is_ahead_of(cx.map) || (!cx.may_grow && self.is_behind(cx.map)) {
             return Err(limits::BUSY);
         }
         let bytes = self.bytes() + subscription.bytes();
@@ -158,7 +197,8 @@ impl Subscriptions {
         Err(GroupError::Unmatched(patterns.into_iter().cloned().collect()))
     }
 
-    /// Resolves them again if the map is newer. Returns whether any stream came, went or grew.
+    /// Resolves them again if the map is newer. Returns whether any stream came, went or grew. Without
+    /// room they only lose streams, and are resolved again the next time.
     pub fn refresh(&mut self, matches: &PatternMatches, cx: &mut GroupContext) -> bool {
         if !self.is_behind(cx.map) {
             return false;
@@ -171,8 +211,13 @@ impl Subscriptions {
             self.is_version_ours &=
                 subscription.pattern.is_none() || matches.map_version == cx.map.version;
             let tracked = names.filter_map(|name| {
-                let id = cx.map.catalog.streams[name].id;
-                track(name, cx).ok().or_else(|| Some((id, *partitions.get(&id)?)))
+                let stream = cx.map.catalog.streams[name];
+                let known = partitions.get(&stream.id).map(|&count| (stream.id, count));
+                if !cx.may_grow && known.is_none_or(|(_, count)| count < stream.partitions) {
+                    self.is_version_ours = false;
+                    return known;
+                }
+                track(name, cx).ok().or(known)
             });
             let now = tracked.collect();
             has_changed |= std::mem::replace(partitions, now) != *partitions;

@@ -85,7 +85,8 @@ impl Coordinator {
         let Group { metadata, members, .. } = &mut self.group;
         let dropped = metadata.streams.take_dropped(&self.map);
         let (map, rng) = (&self.map, &mut self.rng);
-        let mut cx = GroupContext { map, rng, metadata, changes: Changes::default() };
+        let mut cx =
+            GroupContext { map, rng, metadata, may_grow: true, changes: Changes::default() };
         cx.delete_offsets_of(&dropped);
         let (result, changes) = (act(members, &mut cx), cx.changes);
         if changes.is_changed {

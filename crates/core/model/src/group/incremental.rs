@@ -2,6 +2,7 @@
 //! partitions. Kore calls its members *incremental*, because "consumer" already names too much.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -95,7 +96,8 @@ pub struct IncrementalDetails {
     /// `None` while a static member is away.
     pub epoch: Option<Generation>,
     pub rack: Option<Name>,
-    pub streams: BTreeSet<Name>,
+    /// Members that subscribe alike share this.
+    pub streams: Arc<BTreeSet<Name>>,
     pub regex: Option<Name>,
     /// The partitions that it will have once the rebalance is over.
     pub target: Vec<StreamPartitionRef>,

@@ -44,6 +44,15 @@ impl GroupSettings {
         SessionTiming { session_timeout: time(SESSION), heartbeat_interval: time(INTERVAL) }
     }
 
+    pub(super) fn describe(&self) -> Described {
+        let describe = |&GroupSetting { name, default, .. }: &GroupSetting| {
+            let set = self.0.get(name).map(|&value| (value, SET_FOR_GROUP));
+            let sources = set.into_iter().chain([(default, DEFAULT)]);
+            config(&sources.map(|(it, source)| (name, it.to_string().into(), source)).collect_vec())
+        };
+        SETTINGS.iter().map(describe).collect()
+    }
+
     /// Sets a setting, or with `None` restores its default.
     pub(super) fn set(&mut self, name: &str, value: Option<&str>) -> Result<(), KafkaError> {
         let Some(value) = value else {
@@ -85,18 +94,12 @@ impl<H: BrokerBackend> Broker<H> {
         Ok(GroupSettings::decode(self.settings_row(group).await?.as_ref()))
     }
 
-    pub(super) async fn describe_group_settings(
+    pub(super) async fn readable_group_settings(
         &self,
         group: &str,
-    ) -> Result<Described, KafkaError> {
+    ) -> Result<GroupSettings, KafkaError> {
         self.authorize_group(Right::Read, group)?;
-        let settings = self.group_settings(group).await?;
-        let describe = |&GroupSetting { name, default, .. }: &GroupSetting| {
-            let set = settings.0.get(name).map(|&value| (value, SET_FOR_GROUP));
-            let sources = set.into_iter().chain([(default, DEFAULT)]);
-            config(&sources.map(|(it, source)| (name, it.to_string().into(), source)).collect_vec())
-        };
-        Ok(SETTINGS.iter().map(describe).collect())
+        self.group_settings(group).await
     }
 
     /// Commits what `alter` makes of the settings. It is asked again if they change meanwhile.

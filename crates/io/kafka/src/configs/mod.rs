@@ -11,9 +11,11 @@ use kafka_protocol::messages::DescribeConfigsRequest;
 use kafka_protocol::messages::describe_configs_response::*;
 use kore_control::{ClusterMap, Right};
 use kore_model::{Name, TopicConfigs};
+use tokio::io::AsyncWrite;
 
 use self::topic::{SETTINGS, Setting};
-use crate::error::KafkaError;
+use crate::error::{CloseReason, KafkaError};
+use crate::listing::ListingWriter;
 use crate::requester::{ConfirmedMap, Requester};
 use crate::topic_partition::{Topic, text};
 use crate::topics::replication_factor;
@@ -29,28 +31,42 @@ const SET_AT_START: i8 = 4;
 const DEFAULT: i8 = 5;
 
 impl<H: BrokerBackend> Broker<H> {
+    /// A tool that has just altered a topic through another broker must read its own write.
+    pub(crate) async fn map_to_describe(
+        &self,
+        request: &DescribeConfigsRequest,
+        requester: &Requester<'_>,
+    ) -> ConfirmedMap {
+        let has_topic = request.resources.iter().any(|it| it.resource_type == TOPIC);
+        self.map_for_resources(requester, has_topic).await
+    }
+
     /// Other kinds of resource have no settings.
     pub(crate) async fn describe_configs(
         &self,
         request: DescribeConfigsRequest,
-        requester: &Requester<'_>,
-    ) -> DescribeConfigsResponse {
-        // A tool that has just altered a topic through another broker must read its own write.
-        let has_topic = request.resources.iter().any(|it| it.resource_type == TOPIC);
-        let map = self.map_for_resources(requester, has_topic).await;
-        let mut response = DescribeConfigsResponse::default();
-        let resources = request.resources.iter();
+        map: ConfirmedMap,
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
+        let (resources, mut found) = (request.resources.iter(), Vec::new());
         for resource in
             resources.unique_by(|it| (it.resource_type, &it.resource_name)).collect_vec()
         {
-            let configs = match resource.resource_type {
-                TOPIC => {
-                    map.clone().and_then(|map| self.describe_topic(&map, &resource.resource_name))
-                }
-                BROKER => self.describe_broker(&self.backend.map(), &resource.resource_name),
-                GROUP => self.describe_group_settings(&resource.resource_name).await,
-                _ => Ok(Vec::new()),
+            let name = &resource.resource_name;
+            let settings = match resource.resource_type {
+                TOPIC => map.as_ref().map_err(Clone::clone).and_then(|map| {
+                    self.authorize_describe(name)?;
+                    Ok(Found::Topic(map, Topic::named(map, name)?))
+                }),
+                BROKER => self.describe_broker(&self.backend.map(), name).map(Found::Other),
+                GROUP => self.readable_group_settings(name).await.map(Found::Group),
+                _ => Ok(Found::Other(Vec::new())),
             };
+            found.push((resource, settings));
+        }
+        let results = (0..found.len()).map(|nth| {
+            let (resource, settings) = &found[nth];
+            let configs = settings.as_ref().map(Found::describe).map_err(Clone::clone);
             let (code, why) = KafkaError::code_and_message(&configs);
             let (keys, mut configs) = (&resource.configuration_keys, configs.unwrap_or_default());
             if let Some(keys) = keys.as_ref().filter(|keys| !keys.is_empty()) {
@@ -62,25 +78,19 @@ impl<H: BrokerBackend> Broker<H> {
             if !request.include_documentation {
                 configs.iter_mut().for_each(|config| config.documentation = None);
             }
-            let result = DescribeConfigsResult::default()
+            DescribeConfigsResult::default()
                 .with_resource_type(resource.resource_type)
                 .with_resource_name(resource.resource_name.clone())
                 .with_error_code(code)
                 .with_error_message(why)
-                .with_configs(configs);
-            response.results.push(result);
-        }
-        response
+                .with_configs(configs)
+        });
+        out.send(results, |all| DescribeConfigsResponse::default().with_results(all)).await
     }
 
     /// Only a topic's settings need the control group.
     async fn map_for_resources(&self, requester: &Requester<'_>, has_topic: bool) -> ConfirmedMap {
         if has_topic { self.map_for(requester).await } else { Ok(self.backend.map()) }
-    }
-
-    fn describe_topic(&self, map: &ClusterMap, name: &str) -> Result<Described, KafkaError> {
-        self.authorize_describe(name)?;
-        Ok(describe_topic(map, &Topic::named(map, name)?.configs()))
     }
 
     fn describe_broker(&self, map: &ClusterMap, name: &str) -> Result<Described, KafkaError> {
@@ -123,6 +133,23 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 type Described = Vec<DescribeConfigsResourceResult>;
+
+/// A resource's settings. It is far smaller than their description.
+enum Found<'a> {
+    Topic(&'a ClusterMap, Topic<'a>),
+    Group(group::GroupSettings),
+    Other(Described),
+}
+
+impl Found<'_> {
+    fn describe(&self) -> Described {
+        match self {
+            Self::Topic(map, topic) => describe_topic(map, &topic.configs()),
+            Self::Group(settings) => settings.describe(),
+            Self::Other(described) => described.clone(),
+        }
+    }
+}
 
 /// Every setting of a topic that has been given `configs`.
 pub fn describe_topic(map: &ClusterMap, configs: &TopicConfigs) -> Described {

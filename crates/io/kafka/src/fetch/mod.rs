@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::FetchRequest;
-use kore_budget::MemoryClaim;
+use kore_budget::{FairPermit, MemoryClaim};
 use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
@@ -103,7 +103,9 @@ impl<H: BrokerBackend> FetchSession<H> {
         };
         let params = FetchParams::of(request);
         drop(claim);
-        let bytes = self.read_or_wait(broker, &map, params, has_unknown_partitions).await;
+        let mut permits = Vec::new();
+        let bytes =
+            self.read_or_wait(broker, &map, params, has_unknown_partitions, &mut permits).await;
         self.partitions.find_whole_ends(&broker.backend).await;
         // A right may have been revoked during the wait.
         if !self.partitions.is_readable(&broker.backend) {
@@ -116,14 +118,15 @@ impl<H: BrokerBackend> FetchSession<H> {
             .encode(head)
     }
 
-    /// Reads, and waits for the watchers, until it has `min_bytes`, the response is full, or the
-    /// deadline passes. Returns how many bytes it read.
+    /// Reads, and waits for the watchers, until it has `min_bytes`, the response is full, memory is
+    /// short, or the deadline passes. Returns how many bytes it read.
     async fn read_or_wait(
         &mut self,
         broker: &Broker<H>,
         map: &ClusterMap,
         params: FetchParams,
         has_errors: bool,
+        permits: &mut Vec<FairPermit>,
     ) -> usize {
         let responses = &broker.memory.responses;
         let fair_share =
@@ -131,11 +134,23 @@ impl<H: BrokerBackend> FetchSession<H> {
         let room = params.max_bytes.min(fair_share.clamp(SMALL_BYTES / 2, RESPONSE_BYTES_MAX));
         let (rack, error_deadline) = (params.rack.as_deref(), Instant::now() + ERROR_DELAY);
         let catch_up_deadline = Instant::now() + CATCH_UP_TIME;
-        let mut cx =
-            FetchContext { broker, map, rack, room, bytes_read: 0, has_errors, catch_up_deadline };
+        let mut cx = FetchContext {
+            broker,
+            map,
+            rack,
+            room,
+            bytes_read: 0,
+            has_errors,
+            catch_up_deadline,
+            bytes_held: 0,
+            permits,
+        };
         loop {
             let before = cx.bytes_read;
-            if !self.partitions.fill(&mut cx).await || cx.bytes_read >= params.min_bytes {
+            if !self.partitions.fill(&mut cx).await
+                || cx.bytes_read >= params.min_bytes
+                || !cx.may_hold_pages()
+            {
                 return cx.bytes_read;
             }
             let deadline =

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
+use kore_budget::FairPermit;
 use kore_control::ClusterMap;
 use kore_model::{Invalid, NodeId, NotAttempted, Offset, StreamId, StreamPartition};
 use kore_records::RecordBatch;
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 
 use super::response::{PartitionResponse, TopicRef};
 use crate::leaders::live_replicas;
+use crate::response::UNCOUNTED_BYTES;
 use crate::{Broker, BrokerBackend, TopicPartition, WholeEnd};
 
 /// What a fetch session remembers about one partition, and what the current fetch has read from it.
@@ -68,6 +70,24 @@ pub struct FetchContext<'a, H> {
     pub has_errors: bool,
     /// After this, the fetch waits for no more replicas to catch up.
     pub catch_up_deadline: Instant,
+    /// How much of `bytes_read` the permits cover.
+    pub bytes_held: usize,
+    pub permits: &'a mut Vec<FairPermit>,
+}
+
+impl<H: BrokerBackend> FetchContext<'_, H> {
+    /// Claims memory for the pages that have been read. Without that, the fetch must answer now.
+    pub fn may_hold_pages(&mut self) -> bool {
+        let more = self.bytes_read - self.bytes_held;
+        if more > UNCOUNTED_BYTES {
+            let Some(permit) = self.broker.held_pages.take(self.broker.backend.user(), more) else {
+                return false;
+            };
+            self.permits.push(permit);
+            self.bytes_held = self.bytes_read;
+        }
+        true
+    }
 }
 
 impl FetchPartition {

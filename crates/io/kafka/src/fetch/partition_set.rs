@@ -163,7 +163,9 @@ impl<H: BrokerBackend> PartitionSet<H> {
             partition.needs_read |= watcher.take_changed(partition.index_in_watcher);
             if partition.needs_read && !has_room {
                 partition.refresh(&cx.broker.backend);
-            } else if partition.needs_read && !partition.fill(watcher, cx).await {
+            } else if partition.needs_read
+                && !(cx.may_hold_pages() && partition.fill(watcher, cx).await)
+            {
                 (self.first_to_read, has_room) = (nth, false);
             }
         }

@@ -1,5 +1,6 @@
 //! Listing, describing and deleting groups. Native groups are shown as if they were Kafka's.
 
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
@@ -13,10 +14,12 @@ use kore_model::group::{
     GroupDescription, GroupError, GroupRequest, GroupResponse, GroupState, GroupSummary,
     MemberDescription,
 };
+use tokio::io::AsyncWrite;
 
 use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
-use crate::request::RequestHead;
+use crate::error::CloseReason;
+use crate::listing::ListingWriter;
 use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend};
 
@@ -51,11 +54,11 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) async fn describe_groups(
         &self,
-        head: &RequestHead,
         request: DescribeGroupsRequest,
-    ) -> DescribeGroupsResponse {
-        let mut response = DescribeGroupsResponse::default();
-        for id in request.groups.into_iter().unique() {
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
+        let head = out.head;
+        let groups = stream::iter(request.groups.into_iter().unique()).then(|id| async move {
             let dead = DescribedGroup::default().with_group_state(text("Dead"));
             let group = match self.backend.call_coordinator(name(&id), GroupRequest::Describe).await
             {
@@ -65,9 +68,9 @@ impl<H: BrokerBackend> Broker<H> {
             };
             let operations =
                 self.operations(request.include_authorized_operations, Scope::Group, &id);
-            response.groups.push(group.with_group_id(id).with_authorized_operations(operations));
-        }
-        response
+            group.with_group_id(id).with_authorized_operations(operations)
+        });
+        out.gather(groups, |all| DescribeGroupsResponse::default().with_groups(all)).await
     }
 
     pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {

@@ -2,11 +2,12 @@
 
 use std::net::IpAddr;
 
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{
     ConsumerGroupDescribeRequest, ConsumerGroupDescribeResponse, ConsumerGroupHeartbeatRequest,
-    ConsumerGroupHeartbeatResponse, consumer_group_describe_response as described,
+    ConsumerGroupHeartbeatResponse, TopicName, consumer_group_describe_response as described,
     consumer_group_heartbeat_response as answered,
 };
 use kore_control::{ClusterMap, ROOT, Scope};
@@ -16,10 +17,12 @@ use kore_model::group::{
     StreamPattern,
 };
 use kore_model::{Generation, Name, StreamId, StreamPartition};
+use tokio::io::AsyncWrite;
 use uuid::Uuid;
 
 use super::{admin, error, name};
-use crate::error::KafkaError;
+use crate::error::{CloseReason, KafkaError};
+use crate::listing::ListingWriter;
 use crate::request::{RequestHead, millis};
 use crate::topic_partition::{Topic, text, topic_id};
 use crate::{Broker, BrokerBackend};
@@ -79,9 +82,9 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn consumer_group_describe(
         &self,
         request: ConsumerGroupDescribeRequest,
-    ) -> ConsumerGroupDescribeResponse {
-        let mut response = ConsumerGroupDescribeResponse::default();
-        for id in request.group_ids.into_iter().unique() {
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
+        let groups = stream::iter(request.group_ids.into_iter().unique()).then(|id| async move {
             let group = self.describe_incremental(name(&id)).await;
             let group = group.map(|it| describe(&self.backend.map(), it));
             let (code, why) = KafkaError::code_and_message(&group);
@@ -89,9 +92,9 @@ impl<H: BrokerBackend> Broker<H> {
                 self.operations(request.include_authorized_operations, Scope::Group, &id);
             let group =
                 group.unwrap_or_default().with_group_id(id).with_authorized_operations(operations);
-            response.groups.push(group.with_error_code(code).with_error_message(why));
-        }
-        response
+            group.with_error_code(code).with_error_message(why)
+        });
+        out.gather(groups, |all| ConsumerGroupDescribeResponse::default().with_groups(all)).await
     }
 
     /// For a group of another protocol, tools go on to DescribeGroups.
@@ -100,6 +103,16 @@ impl<H: BrokerBackend> Broker<H> {
             GroupResponse::Described(it)
                 if it.summary.protocol_type == GroupSummary::INCREMENTAL =>
             {
+                // The protocol repeats a subscription for each member that shares it.
+                let names = it
+                    .members
+                    .iter()
+                    .flat_map(|it| &it.incremental)
+                    .flat_map(|it| it.streams.iter());
+                let mut sizes = names.map(|name| size_of::<TopicName>() + name.len());
+                let left = sizes.try_fold(self.memory.responses.limit(), usize::checked_sub);
+                let why = "its members' subscriptions are too long to list in this node's memory; use `kore group describe`";
+                left.ok_or_else(|| KafkaError::new(Code::MessageTooLarge, why))?;
                 Ok(it)
             }
             _ => Err(KafkaError::new(Code::GroupIdNotFound, "the group uses another protocol")),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
@@ -15,8 +16,11 @@ use kore_control::ClusterMap;
 use kore_groups::OFFSET_METADATA_BYTES;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, StreamPartitionRef};
 use kore_model::{CommittedOffset, Offset};
+use tokio::io::AsyncWrite;
 
 use super::{code, code_of, member_identity, name, partition_refs};
+use crate::error::CloseReason;
+use crate::listing::ListingWriter;
 use crate::request::RequestHead;
 use crate::topic_partition::{partitions_of, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
@@ -75,36 +79,26 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) async fn offset_fetch(
         &self,
-        head: &RequestHead,
         request: OffsetFetchRequest,
-    ) -> OffsetFetchResponse {
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
+        let (head, is_stable) = (out.head, request.require_stable);
         if head.version < MANY_GROUPS_SINCE {
             let asked =
                 request.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
-            return self
-                .fetch_offsets(
-                    head,
-                    &request.group_id,
-                    asked.map(Vec::from_iter),
-                    request.require_stable,
-                )
-                .await;
+            let fetched =
+                self.fetch_offsets(head, &request.group_id, asked.map(Vec::from_iter), is_stable);
+            return out.send_whole(fetched.await).await;
         }
-        let mut response = OffsetFetchResponse::default();
-        for group in request.groups.into_iter().unique_by(|it| it.group_id.clone()).collect_vec() {
+        let groups = request.groups.into_iter().unique_by(|it| it.group_id.clone()).collect_vec();
+        let groups = stream::iter(groups).then(|group| async move {
             let asked =
                 group.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
-            let fetched = self
-                .fetch_offsets(
-                    head,
-                    &group.group_id,
-                    asked.map(Vec::from_iter),
-                    request.require_stable,
-                )
-                .await;
-            response.groups.push(as_one_of_many(fetched).with_group_id(group.group_id));
-        }
-        response
+            let fetched =
+                self.fetch_offsets(head, &group.group_id, asked.map(Vec::from_iter), is_stable);
+            as_one_of_many(fetched.await).with_group_id(group.group_id)
+        });
+        out.gather(groups, |all| OffsetFetchResponse::default().with_groups(all)).await
     }
 
     /// Returns one group's offsets, in the form that the versions for one group have.

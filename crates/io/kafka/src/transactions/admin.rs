@@ -13,8 +13,11 @@ use kore_control::{Permission, Right};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{PartitionId, Response};
 use kore_transactions::{Transaction, TransactionCoordinator, TransactionHost, TransactionState};
+use tokio::io::AsyncWrite;
 
 use super::code;
+use crate::error::CloseReason;
+use crate::listing::ListingWriter;
 use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend};
 
@@ -100,15 +103,18 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn describe_transactions(
         &self,
         request: DescribeTransactionsRequest,
-    ) -> DescribeTransactionsResponse {
-        let mut response = DescribeTransactionsResponse::default();
-        for id in request.transactional_ids.into_iter().unique().collect_vec() {
-            let failed =
-                |code: Code| described::TransactionState::default().with_error_code(code.code());
-            let described = self.describe_transaction(&id).await.unwrap_or_else(failed);
-            response.transaction_states.push(described.with_transactional_id(id));
-        }
-        response
+        out: ListingWriter<'_, impl AsyncWrite + Unpin>,
+    ) -> Result<(), CloseReason> {
+        let all =
+            stream::iter(request.transactional_ids.into_iter().unique()).then(|id| async move {
+                let failed = |code: Code| {
+                    described::TransactionState::default().with_error_code(code.code())
+                };
+                let described = self.describe_transaction(&id).await.unwrap_or_else(failed);
+                described.with_transactional_id(id)
+            });
+        out.gather(all, |all| DescribeTransactionsResponse::default().with_transaction_states(all))
+            .await
     }
 
     async fn describe_transaction(

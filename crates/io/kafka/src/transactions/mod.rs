@@ -54,6 +54,10 @@ impl<H: BrokerBackend> TransactionHost for Broker<H> {
         self.producer_ids.issue(self.backend.id(), self.backend.now())
     }
 
+    fn may_grow(&self, id: &str, bytes: std::ops::Range<usize>) -> bool {
+        self.backend.may_grow_transaction(id, bytes)
+    }
+
     fn has_dropped(&self, stream: StreamId) -> bool {
         let map = self.backend.map();
         stream.number() <= map.last_name_id

@@ -5,25 +5,27 @@
 //! effects, none of which blocks. See `docs/groups.md` and `journal/groups.md`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_budget::{ClientMemory, FairPermit, FairPool};
+use kore_budget::{ClientMemory, FairPermit, FairPool, LogLimit};
 use kore_groups::{
     CoordinatorView, Effect, GROUP_BATCH_TIMEOUT, GroupBatchTag, GroupCaller, GroupCoordinator,
     Input, OffsetExpiry, TICK, UnusedGroup,
 };
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, GroupSummary};
-use kore_model::{Batch, Name, NotAttempted, PartitionId, RaftGroupId, Resource};
+use kore_model::{Batch, Catalog, Name, NotAttempted, PartitionId, RaftGroupId, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
+use tracing::warn;
 
-use super::offset_allowance::OffsetAllowance;
+use super::offset_allowance::{OffsetAllowance, Rows};
 use super::offset_fetches::OffsetFetches;
 use super::pattern_matcher::PatternMatcher;
 use crate::disk::gauges::ResourceGauges;
@@ -42,6 +44,8 @@ const POOL_BYTES_MAX: usize = 2 << 30;
 /// An offset commit with longer metadata counts as adding data, and is refused near the memory
 /// limit.
 const SHORT_METADATA_BYTES: usize = 256;
+/// Descriptions take turns as if each were a fetch of this many offsets.
+const DESCRIBED_ROWS: usize = 256;
 /// How long a check of an unused group's lag waits for its turn.
 const LAG_CHECK_WAIT: Duration = Duration::from_secs(10);
 
@@ -58,6 +62,7 @@ pub struct GroupService {
     bytes_max: usize,
     allowance: Mutex<Option<OffsetAllowance>>,
     fetches: OffsetFetches,
+    descriptions: OffsetFetches,
     patterns: PatternMatcher,
     /// See [`CALLERS_MAX`].
     calls: FairPool,
@@ -97,6 +102,7 @@ impl GroupService {
             bytes_max,
             allowance: Mutex::default(),
             fetches: OffsetFetches::new(),
+            descriptions: OffsetFetches::new(),
             calls: FairPool::new(CALLERS_MAX),
             state,
             this: this.clone(),
@@ -115,6 +121,7 @@ impl GroupService {
             GroupRequest::FetchOffsets(of) => {
                 Some(self.fetches.turn(&group, of.as_ref().map_or(usize::MAX, Vec::len)).await)
             }
+            GroupRequest::Describe => Some(self.descriptions.turn(&group, DESCRIBED_ROWS).await),
             _ => None,
         };
         let user = principal.share().map(Name::from);
@@ -138,6 +145,29 @@ impl GroupService {
 
     /// Checks that every replica has room for the offset rows that the request may add.
     fn check_room(&self, group: &Name, request: &GroupRequest) -> Result<(), NotAttempted> {
+        self.near_limit(group, |allowance, catalog| {
+            let has_long_metadata = matches!(request, GroupRequest::CommitOffsets { offsets, .. }
+                if offsets.iter().any(|(_, it)| it.metadata.len() > SHORT_METADATA_BYTES));
+            !has_long_metadata && allowance.admit(group, request, catalog, self.bytes_max)
+        })
+    }
+
+    /// Checks that every replica has room for these rows to grow from one size to another.
+    pub(super) fn grow(
+        &self,
+        rows: Rows,
+        name: &str,
+        bytes: Range<usize>,
+    ) -> Result<(), NotAttempted> {
+        self.near_limit(name, |allowance, _| allowance.grow(rows, name, bytes, self.bytes_max))
+    }
+
+    /// Asks `admit`, if a replica of the group or transactional ID is near its memory limit.
+    fn near_limit(
+        &self,
+        group: &str,
+        admit: impl FnOnce(&mut OffsetAllowance, &Catalog) -> bool,
+    ) -> Result<(), NotAttempted> {
         let mut allowance = self.allowance.lock();
         let mut short = self.node.view.short_of_memory();
         short.extend(self.gauges.read().memory.is_near.then_some(self.node.id));
@@ -152,15 +182,7 @@ impl GroupService {
         else {
             return Ok(());
         };
-        let has_long_metadata = matches!(request, GroupRequest::CommitOffsets { offsets, .. }
-            if offsets.iter().any(|(_, it)| it.metadata.len() > SHORT_METADATA_BYTES));
-        let has_room = !has_long_metadata
-            && allowance.get_or_insert_default().admit(
-                group,
-                request,
-                &map.catalog,
-                self.bytes_max,
-            );
+        let has_room = admit(allowance.get_or_insert_default(), &map.catalog);
         has_room.then_some(()).ok_or(NotAttempted::NearLimit { node, resource: Resource::Memory })
     }
 
@@ -205,13 +227,23 @@ impl GroupService {
         let (_, age) = self.node.view.time();
         let expiry = age.map(|now| OffsetExpiry { now, retention: self.offsets_retention });
         let term_led = &|group: RaftGroupId| self.node.term_led(group.first_partition());
-        let view = CoordinatorView { map: &map, term_led, expiry };
+        let grow = &|group: &Name, bytes| self.grow(Rows::OfGroup, group, bytes);
+        let view = CoordinatorView { map: &map, term_led, expiry, grow };
         state.coordinator.step(&view, input, &mut effects);
         let this = || self.this.upgrade().expect("it is in use");
         for effect in effects {
             match effect {
                 Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).0.send(reply),
                 Effect::RunBatch(tag, batch) => drop(self.runtime.spawn(this().run(tag, batch))),
+                Effect::WarnOfNoRoom(group) => {
+                    static LIMIT: LogLimit = LogLimit::new();
+                    if let Some(skipped) = LIMIT.admit() {
+                        warn!(
+                            ?group,
+                            skipped, "a group's new partitions stay unassigned, for want of memory"
+                        );
+                    }
+                }
                 Effect::CheckLag(group) => {
                     self.runtime.spawn(this().check_lag(group));
                 }

@@ -17,6 +17,7 @@ use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
 
 use super::Api;
+use super::offset_allowance::Rows;
 use crate::fanout::cursor::ReadCursor;
 use crate::fanout::high_watermark::whole_end;
 use crate::fanout::notifier::Watcher;
@@ -230,6 +231,10 @@ impl BrokerBackend for KafkaBackend {
 
     async fn whole_end(&self, partition: &TopicPartition) -> WholeEnd {
         whole_end(&self.0.node, partition.log()).await
+    }
+
+    fn may_grow_transaction(&self, id: &str, bytes: Range<usize>) -> bool {
+        self.0.groups.grow(Rows::OfTransaction, id, bytes).is_ok()
     }
 
     fn stored_bytes(&self, partition: &TopicPartition) -> u64 {

@@ -1,10 +1,11 @@
-//! Bounds the offset rows that consumer groups may add while a replica is near its memory limit.
+//! Bounds what consumer groups and open transactions may add while a replica is near its memory limit.
 //!
 //! Consumers must keep committing then, and a coordinator does not know which rows exist. So each
 //! row is counted once, when it is first written near the limit, against a fixed allowance.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
 
 use kore_model::group::{GroupRequest, MemberEpoch};
 use kore_model::{Catalog, Name, StreamPartition};
@@ -21,7 +22,30 @@ pub struct OffsetAllowance {
     bytes: usize,
 }
 
+/// Rows whose size is known, and that are written even near the limit.
+#[derive(Clone, Copy, Hash)]
+pub enum Rows {
+    OfGroup,
+    OfTransaction,
+}
+
 impl OffsetAllowance {
+    /// Counts what the rows grow by beyond their greatest size so far, unless that would pass `bytes_max`.
+    pub fn grow(&mut self, rows: Rows, name: &str, bytes: Range<usize>, bytes_max: usize) -> bool {
+        let key = self.hasher.hash_one((rows, name));
+        let growth = match self.counted.get(&key) {
+            Some(&greatest) if bytes.end <= greatest => return true,
+            Some(&greatest) => bytes.end - greatest,
+            None => ROW_BYTES + bytes.len(),
+        };
+        let fits = self.bytes + growth <= bytes_max;
+        if fits {
+            self.bytes += growth;
+            self.counted.insert(key, bytes.end);
+        }
+        fits
+    }
+
     /// Counts the rows that the request may add, unless they would pass `bytes_max`.
     pub fn admit(
         &mut self,

@@ -133,7 +133,12 @@ impl BrokerBackend for RigHost {
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();
             coordinator.step(
-                &CoordinatorView { map: &map, term_led: &|_| Ok(Term(1)), expiry: None },
+                &CoordinatorView {
+                    map: &map,
+                    term_led: &|_| Ok(Term(1)),
+                    expiry: None,
+                    grow: &|_, _| Ok(()),
+                },
                 input,
                 &mut effects,
             );
@@ -146,7 +151,7 @@ impl BrokerBackend for RigHost {
                         }
                     }
                     Effect::Reply(to, it) if to == *caller => reply = Some(it),
-                    Effect::Reply(..) | Effect::CheckLag(_) => {}
+                    Effect::Reply(..) | Effect::CheckLag(_) | Effect::WarnOfNoRoom(_) => {}
                     Effect::RunBatch(tag, batch) => {
                         let response = self.rig.lock().run(Job::for_group_coordinator(
                             tag.partition,
@@ -186,6 +191,10 @@ impl BrokerBackend for RigHost {
         let last =
             rig.published.get(&(place.stream, place.raft_partition)).and_then(|it| it.last());
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
+    }
+
+    fn may_grow_transaction(&self, _: &str, _: Range<usize>) -> bool {
+        true
     }
 
     fn stored_bytes(&self, _: &TopicPartition) -> u64 {

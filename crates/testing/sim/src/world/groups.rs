@@ -76,7 +76,12 @@ impl World {
         let coordinator = coordinator.or_insert_with(|| GroupCoordinator::new(self.rng.bits()));
         let mut effects = Vec::new();
         coordinator.step(
-            &CoordinatorView { map: &process.map, term_led: &term_led, expiry: None },
+            &CoordinatorView {
+                map: &process.map,
+                term_led: &term_led,
+                expiry: None,
+                grow: &|_, _| Ok(()),
+            },
             input,
             &mut effects,
         );
@@ -88,6 +93,7 @@ impl World {
                     self.jobs.insert(caller, OpenJob { tag: Some(tag), ..OpenJob::at(host) });
                 }
                 Effect::CheckLag(_) => unreachable!("no offset expires here"),
+                Effect::WarnOfNoRoom(_) => unreachable!("groups have no limit here"),
                 Effect::Reply(caller, reply) => {
                     debug!("{host} replies to {caller:?}: {reply:?}");
                     self.history.groups.replied(caller, now, reply.clone());

@@ -8,6 +8,7 @@ mod groups;
 mod hostility;
 mod key_placement;
 mod kip848;
+mod memory;
 mod patterns;
 mod producing;
 mod rights;

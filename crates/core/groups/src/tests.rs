@@ -1,0 +1,241 @@
+//! A whole coordinator stays within its memory, however many groups have work at once.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::{
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange,
+    MetadataProposal, StreamChange,
+};
+use kore_model::group::{
+    GroupError, GroupRequest, GroupResult, IncrementalHeartbeat, MemberEpoch, SessionTiming,
+    StreamPartitionRef,
+};
+use kore_model::{
+    Batch, CommittedOffset, Generation, GroupTable, Key, Mutation, Name, NodeId, NotAttempted,
+    Offset, RaftGroupId, Receipt, Resource, Response, Retention, Row, StreamPartition, Term,
+    Version, WriteResult,
+};
+
+use crate::{CoordinatorView, Effect, GroupBatchTag, GroupCaller, GroupCoordinator, Input};
+
+const PARTITIONS: usize = 512;
+const BYTES_MAX: usize = 4 << 20;
+const ROWS_MAX: usize = 50_000;
+
+/// A coordinator and its rows. Its batches finish only when they are told to.
+struct Rig {
+    coordinator: GroupCoordinator,
+    map: ClusterMap,
+    rows: HashMap<RaftGroupId, HashMap<Key, Bytes>>,
+    running: Vec<(GroupBatchTag, Batch)>,
+    replies: Vec<GroupResult>,
+    most_rows_in_flight: usize,
+    is_near_limit: bool,
+}
+
+fn stream(nth: usize) -> Name {
+    format!("s{nth}").into()
+}
+
+impl Rig {
+    fn with_streams(count: usize) -> Self {
+        let founders = vec![ClusterMember::new(DiskId(1), "a:1", "")];
+        let settings =
+            ClusterSettings { partitions: PARTITIONS as u32, replicas: 1, ..Default::default() };
+        let mut rig = Self {
+            coordinator: GroupCoordinator::new(0).with_bytes_max(BYTES_MAX),
+            map: ClusterMap::bootstrap(ClusterId(1), settings, founders),
+            rows: HashMap::new(),
+            running: Vec::new(),
+            replies: Vec::new(),
+            most_rows_in_flight: 0,
+            is_near_limit: false,
+        };
+        (0..count).for_each(|nth| rig.create(nth, None));
+        rig
+    }
+
+    fn alter(&mut self, change: MetadataChange) {
+        self.map.apply(MetadataProposal { token: self.map.version, change }).unwrap();
+    }
+
+    fn create(&mut self, nth: usize, partitions: Option<u32>) {
+        let retention = Retention::default();
+        self.alter(MetadataChange::CreateStream { name: stream(nth), partitions, retention });
+    }
+
+    fn step(&mut self, input: Input) {
+        let refusal = NotAttempted::NearLimit { node: NodeId(1), resource: Resource::Memory };
+        let room = if self.is_near_limit { Err(refusal) } else { Ok(()) };
+        let view = CoordinatorView {
+            map: &self.map,
+            term_led: &|_| Ok(Term(1)),
+            expiry: None,
+            grow: &|_, _| room.clone(),
+        };
+        let mut effects = Vec::new();
+        self.coordinator.step(&view, input, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Reply(_, reply) => self.replies.push(reply),
+                Effect::RunBatch(tag, batch) => self.running.push((tag, batch)),
+                _ => {}
+            }
+        }
+    }
+
+    fn finish_batches(&mut self) {
+        let rows = self.running.iter().map(|(_, batch)| batch.parts()).sum();
+        self.most_rows_in_flight = self.most_rows_in_flight.max(rows);
+        while let Some((tag, batch)) = self.running.pop() {
+            let row =
+                |value: &Bytes| Row { value: value.clone(), version: Version(1), expires: None };
+            let rows = self.rows.entry(tag.partition).or_default();
+            let reads = batch.reads.iter().map(|key| rows.get(key).map(row)).collect();
+            let writes = vec![WriteResult::Version(Version(1)); batch.writes.len()];
+            for write in batch.writes {
+                match write.mutation {
+                    Mutation::Put { value, .. } => rows.insert(write.key, value),
+                    _ => rows.remove(&write.key),
+                };
+            }
+            let receipt = Receipt { reads, writes, events: Vec::new() };
+            self.step(Input::BatchDone(tag, Response::Final(Ok(receipt))));
+        }
+    }
+
+    fn tick(&mut self, times: usize) {
+        for _ in 0..times {
+            self.step(Input::Tick);
+            self.finish_batches();
+        }
+    }
+
+    fn send(&mut self, nth: u64, request: GroupRequest) {
+        let group = format!("g{nth}").into();
+        self.step(Input::Request { caller: GroupCaller(nth), group, request, user: None });
+    }
+
+    fn ask(&mut self, nth: u64, request: GroupRequest) -> GroupResult {
+        self.send(nth, request);
+        self.finish_batches();
+        self.replies.pop().unwrap()
+    }
+
+    /// Starts a new coordinator, and has it load every partition.
+    fn fail_over(&mut self) {
+        self.coordinator = GroupCoordinator::new(0).with_bytes_max(BYTES_MAX);
+        for partition in self.map.layout().groups() {
+            self.step(Input::List { caller: GroupCaller(0), partition });
+            self.finish_batches();
+        }
+    }
+
+    fn commit(&mut self, group: u64, streams: usize) {
+        let offsets =
+            last_partitions(streams).into_iter().map(|it| (it, CommittedOffset::at(Offset(1))));
+        self.ask(group, GroupRequest::CommitOffsets { identity: None, offsets: offsets.collect() })
+            .unwrap();
+    }
+
+    /// A heartbeat of the group's only member, which subscribes to the first eight streams.
+    fn beat(&mut self, group: u64, epoch: MemberEpoch) -> GroupResult {
+        let minute = Duration::from_secs(60);
+        let heartbeat = IncrementalHeartbeat {
+            member: "only".into(),
+            epoch,
+            streams: (epoch == MemberEpoch::Join).then(|| (0..8).map(stream).collect()),
+            timing: SessionTiming { session_timeout: minute, heartbeat_interval: minute },
+            ..IncrementalHeartbeat::default()
+        };
+        self.ask(group, GroupRequest::IncrementalHeartbeat(heartbeat.into()))
+    }
+
+    fn count(&self, table: GroupTable) -> usize {
+        self.rows.values().flat_map(HashMap::keys).filter(|it| it.table == table.name()).count()
+    }
+}
+
+fn last_partitions(streams: usize) -> Vec<StreamPartitionRef> {
+    let partition = StreamPartition(PARTITIONS as u32 - 1);
+    (0..streams).map(|nth| StreamPartitionRef { stream: stream(nth), partition }).collect()
+}
+
+#[test]
+fn idle_groups_are_checked_a_few_at_a_time_and_only_those_with_no_offset_go() {
+    let mut rig = Rig::with_streams(5);
+    for group in 0..100 {
+        rig.commit(group, 5);
+        // An even group keeps only the offset that is checked last.
+        rig.ask(group, GroupRequest::DeleteOffsets(last_partitions(4 + group as usize % 2)))
+            .unwrap();
+    }
+    rig.fail_over();
+    rig.tick(700);
+    assert!(rig.most_rows_in_flight < ROWS_MAX, "{}", rig.most_rows_in_flight);
+    for group in 0..100 {
+        assert_eq!(rig.ask(group, GroupRequest::Describe).is_ok(), group % 2 == 0);
+    }
+}
+
+#[test]
+fn offsets_of_dropped_streams_are_deleted_a_few_at_a_time_even_across_a_failover() {
+    let mut rig = Rig::with_streams(5);
+    (0..100).for_each(|group| rig.commit(group, 5));
+    (1..5).for_each(|nth| rig.alter(MetadataChange::DropStream { name: stream(nth) }));
+    rig.tick(1);
+    // These rewrite or delete rows of groups whose turn has yet to come.
+    rig.map.dropping.clear();
+    rig.create(1, None);
+    (0..50).for_each(|group| rig.commit(group, 2));
+    (50..60).for_each(|group| drop(rig.ask(group, GroupRequest::Delete).unwrap()));
+    rig.fail_over();
+    rig.tick(20);
+    assert!(rig.most_rows_in_flight < ROWS_MAX, "{}", rig.most_rows_in_flight);
+    assert_eq!(rig.count(GroupTable::Offsets), 2 * 50 + 40);
+}
+
+#[test]
+fn groups_that_are_deleted_at_once_take_turns() {
+    let mut rig = Rig::with_streams(2);
+    (0..100).for_each(|group| rig.commit(group, 2));
+    for _ in 0..10 {
+        (0..100).for_each(|group| rig.send(group, GroupRequest::Delete));
+        rig.finish_batches();
+    }
+    assert!(rig.most_rows_in_flight < ROWS_MAX, "{}", rig.most_rows_in_flight);
+    assert_eq!(rig.count(GroupTable::Offsets), 0);
+}
+
+#[test]
+fn new_streams_and_partitions_are_assigned_only_as_far_as_there_is_room() {
+    let (mut rig, first) = (Rig::with_streams(0), MemberEpoch::At(Generation(1)));
+    (0..4).for_each(|nth| rig.create(nth, Some(1)));
+    (0..20).for_each(|group| drop(rig.beat(group, MemberEpoch::Join).unwrap()));
+    for nth in 0..4 {
+        let change = StreamChange { partitions: Some(PARTITIONS as u32), ..Default::default() };
+        rig.alter(MetadataChange::AlterStream { name: stream(nth), change });
+        rig.create(4 + nth, None);
+    }
+    (0..20).for_each(|group| drop(rig.beat(group, first).unwrap()));
+    assert!(rig.count(GroupTable::Owners) * 64 <= BYTES_MAX, "{}", rig.count(GroupTable::Owners));
+
+    (0..19).for_each(|group| drop(rig.beat(group, MemberEpoch::Leave).unwrap()));
+    rig.beat(19, first).unwrap();
+    assert_eq!(rig.count(GroupTable::Owners), 8 * PARTITIONS, "the last gets its turn");
+}
+
+#[test]
+fn near_the_limit_a_group_gains_partitions_only_if_its_replicas_have_room() {
+    let (mut rig, first) = (Rig::with_streams(1), MemberEpoch::At(Generation(1)));
+    rig.beat(0, MemberEpoch::Join).unwrap();
+    rig.is_near_limit = true;
+    rig.create(1, None);
+    let refusal = rig.beat(1, MemberEpoch::Join);
+    assert!(matches!(refusal, Err(GroupError::NotAttempted(NotAttempted::NearLimit { .. }))));
+    rig.beat(0, first).unwrap();
+    rig.beat(0, MemberEpoch::Join).unwrap();
+    assert_eq!(rig.count(GroupTable::Owners), PARTITIONS);
+}

@@ -1,0 +1,170 @@
+//! No request of Kafka's makes a node hold memory that nothing counts.
+
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::offset_commit_request::*;
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
+use kafka_protocol::messages::*;
+use kore_local::Options;
+use kore_model::{Batch, Event, NotAttempted, Outcome};
+use tokio::io::AsyncReadExt;
+
+use super::kip848::{configure, join};
+use super::transactions::{init, insist, offset_commit};
+use super::wire::*;
+use crate::support::{Kore, STREAM, key, noise, soon};
+
+const PARTITIONS: i32 = 200;
+
+async fn start(memory_limit: &str) -> (Kore, Wire) {
+    let (flags, partitions) = (vec![format!("--memory-limit={memory_limit}")], PARTITIONS as u32);
+    let kore = Kore::start_with(Options { flags, partitions, ..Kore::options(1) }).await;
+    let wire = Wire::to(&kore, 0).await;
+    (kore, wire)
+}
+
+async fn peak_mib(kore: &Kore) -> u64 {
+    kore.client.node_status(kore.nodes.address(0)).await.unwrap().peak_rss_bytes >> 20
+}
+
+async fn assert_takes_under(mib: u64, kore: &Kore, work: impl Future) {
+    let before = peak_mib(kore).await;
+    work.await;
+    let growth = peak_mib(kore).await.saturating_sub(before);
+    assert!(growth < mib, "the node grew by {growth} MiB");
+}
+
+fn create(topics: usize) -> CreateTopicsRequest {
+    let topic = CreatableTopic::default().with_num_partitions(1).with_replication_factor(1);
+    let topics = (0..topics).map(|nth| topic.clone().with_name(text(format!("t{nth}"))));
+    CreateTopicsRequest::default().with_topics(topics.collect())
+}
+
+#[tokio::test]
+async fn fetches_that_wait_for_more_bytes_answer_early_once_they_hold_too_many() {
+    let (kore, mut wire) = start("400MiB").await;
+    let large = produce(0, batch(&[Event::new("", noise(700_000))]));
+    let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
+    insist(&mut wire, PRODUCE, &large, code).await.unwrap();
+    let request = fetch(&[(0, 0)]).with_min_bytes(1 << 20).with_max_wait_ms(60_000);
+    let fetch = async |_| Wire::to(&kore, 0).await.fetch(&request).await;
+    let first = select_all((0..50).map(fetch).map(Box::pin));
+    let (answer, ..) =
+        tokio::time::timeout(Duration::from_secs(40), first).await.expect("all hold their pages");
+    assert_eq!(records(&answer[0]).len(), 1);
+}
+
+#[tokio::test]
+async fn the_settings_of_many_topics_are_never_whole_in_memory() {
+    let (kore, mut wire) = start("4GiB").await;
+    let check = async {
+        let checked = wire.call(7, &create(30_000).with_validate_only(true)).await;
+        assert!(checked.topics[29_999].configs.as_ref().is_some_and(|it| !it.is_empty()));
+    };
+    assert_takes_under(80, &kore, check).await;
+}
+
+#[tokio::test]
+async fn concurrent_descriptions_of_settings_take_little_memory() {
+    let (kore, mut wire) = start("4GiB").await;
+    wire.call(7, &create(300).with_timeout_ms(55_000)).await;
+    let resource = |kind, nth| {
+        let it = DescribeConfigsResource::default().with_configuration_keys(None);
+        it.with_resource_type(kind).with_resource_name(text(format!("t{nth}")))
+    };
+    let resources = (0..300).map(|it| resource(2, it)).chain((0..50).map(|it| resource(32, it)));
+    let request = DescribeConfigsRequest::default().with_resources(resources.collect());
+    let describe = async |mut wire: Wire| {
+        let code =
+            |it: &DescribeConfigsResponse| it.results.iter().map(|it| it.error_code).max().unwrap();
+        let results = insist(&mut wire, 4, &request, code).await.unwrap().results;
+        assert_eq!(results.iter().filter(|it| !it.configs.is_empty()).count(), 350);
+    };
+    let wires = join_all((0..64).map(|_| Wire::to(&kore, 0))).await;
+    assert_takes_under(80, &kore, join_all(wires.into_iter().map(describe))).await;
+}
+
+#[tokio::test]
+async fn a_description_does_not_copy_a_subscription_for_each_member() {
+    let (kore, mut wire) = start("400MiB").await;
+    let settings = configure("g", &[("consumer.session.timeout.ms", "600000")]);
+    insist(&mut wire, 1, &settings, |it| it.responses[0].error_code).await.unwrap();
+    let names = Vec::from_iter((0..3000).map(|nth| text(format!("{nth:0200}"))));
+    for member in 0..300 {
+        let join = join("g", &member.to_string()).with_subscribed_topic_names(Some(names.clone()));
+        insist(&mut wire, 1, &join, |it| it.error_code).await.unwrap();
+    }
+    let describe = async {
+        let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![text("g")]);
+        let refusal = result(wire.call(1, &request).await.groups[0].error_code);
+        assert_eq!(refusal, Err(Code::MessageTooLarge));
+        kore.client.describe_group("g").await.unwrap();
+    };
+    assert_takes_under(80, &kore, describe).await;
+}
+
+#[tokio::test]
+async fn a_fetch_of_many_groups_offsets_stops_at_the_budget() {
+    let (kore, mut wire) = start("768MiB").await;
+    let offset = OffsetCommitRequestPartition::default()
+        .with_committed_metadata(Some(text("m".repeat(4000))));
+    let offsets = (0..PARTITIONS).map(|it| offset.clone().with_partition_index(it));
+    let topic = OffsetCommitRequestTopic::default().with_name(text(STREAM));
+    let commit =
+        OffsetCommitRequest::default().with_topics(vec![topic.with_partitions(offsets.collect())]);
+    let mut request = OffsetFetchRequest::default();
+    for group in 0..200 {
+        let commit = commit.clone().with_group_id(text(group));
+        insist(&mut wire, 8, &commit, |it| it.topics[0].partitions[0].error_code).await.unwrap();
+        request
+            .groups
+            .push(OffsetFetchRequestGroup::default().with_group_id(text(group)).with_topics(None));
+    }
+    let fetch = async {
+        wire.send(8, &request).await;
+        assert!(soon(wire.socket.read_u8()).await.is_err(), "it built the whole answer");
+    };
+    assert_takes_under(150, &kore, fetch).await;
+}
+
+#[tokio::test]
+async fn near_the_limit_open_transactions_get_only_so_much_for_their_offsets() {
+    let (kore, mut wire) = start("400MiB").await;
+    let code = |it: &TxnOffsetCommitResponse| it.topics[0].partitions[0].error_code;
+    let mut open = Vec::new();
+    for nth in 0..150 {
+        let init = init(600_000).with_transactional_id(Some(text(nth)));
+        let producer = insist(&mut wire, 5, &init, |it| it.error_code).await.unwrap();
+        let request = offset_commit(&nth.to_string(), 1).with_transactional_id(text(nth));
+        let request = request
+            .with_producer_id(producer.producer_id)
+            .with_producer_epoch(producer.producer_epoch);
+        insist(&mut wire, 5, &request, code).await.unwrap();
+        open.push(request);
+    }
+    let (hasty, value) = (kore.client.with_timeout(Duration::from_secs(2)), noise(1 << 20));
+    for number in 0..400 {
+        let outcome = hasty.commit_outcome(Batch::new().put(key(number), value.clone())).await;
+        if let Outcome::NotAttempted(NotAttempted::NearLimit { .. }) = outcome {
+            break;
+        }
+    }
+    // These would take 120 MB.
+    for (nth, mut request) in open.into_iter().enumerate() {
+        let long = request.topics[0]
+            .partitions
+            .remove(0)
+            .with_committed_metadata(Some(text("m".repeat(4000))));
+        request.topics[0]
+            .partitions
+            .extend((0..PARTITIONS).map(|it| long.clone().with_partition_index(it)));
+        if let Err(refusal) = result(code(&wire.call(5, &request).await)) {
+            return assert!(nth > 0 && refusal.is_retriable(), "number {nth} got {refusal}");
+        }
+    }
+    panic!("no offsets were refused");
+}
