@@ -395,6 +395,7 @@ fn first_table_of_epoch(epoch: u64, highest: u32) -> TableId {
 fn an_upgrade_assumes_nothing_of_where_an_earlier_release_put_keys() {
     let mut map = cluster(3);
     map.cluster_version = kore_control::ClusterVersion(6);
+    map.target_cluster_version = map.cluster_version;
     let hashed = |map: &mut ClusterMap, name: &str| {
         let retention = Default::default();
         apply(map, MetadataChange::CreateStream { name: name.into(), partitions: None, retention })
