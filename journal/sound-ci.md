@@ -17,7 +17,7 @@ Deleting the records that appeared in `/dev/shm` during the run was not built. I
 | test | now |
 |---|---|
 | Over 377 backups in 208 runs | Each run must complete one under traffic, and with a lasting fault of one node if it has three replicas. That at once showed that one hung disk failed every backup with a short `--stall-timeout`. A review found that backups which give up at every fault would pass, so a count stays too. It is over 208, against a mean of about 416 and a deviation of 27. |
-| The other counts in `seeds.rs` and `backup.rs` | Unchanged. Their margins have not been measured. |
+| The other counts in `seeds.rs` and `backup.rs` | Measured on fresh seeds. 41% of runs publish a transaction in steps and 78% stamp in a doubt, so those counts failed after 1% and 0.1% of changes. They now want the same share of three times the runs. The means of scans, transactions, deleted objects, restore points and switches are 2.5 to 11 times their bounds. |
 | Two tests that held one place for a cluster and awaited another | A test's clusters share one place. |
 | `run_test_enclosed` passed with no namespaces, or no such test | It needs "1 passed". In `cargo xtask test` a skip fails. |
 | The day's advisories | They only warn in CI, and fail `cargo xtask deny`. |

@@ -47,9 +47,9 @@ fn every_scan_sees_one_instant_of_the_transfers() {
 #[test]
 fn kafka_transactions_process_each_offset_exactly_once() {
     let features = Features { transactions: true, ..Features::default() };
-    let report = pass_with("--transactions", features, 40);
+    let report = pass_with("--transactions", features, 120);
     assert!(report.transactions > 10 * report.runs, "{report:?}");
-    assert!(report.rare_paths["a transaction was published in several steps"] >= 10);
+    assert!(report.rare_paths["a transaction was published in several steps"] >= report.runs / 4);
 }
 
 #[test]
@@ -62,8 +62,10 @@ fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
 #[test]
 fn each_timer_that_is_set_after_a_long_stop_fires_once_or_is_cancelled() {
     let features = Features { timers: true, doubt: true, ..Features::default() };
-    let report = pass_with("--timers --doubt", features, 20);
-    assert!(report.rare_paths["a leader stamped an entry while a stop was in doubt"] >= 10);
+    let report = pass_with("--timers --doubt", features, 60);
+    assert!(
+        report.rare_paths["a leader stamped an entry while a stop was in doubt"] >= report.runs / 2
+    );
 }
 
 #[test]
