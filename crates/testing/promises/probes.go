@@ -25,7 +25,8 @@ func (l *Load) beginProbes() {
 		return
 	}
 	for _, probe := range []func(){l.probeQuota, l.probeTraces, l.probeOccupiedGroup, l.probeCursor, l.probePageSize, l.probeLiveSums, l.probeVersions,
-		l.probeKeyPlacement, l.probeSequences, l.probeKafkaLimits, l.probeNewProtocol} {
+		l.probeKeyPlacement, l.probeSequences, l.probeKafkaLimits, l.probeNewProtocol,
+		l.probeRetainedBytes, l.probeRetainedAge, l.probeLiveKeys, l.probeLiveKeys, l.probeConditionOrder} {
 		l.writer(1, 3*second, probe)
 	}
 	if l.rig.has(withCerts) {
