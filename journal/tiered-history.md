@@ -31,7 +31,7 @@ retention and a backup's hold each have one rule for segments and objects.
 ## What an object is
 
 Segments end in other places on each replica, and a quiet partition's stays open for most of a day. So the leader reads record batches,
-until a size or a span of commit times. Those are the same on every replica. A new leader therefore cuts the same object under the same name, and any
+until a size or a span of commit times. Those are the same on every replica. A new leader therefore cuts the same full object under the same name, and any
 replica can make a lost object again while it has the events.
 
 ## The list may have gaps
@@ -76,7 +76,7 @@ So a backup copies the events, and its hold keeps expired objects until it has. 
 - That a node which is replaced during an outage of the store can become whole. The first tier's fault scenario required that, which is to trust the list unseen, and it failed here.
   It now requires that the node has everything else during the outage, and is whole after it.
 - That `s3s-fs` could serve a replay. It hashes the whole object for every read of a range, so the test server answers those reads itself.
-- That reading ahead can only help. Against a slow server, readers' own requests queued behind it. Nothing is read ahead while requests take over a second.
+- That reading ahead can only help. Against a slow server, readers' own requests queued behind it. So [a window](bugs/bug-2202-read-ahead-jams-a-slow-link.md) limits it.
 - That one listing after each expiry leaves no garbage. The simulator showed uploads that arrive after it. They go at the next hourly listing.
 
 ## Attacks
@@ -89,12 +89,11 @@ So a backup copies the events, and its hold keeps expired objects until it has. 
 | `recover` goes on from a control replica that never heard of the tier. | No loss. The newest map of any survivor is put back, and a node that has deleted a segment has a map with the tier. | A test. |
 | A node is killed during an upload to a directory. | Its temporary file outlived retention and a drop, because the store's library hides it. | It goes with the objects around it. |
 | A trim during a backup's slow read of the tier, with and without a node killed. | All four backups restored every event. | |
-| Twelve clusters run a test on one core. | One waited a minute in vain for its uploads. Slow writes make an object of each batch, and a backlog takes a commit for each object. | Unchanged. |
+| Twelve clusters run a test on one core. | One waited a minute in vain for its uploads. Slow writes make an object of each batch, and a backlog takes a commit for each object. | [A late object takes a day of events](bugs/bug-2205-backlog-of-tiny-objects.md). |
 | A trim of one partition of a shared Raft group. | No loss. | A test. |
 
 ## Not done
 
 - The tier is set for a cluster, and not for each stream.
-- Objects are not scrubbed, merged or compressed. A quiet stream partition makes one every quarter of an hour.
-- The list is in memory twice, and grows without end for a stream that is kept for ever.
-- After a recovery, an object that only the lost history listed is not adopted, even where its events are of both histories.
+- Objects are not compressed, or [merged](bugs/bug-2214-list-of-objects-grows.md).
+- After a recovery, an object that only the lost history listed is [not adopted](bugs/bug-2211-gap-beside-an-unlisted-object.md).

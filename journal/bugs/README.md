@@ -473,7 +473,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1650-read-from-a-time-after-late-ntp](bug-1650-read-from-a-time-after-late-ntp.md) | After a reboot with late NTP, a read from a time began too early. | The believed stop bounds the doubt's dates. | Fixed. |
 | [bug-1651-healthy-while-every-key-waits](bug-1651-healthy-while-every-key-waits.md) | The status was healthy while every older key with a TTL waited for NTP. | Such clocks count as behind. | Fixed. |
 | [bug-1652-kafka-search-misses-events-of-a-doubt](bug-1652-kafka-search-misses-events-of-a-doubt.md) | Kafka's search by time misses events that were dated in a doubt. | None. | Open. |
-| [bug-1653-image-deletes-the-originals-objects](bug-1653-image-deletes-the-originals-objects.md) | An exact image of the machines deletes the original's tier objects. | None. | Open. |
+| [bug-1653-image-deletes-the-originals-objects](bug-1653-image-deletes-the-originals-objects.md) | An exact image of a cluster's machines deleted the original's objects. | A node's place includes its boot, and only a confirmed peer or an operator confirms a new one. | Fixed. |
 | [bug-1300-seek-after-failed-commit](bug-1300-seek-after-failed-commit.md) | A commit ignored a seek after a failed commit. | A seek moves the partition's entry at once, even after a failed commit. A commit that fails undoes the seeks before it. | Fixed. |
 | [bug-1301-seek-before-first-poll](bug-1301-seek-before-first-poll.md) | A seek before the first poll was not committed. | A seek waits for its partition's committed offset. | Fixed. |
 | [bug-1302-with-block-commits](bug-1302-with-block-commits.md) | The end of a Python block committed unhandled events. | Only an explicit `leave` commits the last poll. | Fixed. |
@@ -506,10 +506,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1703-deletes-free-no-memory](bug-1703-deletes-free-no-memory.md) | Freed rows stayed resident, so writes stayed refused. | Above 75% of its memory limit, a node returns the pages of each freed block at once. | Fixed. |
 | [bug-1704-shared-disk-and-deleted-ballast](bug-1704-shared-disk-and-deleted-ballast.md) | A node misjudged the room on a shared disk, and a deleted ballast. | The tier's mark of 70% counts the file system's free space, and the ballast is measured before each use. | Fixed. |
 | [bug-1710-no-replica-can-read-at-start](bug-1710-no-replica-can-read-at-start.md) | Replicas that all failed to read a checkpoint as they started all discarded it. | A node discards it only once a replica of every group has started. | Fixed. |
-| [bug-1711-rolling-restart-with-tier](bug-1711-rolling-restart-with-tier.md) | A rolling restart that adds a tier stops at the first node. | Not made. Enable the tier once all nodes have the flag. | Open. |
+| [bug-1711-rolling-restart-with-tier](bug-1711-rolling-restart-with-tier.md) | A rolling restart that added a tier stopped at the first node. | The tier comes on only once every node has the flag. | Fixed. |
 | [bug-2800-search-after-an-upgrade](bug-2800-search-after-an-upgrade.md) | The search by key missed events of an earlier release. | It reads every partition of such a stream. | Fixed. |
 | [bug-2100-waiting-fetches-hold-pages](bug-2100-waiting-fetches-hold-pages.md) | Fetches that waited for `fetch.min.bytes` held pages that nothing counted. | They claim them, or answer early. | Fixed. |
 | [bug-2101-groups-work-at-once](bug-2101-groups-work-at-once.md) | Checks of idle groups, and deletions of offsets, ran for all groups at once. | One bound on rows in flight. | Fixed. |
 | [bug-2102-new-topics-grow-groups](bug-2102-new-topics-grow-groups.md) | Partitions that a group gained were not counted as its growth. | They count, and wait for room. | Fixed. |
 | [bug-2103-transaction-offsets-grow](bug-2103-transaction-offsets-grow.md) | An open transaction's row could grow without bound near the memory limit. | Its growth is counted. | Fixed. |
 | [bug-2104-answers-built-uncounted](bug-2104-answers-built-uncounted.md) | Answers about settings, groups and offsets were built whole before anything counted them. | They are streamed, or claim as they grow. | Fixed. |
+| [bug-2200-hung-mount-stops-a-start](bug-2200-hung-mount-stops-a-start.md) | No node started while the tier's mount hung. | A member opens its tier without looking at the path. | Fixed. |
+| [bug-2202-read-ahead-jams-a-slow-link](bug-2202-read-ahead-jams-a-slow-link.md) | Reading ahead jammed a slow link to the tier. | The number of requests at once halves at each slow one, and grows with quick ones. | Fixed. |
+| [bug-2203-tier-failure-blamed-on-the-leader](bug-2203-tier-failure-blamed-on-the-leader.md) | A failed read of the tier was blamed on the partition's leader. | The error says that the tier's store did not give the events. | Fixed. |
+| [bug-2204-damaged-object-goes-unnoticed](bug-2204-damaged-object-goes-unnoticed.md) | A damaged object went unnoticed until somebody read it. | A leader reads each of its objects back once a week. | Fixed. |
+| [bug-2205-backlog-of-tiny-objects](bug-2205-backlog-of-tiny-objects.md) | A backlog of slow writes took an object and a commit for each batch. | An object that is cut late takes up to a day of events. | Fixed. |
+| [bug-2210-image-of-memory-deletes-objects](bug-2210-image-of-memory-deletes-objects.md) | A snapshot of the nodes' memory deletes the original's objects. | None. | Open. |
+| [bug-2211-gap-beside-an-unlisted-object](bug-2211-gap-beside-an-unlisted-object.md) | After a recovery, events are a gap though an object has them. | None. | Open. |
+| [bug-2212-clearing-a-gap-deletes-earlier-events](bug-2212-clearing-a-gap-deletes-earlier-events.md) | Clearing a gap deletes the events before it. | None. | Open. |
+| [bug-2213-runaway-stream-with-no-quota](bug-2213-runaway-stream-with-no-quota.md) | A runaway stream with no quota can stop all new data. | None. | Open. |
+| [bug-2214-list-of-objects-grows](bug-2214-list-of-objects-grows.md) | The list of a stream's objects grows without end. | None. | Open. |

@@ -1,15 +1,15 @@
-# A rolling restart that adds a tier stops at the first node
+# A rolling restart that added a tier stopped at the first node
 
-**Open: the cluster is unhealthy until every node has `--tier`.**
+**The tier comes on only once every node has the flag.**
 
-**Who found it.** An independent test of tiered history.
+**Found by** an independent test of tiered history.
 
-**How it showed.** `kore cluster status --wait` fails after the first restart.
+**How it showed.** `kore cluster status --wait` failed after the first restart.
 
-**Cause.** The first node enables the tier, and each node without the flag is then a problem.
+**Cause.** The first node enabled the tier, and each node without the flag was then a fault.
 
-**Fix.** Not made. Enable the tier once all nodes have the flag.
+**Fix.** A node first asks each peer that the map does not have as silent. Meanwhile the status names the nodes that lack the flag, and stays healthy.
 
-**Cost.** None yet.
+**Cost.** A cluster in which one running node never gets the flag never gets a tier.
 
-**Test.** `a_cluster_stays_healthy_while_a_rolling_restart_turns_the_tier_on` is expected to fail.
+**Test.** `a_cluster_stays_healthy_while_a_rolling_restart_turns_the_tier_on`.

@@ -47,6 +47,8 @@ impl ClusterVersion {
     pub const RISING_REVISIONS: Self = Self(7);
     /// A stream records that its keys were once placed otherwise than by Kore's hash.
     const WAS_UNHASHED: Self = Self(7);
+    /// Nodes record in the tier's store where their disks run.
+    pub const TIER_PLACES: Self = Self(7);
     /// The version that this build writes.
     pub const LATEST: Self = Self(7);
 

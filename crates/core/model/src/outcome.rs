@@ -185,6 +185,12 @@ pub enum NotAttempted {
          its retention frees space or its quota is raised"
     )]
     StreamFull { node: NodeId, stream: Name },
+    /// Clients get it as [`Self::Unavailable`], with this text.
+    #[error(
+        "the events at this offset are only in the tier, and its store did not give them in time; \
+         `kore cluster status` says why"
+    )]
+    TierUnreadable { partition: PartitionId },
 }
 
 /// A resource of which a node has a limited amount.

@@ -58,9 +58,10 @@ impl Client {
                         Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. },
                     )))) => {}
                     Ok(Some(Err(NotAttempted::Invalid(invalid)))) => return Err(invalid.into()),
-                    Ok(Some(Err(missing @ NotAttempted::EventsMissing { .. }))) => {
-                        *failure = missing
-                    }
+                    Ok(Some(Err(
+                        missing @ (NotAttempted::EventsMissing { .. }
+                        | NotAttempted::TierUnreadable { .. }),
+                    ))) => *failure = missing,
                     Ok(Some(Err(_retryable))) => {}
                     Ok(None) | Err(_) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
                 }

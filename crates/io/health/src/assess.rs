@@ -63,6 +63,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     }
     let index = StatusIndex::new(map, statuses);
     findings.add(index.broken_links());
+    findings.add(index.tier_awaits_nodes());
     findings.add(small_racks(map));
     findings.add(too_few_raft_groups(map));
     for group in index.waiting_for_room(now) {
@@ -140,7 +141,7 @@ fn node_causes(map: &ClusterMap, status: &NodeStatus) -> impl Iterator<Item = Pr
             .is_near
             .then_some(ProblemCause::NearLimit { node, resource: Resource::Memory }),
         status.disk.is_near.then_some(ProblemCause::NearLimit { node, resource: Resource::Disk }),
-        tier_trouble(map, status).map(|why| match why == kore_wire::TierStatus::MOVED_DISK {
+        tier_trouble(map, status).map(|why| match why == kore_wire::TierStatus::UNCONFIRMED {
             true => ProblemCause::TierAwaitsConfirmation,
             false => ProblemCause::Tier { node, why },
         }),
@@ -184,7 +185,7 @@ fn tier_trouble(map: &ClusterMap, status: &NodeStatus) -> Option<String> {
     };
     let is_behind = tier.overdue > UPLOAD_DELAY_MAX;
     let failure =
-        tier.failure.clone().filter(|it| !is_behind || it != kore_wire::TierStatus::MOVED_DISK);
+        tier.failure.clone().filter(|it| !is_behind || it != kore_wire::TierStatus::UNCONFIRMED);
     failure.or(is_behind.then(|| "its uploads are far behind".into()))
 }
 
@@ -338,6 +339,13 @@ impl<'a> StatusIndex<'a> {
             (!peers.is_empty()).then_some(ProblemCause::CutOff { node, peers })
         };
         links.into_iter().filter_map(blame).collect()
+    }
+
+    fn tier_awaits_nodes(&self) -> Option<ProblemCause> {
+        let (nodes, others): (Vec<NodeId>, Vec<NodeId>) =
+            self.statuses.keys().partition(|it| self.statuses[it].tier.is_none());
+        (self.map.tier.is_none() && !nodes.is_empty() && !others.is_empty())
+            .then_some(ProblemCause::TierAwaitsNodes { nodes })
     }
 
     fn waiting_for_room(&self, now: Timestamp) -> Vec<GroupId> {

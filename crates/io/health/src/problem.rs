@@ -113,8 +113,12 @@ pub enum ProblemCause {
         node: NodeId,
         why: String,
     },
-    /// A disk has run in two places, so this cluster may be a copy of another.
+    /// Nothing shows that this cluster is no copy of another.
     TierAwaitsConfirmation,
+    /// These nodes lack the flag that others have, so the cluster has no tier yet.
+    TierAwaitsNodes {
+        nodes: Vec<NodeId>,
+    },
     /// Most of the wall clocks that the node hears are far from cluster time.
     ClocksDisagree {
         node: NodeId,
@@ -193,6 +197,7 @@ impl Problem {
                 | ProblemCause::StreamFull { .. }
                 | ProblemCause::DiskFilling { .. }
                 | ProblemCause::TierAwaitsConfirmation
+                | ProblemCause::TierAwaitsNodes { .. }
                 | Draining { .. }
                 | Moving
                 | NoRedundancy
@@ -333,8 +338,17 @@ impl Display for Problem {
                  See `kore stream list` and `kore table list`.",
                 list(largest)
             ),
+            ProblemCause::TierAwaitsNodes { nodes } => {
+                write!(
+                    f,
+                    "The tier is not on yet, because nodes run without --tier: {}.\n  ",
+                    list(nodes)
+                )?;
+                write!(f, "Restart each with it.")
+            }
             ProblemCause::TierAwaitsConfirmation => {
-                write!(f, "A disk has been moved or copied, so the tier deletes no object.\n  ")?;
+                write!(f, "All nodes have been rebooted, moved or copied, ")?;
+                write!(f, "so the tier deletes no object.\n  ")?;
                 write!(f, "If no other copy of this cluster will use the store again, delete ")?;
                 write!(f, "`places/` in the cluster's directory there.")
             }

@@ -80,7 +80,8 @@ impl From<NotAttempted> for KafkaError {
         let code = match &reason {
             NotAttempted::NotLeader { .. }
             | NotAttempted::Unavailable { .. }
-            | NotAttempted::EventsMissing { .. } => Code::NotLeaderOrFollower,
+            | NotAttempted::EventsMissing { .. }
+            | NotAttempted::TierUnreadable { .. } => Code::NotLeaderOrFollower,
             NotAttempted::Busy { .. }
             | NotAttempted::Contended
             | NotAttempted::ClocksInDoubt { .. } => Code::NotEnoughReplicas,

@@ -52,7 +52,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 pub enum IfMissing {
     Create,
     Fail,
-    /// It reads as empty until it appears, or is written to.
+    /// It reads as empty until it appears, or is written to. Opening it does not wait for its mount.
     Ignore,
 }
 
@@ -112,17 +112,25 @@ pub fn open_with(
 }
 
 fn open_directory(path: &Path, if_missing: IfMissing) -> Result<Arc<dyn ObjectStore>, OpenError> {
-    let checked = match if_missing {
-        IfMissing::Create => std::fs::create_dir_all(path),
-        IfMissing::Fail => std::fs::read_dir(path).map(drop),
-        IfMissing::Ignore => Ok(()),
+    let absolute = match if_missing {
+        IfMissing::Create => std::fs::create_dir_all(path).and_then(|()| path.canonicalize()),
+        IfMissing::Fail => std::fs::read_dir(path).and_then(|_| path.canonicalize()),
+        IfMissing::Ignore => without_parent_parts(path),
     };
-    let absolute =
-        checked.and_then(|()| path.canonicalize().or_else(|_| std::path::absolute(path)));
     let absolute = absolute.map_err(|cause| OpenError::Directory { path: path.into(), cause })?;
     let prefix = object_store::path::Path::from_absolute_path(absolute);
     let files = LocalFileSystem::new().with_fsync(true);
     Ok(Arc::new(PrefixStore::new(files, prefix.map_err(object_store::Error::from)?)))
+}
+
+/// Makes the path absolute, and looks at it only as far as its last `..`.
+fn without_parent_parts(path: &Path) -> std::io::Result<PathBuf> {
+    match path.ancestors().find(|it| it.ends_with("..")) {
+        Some(head) => {
+            Ok(head.canonicalize()?.join(path.strip_prefix(head).expect("it is an ancestor")))
+        }
+        None => std::path::absolute(path),
+    }
 }
 
 fn open_s3(
@@ -275,6 +283,21 @@ mod tests {
         round_trip(&open(&format!("file://{path}"), IfMissing::Fail, STALL_TIMEOUT).unwrap())
             .await
             .unwrap();
+    }
+
+    /// A mount that hangs would hold up any look at the path. A link shows whether there was one.
+    #[tokio::test]
+    async fn a_directory_that_may_be_missing_is_opened_without_a_look_at_its_path() {
+        let [parent, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let link = parent.path().join("link");
+        std::os::unix::fs::symlink(&first, &link).unwrap();
+        std::fs::create_dir(parent.path().join("beside")).unwrap();
+        let path = format!("{}/beside/../link", parent.path().display());
+        let store = open(&path, IfMissing::Ignore, STALL_TIMEOUT).unwrap();
+        std::fs::remove_file(&link).unwrap();
+        std::os::unix::fs::symlink(&second, &link).unwrap();
+        round_trip(&store).await.unwrap();
+        assert!(second.path().join("a/b").exists());
     }
 
     #[tokio::test]

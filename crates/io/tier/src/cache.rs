@@ -42,7 +42,7 @@ impl<K: Copy + Eq + Hash, T: Clone> PartCache<K, T> {
         bytes: u64,
         is_ahead: bool,
         now: Instant,
-        start: impl FnOnce() -> T,
+        start: impl FnOnce() -> Option<T>,
     ) -> Option<T> {
         if let Some(part) = self.parts.get_mut(&key) {
             part.last_used = now;
@@ -59,7 +59,7 @@ impl<K: Copy + Eq + Hash, T: Clone> PartCache<K, T> {
             }
             self.remove(oldest);
         }
-        let value = start();
+        let value = start()?;
         self.free_bytes -= bytes;
         let part = Part { value: value.clone(), bytes, last_used: now, is_read: false };
         self.parts.insert(key, part);
@@ -82,11 +82,12 @@ mod tests {
     #[test]
     fn a_read_ahead_evicts_only_what_has_been_read_or_abandoned() {
         let (mut cache, now) = (PartCache::new(2 * BYTES_MIN), Instant::now());
-        let ahead = |cache: &mut PartCache<_, _>, key, now| cache.get(key, 1, true, now, || key);
+        let ahead =
+            |cache: &mut PartCache<_, _>, key, now| cache.get(key, 1, true, now, || Some(key));
         assert_eq!([1, 2, 3].map(|key| ahead(&mut cache, key, now)), [Some(1), Some(2), None]);
         cache.mark_read(2);
         assert_eq!([3, 4].map(|key| ahead(&mut cache, key, now)), [Some(3), None]);
-        assert_eq!(cache.get(4, 1, false, now, || 4), Some(4));
+        assert_eq!(cache.get(4, 1, false, now, || Some(4)), Some(4));
         assert_eq!(ahead(&mut cache, 5, now + ABANDONED_AFTER), Some(5));
         assert_eq!(cache.parts.len(), 2);
     }

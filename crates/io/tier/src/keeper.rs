@@ -14,6 +14,7 @@ use kore_model::{
 };
 use kore_storage::{Evictable, ObjectList, Result};
 
+use crate::scrub::ObjectScrub;
 use crate::uploader::{Uploader, cut_again};
 use crate::{ChunkIndex, LogContext, NewObject, ObjectName};
 
@@ -69,6 +70,7 @@ pub struct LogKeeper {
     unrepairable_to: Offset,
     /// The objects that the last eviction found intact. The next segment often begins in one of them.
     read_back: Found,
+    scrub: ObjectScrub,
     retry_at: BTreeMap<Work, Instant>,
     awaited: Option<(Work, Awaited)>,
 }
@@ -83,6 +85,7 @@ enum Work {
     Repair,
     Delete,
     Upload,
+    Scrub,
 }
 
 /// What to do with the answer to the request that is under way.
@@ -102,7 +105,7 @@ enum Awaited {
 }
 
 impl Work {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Inventory,
         Self::Verify,
         Self::ReadBack,
@@ -110,6 +113,7 @@ impl Work {
         Self::Repair,
         Self::Delete,
         Self::Upload,
+        Self::Scrub,
     ];
 }
 
@@ -141,15 +145,19 @@ impl LogKeeper {
     pub fn begin(&mut self, cx: &LogContext, may_upload: bool) -> Result<Option<Request>> {
         let Some(work) = self.next_work(cx) else { return Ok(None) };
         let names = |objects: &[TierObject]| objects.iter().map(Into::into).collect();
+        let read_back = |it| {
+            (Request::ReadBack { unread: vec![it], others: Vec::new() }, Awaited::ReadBack(it))
+        };
         let next = match work {
             Work::Inventory => {
                 let start = kept_from(cx);
                 let objects = cx.with_objects(|list| list.from(Offset(0)).copied().collect());
                 Some((Request::List, Awaited::Inventory { objects, start }))
             }
-            Work::ReadBack => cx.with_objects(|list| list.unread().next().copied()).map(|it| {
-                (Request::ReadBack { unread: vec![it], others: Vec::new() }, Awaited::ReadBack(it))
-            }),
+            Work::ReadBack => cx.with_objects(|list| list.unread().next().copied()).map(read_back),
+            Work::Scrub => {
+                self.scrub.due(cx).inspect(|it| self.scrub.pass(it, cx.now)).map(read_back)
+            }
             Work::Verify => {
                 let unseen: Vec<_> =
                     cx.with_objects(|it| it.unseen().take(HEADS_MAX).copied().collect());
@@ -243,6 +251,7 @@ impl LogKeeper {
         let is_behind = self.uploader.may_be_due(cx);
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(cx.now));
         self.retry_at.retain(|_, at| cx.now < *at);
+        let may_scrub = self.scrub.due(cx).is_some();
         let is_due = |work: &Work| match work {
             Work::Inventory => {
                 let may_sweep = self.term.is_some() && self.swept_at < Some(kept_from(cx));
@@ -254,6 +263,7 @@ impl LogKeeper {
             Work::Repair => self.next_absent(cx).is_some(),
             Work::Delete => !self.garbage.is_empty(),
             Work::Upload => is_behind && !self.awaits_listing(cx),
+            Work::Scrub => may_scrub,
         };
         Work::ALL.into_iter().filter(|work| !self.retry_at.contains_key(work)).find(is_due)
     }

@@ -16,8 +16,10 @@ mod cache;
 mod context;
 mod format;
 mod keeper;
+mod link;
 mod name;
 mod reader;
+mod scrub;
 #[cfg(test)]
 mod tests;
 mod uploader;
@@ -36,8 +38,10 @@ pub use self::reader::{ReadError, ReadFailures, TierReader};
 
 /// Retention deletes whole objects, so each holds only this fraction of the retained bytes or time.
 const OBJECTS_PER_RETENTION: u32 = 8;
-/// An object spans this fraction of the local age. The rest is slack for a store that is slow.
+/// An object is due after this fraction of the local age. The rest is slack for a store that is slow.
 const OBJECTS_PER_LOCAL_AGE: u32 = 4;
+/// An object that is cut late takes the events of up to this long, so a backlog needs few commits.
+const BACKLOG_SPAN: Duration = Duration::from_secs(24 * 3600);
 
 /// How one node uses the tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,8 +82,10 @@ impl TierSettings {
     /// Whether an object of `bytes` takes no further record batch. `times` goes from the commit of its
     /// first to that of the further one.
     pub fn is_full(&self, retention: Retention, bytes: u64, times: Range<Timestamp>) -> bool {
-        bytes >= self.object_bytes(retention)
-            || times.end > times.start + self.object_span(retention)
+        let span = BACKLOG_SPAN
+            .min(retention.age / OBJECTS_PER_RETENTION)
+            .max(self.object_span(retention));
+        bytes >= self.object_bytes(retention) || times.end > times.start + span
     }
 
     /// The size at which an object of such a stream is complete.
@@ -88,7 +94,7 @@ impl TierSettings {
         share.max(self.chunk_bytes as u64).min(self.object_bytes)
     }
 
-    /// How much later than its first event an object's last may have committed.
+    /// How long after its first event an object is due, whatever its size.
     fn object_span(&self, retention: Retention) -> Duration {
         (self.local_age / OBJECTS_PER_LOCAL_AGE).min(retention.age / OBJECTS_PER_RETENTION)
     }

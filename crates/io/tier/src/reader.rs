@@ -5,8 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,23 +16,16 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use thiserror::Error;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cache::PartCache;
+use crate::link::StoreLink;
 use crate::{Chunk, ChunkIndex, Damaged, ObjectName, TierLog};
 
 /// Enough for one reader to get 300 MB a second from a store that takes 100 ms for each chunk.
 const CHUNKS_AHEAD: usize = 32;
 /// A smaller read is a probe, or has many partitions to share a response with.
 const READ_AHEAD_FROM_BYTES: usize = 64 << 10;
-const REQUESTS_MAX: usize = 64;
-/// It includes the wait for one of those, so it also bounds how many wait.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// While requests take this long, nothing is read ahead. It would only delay the readers that wait.
-const SLOW_REQUEST: Duration = Duration::from_secs(1);
 
 /// Why an object could not be read.
 #[derive(Clone, Debug, Error)]
@@ -61,9 +53,7 @@ pub struct TierReader {
     store: Arc<dyn ObjectStore>,
     /// Requests run here, and go on if their reader gives up.
     runtime: Handle,
-    requests: Arc<Semaphore>,
-    /// Whether the last request took longer than [`SLOW_REQUEST`].
-    is_store_slow: Arc<AtomicBool>,
+    link: Arc<StoreLink>,
     cache: Arc<Mutex<PartCache<PartKey, Fetch>>>,
     failures: Option<Arc<dyn ReadFailures>>,
 }
@@ -71,8 +61,7 @@ pub struct TierReader {
 impl TierReader {
     pub fn new(store: Arc<dyn ObjectStore>, runtime: Handle, cache_bytes: u64) -> Self {
         let cache = Arc::new(Mutex::new(PartCache::new(cache_bytes)));
-        let requests = Arc::new(Semaphore::new(REQUESTS_MAX));
-        Self { store, runtime, requests, is_store_slow: Arc::default(), cache, failures: None }
+        Self { store, runtime, link: Arc::default(), cache, failures: None }
     }
 
     pub fn reporting_to(self, failures: Arc<dyn ReadFailures>) -> Self {
@@ -95,7 +84,7 @@ impl TierReader {
         let index = self.index(log, object).await.inspect_err(doubt(events, log, object))?;
         let chunk = &index.chunks_from(from)[0];
         let fetch = self.chunk(log, object, chunk);
-        if max_bytes >= READ_AHEAD_FROM_BYTES && !self.is_store_slow.load(Relaxed) {
+        if max_bytes >= READ_AHEAD_FROM_BYTES {
             self.read_ahead(log, &objects, chunk.offsets.end);
         }
         let bytes = fetch.await.inspect_err(doubt(events, log, object))?;
@@ -192,17 +181,11 @@ impl TierReader {
     ) -> Option<Fetch> {
         let (key, bytes) = ((*log, object.into(), range.start), range.end - range.start);
         let start = || {
+            let turn = self.link.queue(is_ahead)?;
             let (store, path) = (self.store.clone(), log.path(object));
-            let (requests, cache) = (self.requests.clone(), self.cache.clone());
-            let (is_store_slow, began) = (self.is_store_slow.clone(), Instant::now());
-            let failures = self.failures.clone();
+            let (cache, failures) = (self.cache.clone(), self.failures.clone());
             let task = self.runtime.spawn(async move {
-                let request = async {
-                    let _permit = requests.acquire().await;
-                    store.get_range(&path, range).await
-                };
-                let answer = timeout(REQUEST_TIMEOUT, request).await;
-                is_store_slow.store(began.elapsed() > SLOW_REQUEST, Relaxed);
+                let answer = turn.run(store.get_range(&path, range)).await;
                 let is_not_found = matches!(answer, Ok(Err(object_store::Error::NotFound { .. })));
                 let is_damaged = matches!(answer, Ok(Ok(_)));
                 let why = match answer {
@@ -216,7 +199,7 @@ impl TierReader {
                 failures.inspect(|it| it.note_failed_read(&error));
                 Err(error)
             });
-            task.map(|joined| joined.expect("a panic ends the process")).boxed().shared()
+            Some(task.map(|joined| joined.expect("a panic ends the process")).boxed().shared())
         };
         self.cache.lock().get(key, bytes, is_ahead, Instant::now(), start)
     }

@@ -11,7 +11,9 @@ use kore_model::{
 };
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, ReadMiss, StoreTime};
 use object_store::ObjectStoreExt;
+use object_store::limit::LimitStore;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use crate::{
     Found, LogConditions, LogContext, LogKeeper, NewObject, NodeConditions, ObjectName, Request,
@@ -422,4 +424,64 @@ async fn a_large_read_fetches_the_next_chunks_before_they_are_asked_for() {
         let last = reader.read(&replica.events, &LOG, Offset(9), 1).await;
         assert_eq!(last.is_ok(), is_read_ahead);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reading_ahead_makes_no_request_time_out_on_a_slow_link() {
+    let (mut replica, store) = (Replica::with(0..200, 4000), InMemory::new());
+    replica.work(LATER);
+    for (&name, new) in &replica.store {
+        store.put(&LOG.path(name), new.contents.clone().into()).await.unwrap();
+    }
+    let link =
+        ThrottleConfig { wait_get_per_call: Duration::from_millis(700), ..Default::default() };
+    let store = Arc::new(LimitStore::new(ThrottledStore::new(store, link), 1));
+    let reader = TierReader::new(store, tokio::runtime::Handle::current(), 1 << 30);
+    let mut next = Offset(0);
+    while next < Offset(200) {
+        (_, next) = reader.read(&replica.events, &LOG, next, 1 << 20).await.unwrap().unwrap();
+    }
+}
+
+#[test]
+fn an_object_that_is_damaged_after_its_segments_have_gone_is_found_with_no_reader() {
+    let (mut old, mut replica) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
+    old.work(LATER);
+    replica.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, old.listed()));
+    replica.events.extend_to(STREAM, PARTITION, Offset(30));
+    replica.store = old.store;
+    replica.checkpoint();
+    replica.work(LATER);
+    assert_eq!((replica.first_local(), replica.missing()), (None, 0));
+    replica.store.values_mut().step_by(2).for_each(damage);
+    for _hour in 0..8 * 24 {
+        replica.now = replica.now + Duration::from_secs(3600);
+        replica.work(LATER);
+    }
+    let holes = replica.events.holes().into_iter().map(|it| it.offsets);
+    assert_eq!(Vec::from_iter(holes), [Offset(0)..Offset(10), Offset(20)..Offset(30)]);
+}
+
+#[test]
+fn a_backlog_of_slow_writes_becomes_an_object_for_each_day() {
+    const HOUR: u64 = 3_600_000;
+    let mut replica = Replica::with(0..0, 4000);
+    for n in 0..48 {
+        let event = [Event::new("key", "value")];
+        replica.events.append(STREAM, PARTITION, Offset(n), Timestamp(n * HOUR), &event).unwrap();
+    }
+    replica.work(Timestamp(50 * HOUR));
+    assert_eq!(replica.stored(), [(0, 25), (25, 48)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 2214")]
+fn small_objects_that_are_kept_for_ever_are_merged() {
+    let mut replica = Replica::with(0..0, 4000);
+    for n in 0..50 {
+        let (event, time) = ([Event::new("key", "value")], Timestamp(n * LATER.0));
+        replica.events.append(STREAM, PARTITION, Offset(n), time, &event).unwrap();
+        replica.work(Timestamp(time.0 + LATER.0));
+    }
+    assert!(replica.listed().len() < 25, "known issue 2214");
 }

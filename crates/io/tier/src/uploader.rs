@@ -1,9 +1,9 @@
 //! Decides when a leader cuts the next object of a stream partition, and where that ends.
 //!
 //! An object begins at the first event that the leader holds and no listed object does. So a hole
-//! stops no upload, and is uploaded once it has been filled. An object ends at a size or at a span of
-//! commit times. Every replica has the same record batches, so a new leader cuts the same object as
-//! the old one did, under the same name, and leaves no second copy in the store.
+//! stops no upload, and is uploaded once it has been filled. An object is due at a size or at an age,
+//! and then takes all that fits. Every replica has the same record batches, so a new leader cuts the same
+//! full object as the old one did, under the same name. It deletes any other that the old one left.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -35,7 +35,8 @@ impl From<NotAttempted> for pb::NotAttempted {
                     ..Default::default()
                 })
             }
-            NotAttempted::EventsMissing { partition } => {
+            NotAttempted::EventsMissing { partition }
+            | NotAttempted::TierUnreadable { partition } => {
                 Reason::Unavailable(not_attempted::Unavailable {
                     partition: Some(partition.0),
                     events_missing: value.to_string(),
@@ -88,6 +89,11 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
                 events_missing,
             }) => match partition.map(PartitionId) {
                 Some(partition) if !clocks_in_doubt.is_empty() => Self::ClocksInDoubt { partition },
+                Some(partition)
+                    if events_missing == Self::TierUnreadable { partition }.to_string() =>
+                {
+                    Self::TierUnreadable { partition }
+                }
                 Some(partition) if !events_missing.is_empty() => Self::EventsMissing { partition },
                 partition => Self::Unavailable { partition },
             },

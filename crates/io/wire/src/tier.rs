@@ -27,11 +27,13 @@ pub struct TierStatus {
     /// Those of its replicas' missing events that are in objects which it has yet to see, or to list in a
     /// checkpoint.
     pub unverified_events: u64,
+    /// Whether the store records that this node is of the original cluster, and of no copy.
+    pub is_confirmed: bool,
 }
 
 impl TierStatus {
-    /// The `failure` of a node that does all but delete objects, until an operator confirms a move.
-    pub const MOVED_DISK: &str = "a disk has been moved or copied, so no object is deleted";
+    /// The `failure` of a node that does all but delete objects, until an operator confirms its cluster.
+    pub const UNCONFIRMED: &str = "the cluster may be a copy, so no object is deleted";
 }
 
 impl From<TierStatus> for pb::TierStatus {
@@ -46,6 +48,7 @@ impl From<TierStatus> for pb::TierStatus {
             failure: status.failure,
             is_usable: status.is_usable,
             unverified_events: status.unverified_events,
+            is_confirmed: status.is_confirmed,
         }
     }
 }
@@ -62,6 +65,7 @@ impl From<pb::TierStatus> for TierStatus {
             failure: status.failure,
             is_usable: status.is_usable,
             unverified_events: status.unverified_events,
+            is_confirmed: status.is_confirmed,
         }
     }
 }

@@ -126,6 +126,7 @@ fn not_attempted_reasons() -> impl Iterator<Item = NotAttempted> {
         NotAttempted::Contended,
         NotAttempted::Unavailable { partition: None },
         NotAttempted::DiskFull,
+        NotAttempted::TierUnreadable { partition: PartitionId(3) },
         NotAttempted::EventsMissing { partition: PartitionId(3) },
         NotAttempted::ClocksInDoubt { partition: PartitionId(3) },
         NotAttempted::NearLimit { node: NodeId(2), resource: kore_model::Resource::Disk },

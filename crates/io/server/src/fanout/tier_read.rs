@@ -85,7 +85,7 @@ impl Fanout {
             Start::End => false,
         };
         match is_in_tier {
-            true => NotAttempted::Unavailable { partition: Some(partition) },
+            true => NotAttempted::TierUnreadable { partition },
             false => NotAttempted::EventsMissing { partition },
         }
     }

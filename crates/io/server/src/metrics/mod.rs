@@ -80,7 +80,9 @@ fn reason_index(why: &NotAttempted) -> usize {
         NotAttempted::NotLeader { .. } => 0,
         NotAttempted::Busy { .. } => 1,
         NotAttempted::Contended => 2,
-        NotAttempted::Unavailable { .. } | NotAttempted::EventsMissing { .. } => 3,
+        NotAttempted::Unavailable { .. }
+        | NotAttempted::EventsMissing { .. }
+        | NotAttempted::TierUnreadable { .. } => 3,
         NotAttempted::DiskFull => 4,
         NotAttempted::NearLimit { resource: Resource::Memory, .. } => 5,
         NotAttempted::NearLimit { resource: Resource::Disk, .. } => 6,

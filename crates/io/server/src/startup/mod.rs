@@ -244,7 +244,11 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));
     let tier = options.tier.as_ref().map(|tier| {
         let runtime = Box::leak(Box::new(runtime("kore-tier", TIER_THREADS, || {})?));
-        let place = DiskPlace::read(identity.disk, &options.data_dir, has_moved);
+        let named_no_place =
+            written_at.is_some_and(|it| it < kore_control::ClusterVersion::TIER_PLACES);
+        let may_have_moved =
+            map.tier.is_some() && (has_moved || (named_no_place && last_flush.is_none()));
+        let place = DiskPlace::read(identity.disk, &options.data_dir, may_have_moved);
         tier.start(&node, &gauges, place, runtime.handle().clone(), options.memory_limit)
     });
     let fanout = Fanout::new(

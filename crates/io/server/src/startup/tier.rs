@@ -1,15 +1,17 @@
 //! The flags of tiered history, and the start of a node's use of it.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kore_control::{MetadataChange, MetadataProposal, TierId};
+use futures::StreamExt;
+use kore_control::{ClusterMap, MetadataChange, MetadataProposal, TierId};
 use kore_model::limits;
 use kore_objects::object_store::ObjectStore;
 use kore_objects::{IfMissing, UnfinishedWrites};
 use kore_tier::{TierRoot, TierSettings};
 use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::joining::{Backoff, propose};
@@ -23,6 +25,7 @@ const OBJECT_SIZE_MAX: ByteSize = ByteSize::mib(256);
 /// A request is tried again only for this long, so that the status soon has the store's own reason.
 /// The tier then repeats it for as long as the outage lasts.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MOUNT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The `--tier` flags, checked and with their defaults.
 #[derive(Clone, Debug, PartialEq)]
@@ -62,8 +65,13 @@ impl TierConfig {
 
     /// Refuses a location that cannot be right. A missing directory `may_be_late` for a member, and for a
     /// node that joins a cluster with a tier. Such a node starts, because writes do not need the store.
+    /// So does any node whose mount does not answer.
     pub fn check(&self, may_be_late: bool) -> Result<(), Error> {
-        self.open(if may_be_late { IfMissing::Ignore } else { IfMissing::Fail }).map(drop)
+        let if_missing = if may_be_late { IfMissing::Ignore } else { IfMissing::Fail };
+        let (config, (sender, answer)) = (self.clone(), mpsc::channel());
+        let look = move || _ = sender.send(config.open(if_missing).map(drop));
+        std::thread::Builder::new().spawn(look).map_err(Error::Thread)?;
+        answer.recv_timeout(MOUNT_TIMEOUT).unwrap_or(Ok(()))
     }
 
     /// Call it before the log is replayed.
@@ -90,18 +98,18 @@ impl TierConfig {
         Ok(tier)
     }
 
-    /// Gives the cluster a tier, unless it has one. Of several nodes that try, the first one's store
-    /// becomes the cluster's.
+    /// Gives the cluster a tier, once all its nodes have the flag. Of several nodes that try, the first
+    /// one's store becomes the cluster's.
     async fn enable(self, node: Arc<Node>, tier: Arc<Tier>) {
         let (mut backoff, mut has_marker) = (Backoff::default(), false);
         let ours = TierRoot { cluster: node.view.map().cluster, tier: TierId(rand::random()) };
         while node.view.map().tier.is_none() {
-            if let Some(map) = node.current_map().await.ok().filter(|it| it.tier.is_none()) {
-                let opened = self
-                    .open(IfMissing::Fail)
-                    .inspect_err(|why| tier.failure.note(why.to_string()));
-                has_marker |= opened.is_ok();
-                if opened.is_ok() && tier.put_marker(ours.marker()).await.is_some() {
+            if let Some(map) = node.current_map().await.ok().filter(|it| it.tier.is_none())
+                && have_all_the_flag(&tier, &map).await
+                && self.exists(&tier).await
+            {
+                has_marker = true;
+                if tier.put_marker(ours.marker()).await.is_some() {
                     let change = MetadataChange::EnableTier(ours.tier);
                     propose(
                         &node.security,
@@ -118,7 +126,20 @@ impl TierConfig {
         }
     }
 
+    /// A write would create a directory that is missing.
+    async fn exists(&self, tier: &Tier) -> bool {
+        let config = self.clone();
+        let look = spawn_blocking(move || config.open(IfMissing::Fail));
+        let look = async { look.await.expect("a panic ends the process") };
+        tier.ask("reach the store", MOUNT_TIMEOUT, look).await.is_some()
+    }
+
     fn open(&self, if_missing: IfMissing) -> Result<Arc<dyn ObjectStore>, Error> {
         kore_objects::open(&self.location, if_missing, STALL_TIMEOUT).map_err(Error::Tier)
     }
+}
+
+/// A node that the map has as silent does not count.
+async fn have_all_the_flag(tier: &Tier, map: &ClusterMap) -> bool {
+    tier.statuses_of_peers(map).all(async |it| it.is_some_and(|it| it.tier.is_some())).await
 }

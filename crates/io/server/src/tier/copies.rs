@@ -39,15 +39,19 @@ pub struct Watch {
     /// What was in our place before that, and still is if the write failed.
     earlier: Bytes,
     alarm: Bytes,
-    /// Whether a disk has run in two places, as of the last look.
-    has_moved_disk: Option<bool>,
+    /// Whether the store names our place, as of the last look.
+    is_confirmed: Option<bool>,
 }
 
 impl Watch {
     pub fn failure(&self) -> Option<String> {
         (self.sightings >= SIGHTINGS_OF_A_COPY)
             .then(|| "a copy of this node uses the same store, so no object is deleted".into())
-            .or((self.has_moved_disk == Some(true)).then(|| TierStatus::MOVED_DISK.into()))
+            .or((self.is_confirmed == Some(false)).then(|| TierStatus::UNCONFIRMED.into()))
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed == Some(true)
     }
 
     /// A process that runs, and reaches the store, writes a sign within this time.
@@ -81,7 +85,7 @@ impl Tier {
     pub(super) fn may_delete(&self) -> bool {
         let watch = self.watch.lock();
         self.is_usable()
-            && watch.has_moved_disk == Some(false)
+            && watch.is_confirmed()
             && watch.is_current(Instant::now())
             && watch.looked > watch.doubt_ends
     }
@@ -112,9 +116,9 @@ impl Tier {
             let put = self.store.put(&path, ours.clone().into());
             self.ask("write to the store", SMALL_REQUEST_TIMEOUT, put).await?;
         }
-        let is_first = self.watch.lock().has_moved_disk.is_none();
-        let has_moved_disk = self.has_moved_disk(root, is_first).await?;
-        self.watch.lock().has_moved_disk = Some(has_moved_disk);
+        let is_first = self.watch.lock().is_confirmed.is_none();
+        let is_confirmed = self.confirm_place(root, is_first).await?;
+        self.watch.lock().is_confirmed = Some(is_confirmed);
         Some(())
     }
 

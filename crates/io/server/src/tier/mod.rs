@@ -17,10 +17,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::stream::{self, BoxStream, StreamExt};
+use kore_control::ClusterMap;
 use kore_objects::UnfinishedWrites;
 use kore_objects::object_store::ObjectStore;
 use kore_tier::{TierReader, TierSettings};
-use kore_wire::TierStatus;
+use kore_wire::{NodeStatus, TierStatus};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -30,6 +32,7 @@ use self::failures::RecentFailure;
 use self::pacer::ReadPacer;
 pub use self::places::DiskPlace;
 use self::probe::StoreState;
+use self::requests::SMALL_REQUEST_TIMEOUT;
 use crate::shared::node::Node;
 
 /// Each upload holds its object in memory. They may take this share of the memory limit, and so may
@@ -93,14 +96,28 @@ impl Tier {
         })
     }
 
+    /// Asks one after another, except those that the map has as silent.
+    pub fn statuses_of_peers<'a>(&self, map: &'a ClusterMap) -> BoxStream<'a, Option<NodeStatus>> {
+        let client = self.node.security.client().for_forwarding(self.node.view.map());
+        let peers =
+            map.nodes().map(|(it, _)| it).filter(|&it| it != self.node.id && !map.is_silent(it));
+        let ask = move |peer| {
+            let client = client.with_timeout(SMALL_REQUEST_TIMEOUT);
+            async move { client.member_status(map, peer).await.ok() }
+        };
+        stream::iter(Vec::from_iter(peers)).then(ask).boxed()
+    }
+
     pub fn status(&self) -> TierStatus {
         let totals = self.totals.lock().clone();
+        let is_confirmed = self.watch.lock().is_confirmed();
         TierStatus {
             uploaded_bytes: self.uploaded_bytes.load(Relaxed),
             read_bytes: self.read_bytes.load(Relaxed),
             failure: self.failure.get().or(totals.failure).or(self.watch.lock().failure()),
             is_usable: self.is_usable(),
             unverified_events: self.node.events.unverified_events(),
+            is_confirmed,
             ..totals
         }
     }

@@ -1,63 +1,80 @@
-//! Stops all deleting once a disk of the cluster has run in two places, until an operator confirms.
+//! Keeps a copy of the cluster from deleting objects while the original is stopped.
 //!
-//! A copy of the disks may run while the original is stopped, and then finds no sign of it. Nothing
-//! tells such a copy from disks that have moved. So each node leaves an empty object that names its
-//! disk and the disk's *place*, and deletes only while no disk has two. The operator confirms a move by
-//! deleting those objects, and the nodes that run then write theirs again.
+//! A node deletes only while an empty object in the store names its disk and that disk's *place*. No copy
+//! has the original's place, because even an image of its machine must boot. A node writes that object
+//! if a peer that runs in its cluster has one, or if there are none at all. So after a reboot of every
+//! machine, which nothing tells from an image, an operator confirms the cluster by deleting them.
 
-use std::collections::BTreeSet;
+use std::future::ready;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use futures::StreamExt;
 use kore_control::DiskId;
 use kore_tier::TierRoot;
+use kore_wire::NodeStatus;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Tier;
-use crate::os::machine_id;
+use crate::os::{generation, machine_id};
 
-/// Where a node's disk is: on which machine, and in which of its directories. A rename keeps the place.
+/// Where a node's disk is: in which boot of which machine, and in which directory. A rename keeps the place.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskPlace {
     disk: DiskId,
     hash: u64,
-    /// Whether the disk itself says that it last ran on another machine.
-    has_moved: bool,
+    /// Whether the disk may have used the tier in another place, which no object names.
+    may_have_moved: bool,
 }
 
 impl DiskPlace {
-    pub fn read(disk: DiskId, data_dir: &Path, has_moved: bool) -> Self {
+    pub fn read(disk: DiskId, data_dir: &Path, may_have_moved: bool) -> Self {
         // The data directory itself may be a mount point, or outlast a copy into it.
         let events = data_dir.join("events").metadata().ok();
         let made =
             events.as_ref().and_then(|it| it.created().ok()?.duration_since(UNIX_EPOCH).ok());
         let (inode, made) = (events.map_or(0, |it| it.ino()), made.unwrap_or_default().as_nanos());
-        let parts = [machine_id::read(None).names, inode, made as u64].map(u64::to_le_bytes);
-        Self { disk, hash: xxh3_64(parts.as_flattened()), has_moved }
+        let (machine, resumes) = (machine_id::read(None), generation::read().unwrap_or(0));
+        let parts =
+            [machine.names, machine.boot, resumes, inode, made as u64].map(u64::to_le_bytes);
+        Self { disk, hash: xxh3_64(parts.as_flattened()), may_have_moved }
     }
 }
 
 impl Tier {
-    /// Makes sure that the store names our place. Returns whether it names two for any disk.
+    /// Has the store name our place if that is allowed, and returns whether it does.
     ///
-    /// An earlier release named no place. So at the `is_first` look, a disk that has moved since it ran
-    /// such a one names its earlier place too.
-    pub(super) async fn has_moved_disk(&self, root: TierRoot, is_first: bool) -> Option<bool> {
-        let DiskPlace { disk, hash, has_moved } = self.place;
-        let path = |hash: u64| root.places().join(format!("{:016x}-{hash:016x}", disk.0));
-        let mut listed = self.list(&root.places()).await?;
-        if !listed.iter().any(|(it, _)| *it == path(hash)) {
-            self.probe(root).await.then_some(())?;
-            if is_first && has_moved {
-                self.put_marker(path(0)).await?;
-            }
-            self.put_marker(path(hash)).await?;
-            listed = self.list(&root.places()).await?;
+    /// An earlier release named no place. So at the `is_first` look, a disk that may have moved since it
+    /// ran such a one names an earlier place.
+    pub(super) async fn confirm_place(&self, root: TierRoot, is_first: bool) -> Option<bool> {
+        let DiskPlace { disk, hash, may_have_moved } = self.place;
+        let prefix = format!("{:016x}-", disk.0);
+        let path = |hash: u64| root.places().join(format!("{prefix}{hash:016x}"));
+        let listed = self.list(&root.places()).await?;
+        let mut listed = Vec::from_iter(listed.into_iter().map(|(path, _)| path));
+        if listed.contains(&path(hash)) {
+            return Some(true);
         }
-        let mut disks = BTreeSet::new();
-        let mut names = listed.iter().filter_map(|(it, _)| it.filename()?.split_once('-'));
-        let has_two = names.any(|(disk, _)| !disks.insert(disk));
-        listed.iter().any(|(it, _)| *it == path(hash)).then_some(has_two)
+        let is_unclaimed = listed.is_empty() && !(is_first && may_have_moved);
+        let is_confirmed = is_unclaimed || self.has_confirmed_peer().await;
+        if is_confirmed || listed.is_empty() {
+            self.probe(root).await.then_some(())?;
+            self.put_marker(path(if is_confirmed { hash } else { 0 })).await?;
+            listed.retain(|it| it.filename().is_some_and(|name| name.starts_with(&prefix)));
+            self.delete(listed).await?;
+        }
+        Some(is_confirmed)
+    }
+
+    /// A copy may reach a node of the original, but then seldom has the same version of the map.
+    async fn has_confirmed_peer(&self) -> bool {
+        let (map, id) = (self.node.view.map(), self.node.id);
+        let confirms = |peer: NodeStatus| {
+            peer.synced_map_version == map.version
+                && !peer.silent_peers.contains(&id)
+                && peer.tier.is_some_and(|it| it.is_confirmed)
+        };
+        self.statuses_of_peers(&map).any(|it| ready(it.is_some_and(confirms))).await
     }
 }

@@ -96,11 +96,11 @@ impl Tier {
     }
 
     /// Waits for the store's answer, and notes any failure. `what` completes "cannot".
-    pub(super) async fn ask<T>(
+    pub async fn ask<T, E: std::fmt::Display>(
         &self,
         what: &str,
         limit: Duration,
-        request: impl Future<Output = object_store::Result<T>>,
+        request: impl Future<Output = Result<T, E>>,
     ) -> Option<T> {
         let why = match timeout(limit, request).await {
             Ok(Ok(answer)) => return Some(answer),

@@ -73,7 +73,7 @@ impl Lab {
             let tiers: Vec<_> = statuses.into_iter().filter_map(|status| status.tier).collect();
             if tiers
                 .iter()
-                .any(|it| it.failure.as_deref() == Some(kore_wire::TierStatus::MOVED_DISK))
+                .any(|it| it.failure.as_deref() == Some(kore_wire::TierStatus::UNCONFIRMED))
             {
                 tier.confirm_places()?;
             }

@@ -80,7 +80,7 @@ fn assert_right(kore: &Kore, record: &Record) {
     assert!(record.event == event(kore, record.offset.0), "{} is wrong", record.offset);
 }
 
-fn segments(kore: &Kore, node: usize) -> Vec<PathBuf> {
+pub fn segments(kore: &Kore, node: usize) -> Vec<PathBuf> {
     let files = fs::read_dir(kore.nodes.data_dir(node).join("events")).unwrap();
     let paths = files.map(|file| file.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|kind| kind != "floor")).collect()
@@ -419,6 +419,36 @@ async fn events_that_no_replica_has_are_named_and_can_be_passed() {
     kore.run(&format!("stream trim {STREAM} --partition 0 --before 5 --yes")).text();
     until("the gap is gone", async || gaps(&kore) == serde_json::json!([])).await;
     assert_eq!(first_kept(&kore, STREAM).await, 5);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2212")]
+async fn clearing_a_gap_keeps_the_events_before_it() {
+    let (mut kore, store) =
+        (Kore::start_uncompressed(Kore::options(1)).await, tempfile::tempdir().unwrap());
+    let value = |offset: u64| format!("{offset:010}").repeat(30_000);
+    for offset in 0..9 {
+        kore.client.append(STREAM, kore.event_on(0, value(offset))).await.unwrap();
+    }
+    kore.run(&format!("backup create {}", store.path().display())).text();
+    kore.nodes.stop(0);
+    for path in segments(&kore, 0) {
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        let found = fs::read(path).unwrap().windows(10).position(|it| it == b"0000000005");
+        found.inspect(|&at| file.write_all_at(b"x", at as u64).unwrap());
+    }
+    kore.nodes.restart(0).unwrap();
+    let mut gap = serde_json::Value::Null;
+    until("the gap is named", async || {
+        kore.run(&format!("stream fetch {STREAM} --partition 0 --from 5 --timeout 1s"));
+        let gaps = kore.run(&format!("stream gaps {STREAM} --json"));
+        gap = if gaps.code == 0 { gaps.json()["gaps"][0].clone() } else { Default::default() };
+        gap["from"].as_u64() > Some(0)
+    })
+    .await;
+    kore.run(&format!("stream trim {STREAM} --partition 0 --before {} --yes", gap["before"]))
+        .text();
+    assert_eq!(first_kept(&kore, STREAM).await, 0, "known issue 2212");
 }
 
 /// Steps 3 to 7 of the runbook for a majority that is gone.

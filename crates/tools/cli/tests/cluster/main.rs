@@ -7,6 +7,7 @@ mod snapshot_scans;
 mod support;
 mod tier;
 mod tier_image;
+mod tier_recovery;
 
 mod added_partitions;
 mod backup;

@@ -138,3 +138,19 @@ async fn a_node_that_holds_none_of_a_stream_does_not_report_it_as_full() {
     .await;
     assert_eq!(reports, [[full.0]; 4]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2213")]
+async fn a_clusters_only_stream_is_stopped_before_it_stops_the_tables() {
+    let mut options = Kore::options(1);
+    options.flags.extend(["--disk-limit=40MiB".into(), "--log-size=1MiB".into()]);
+    let kore = Kore::start_with(options).await;
+    let hasty = kore.client.with_timeout(Duration::from_secs(2));
+    until("the stream is full", async || {
+        let batch = Batch::new().append(STREAM, Event::new("k", noise(100_000)));
+        let Outcome::NotAttempted(why) = hasty.commit_outcome(batch).await else { return false };
+        assert!(!matches!(why, NotAttempted::NearLimit { .. }), "known issue 2213");
+        matches!(why, NotAttempted::StreamFull { .. })
+    })
+    .await;
+}

@@ -32,7 +32,7 @@ const FIRST: StreamPartition = StreamPartition(0);
 const EVENT_BYTES: usize = 10_000;
 const EVENTS: u64 = 300;
 
-fn options(location: &str, s3: Option<&S3Server>) -> Options {
+pub fn options(location: &str, s3: Option<&S3Server>) -> Options {
     let flags = ["--log-size=1MiB", "--tier-after=1s", "--tier-object-size=256KiB"];
     let flags = flags.map(String::from).into_iter().chain([format!("--tier={location}")]).collect();
     Options {
@@ -43,7 +43,7 @@ fn options(location: &str, s3: Option<&S3Server>) -> Options {
     }
 }
 
-async fn start() -> (Kore, S3Server) {
+pub async fn start() -> (Kore, S3Server) {
     let s3 = S3Server::start().unwrap();
     (Kore::start_with(options(&s3.url("tier"), Some(&s3))).await, s3)
 }
@@ -53,7 +53,7 @@ fn created(offset: u64) -> Timestamp {
     Timestamp(if offset == 100 { 1205 } else { 1000 + offset })
 }
 
-async fn write(kore: &Kore, stream: &str, offsets: Range<u64>) {
+pub async fn write(kore: &Kore, stream: &str, offsets: Range<u64>) {
     for first in offsets.step_by(5) {
         let events = (first..first + 5).map(|offset| Event {
             created: Some(created(offset)),
@@ -72,7 +72,7 @@ fn files(dir: &Path) -> Vec<PathBuf> {
     all
 }
 
-fn objects(dir: &Path) -> Vec<PathBuf> {
+pub fn objects(dir: &Path) -> Vec<PathBuf> {
     files(dir)
         .into_iter()
         .filter(|path| !path.ends_with("marker") && !path.ends_with("in-use"))
@@ -91,13 +91,13 @@ async fn restart_all(kore: &mut Kore) {
     kore.settle().await;
 }
 
-fn has_segments(cluster: &Cluster, node: usize) -> bool {
+pub fn has_segments(cluster: &Cluster, node: usize) -> bool {
     let files = files(&cluster.data_dir(node).join("events"));
     files.iter().any(|path| path.extension().is_some_and(|kind| kind != "floor"))
 }
 
 /// The sum of the nodes' reports.
-async fn total(kore: &Kore, of: fn(&TierStatus) -> u64) -> u64 {
+pub async fn total(kore: &Kore, of: fn(&TierStatus) -> u64) -> u64 {
     let statuses = kore.client.status().await.members.into_iter().filter_map(|it| it.status.ok());
     statuses.filter_map(|status| status.tier).map(|tier| of(&tier)).sum()
 }
@@ -117,7 +117,7 @@ async fn until_only_in_tier(kore: &Kore) {
     .await;
 }
 
-async fn status_says(kore: &Kore, phrase: &str) -> bool {
+pub async fn status_says(kore: &Kore, phrase: &str) -> bool {
     kore.client.status().await.health().problems.iter().any(|it| it.summary().contains(phrase))
 }
 
@@ -614,7 +614,7 @@ async fn a_copy_of_a_running_cluster_deletes_none_of_its_objects() {
     until("the original deletes again", async || objects(dir.path()).is_empty()).await;
 }
 
-fn confirm_places(dir: &Path) {
+pub fn confirm_places(dir: &Path) {
     let places = files(dir).into_iter().filter(|it| it.parent().unwrap().ends_with("places"));
     places.for_each(|it| fs::remove_file(it).unwrap());
 }
@@ -676,8 +676,7 @@ async fn a_map_that_is_recovered_from_before_the_tier_finds_its_objects() {
 }
 
 /// Opening a named pipe waits for ever, so each request outlasts its reader. The marker still answers.
-#[tokio::test]
-async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up() {
+async fn start_with_hanging_objects() -> (Kore, TempDir) {
     let dir = TempDir::new().unwrap();
     let mut kore = Kore::start_with(options(dir.path().to_str().unwrap(), None)).await;
     write(&kore, STREAM, 0..10).await;
@@ -692,6 +691,12 @@ async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_g
         fs::remove_file(&path).unwrap();
         assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
     }
+    (kore, dir)
+}
+
+#[tokio::test]
+async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up() {
+    let (kore, _dir) = start_with_hanging_objects().await;
     until("the status shows a failed read", async || {
         direct(&kore, 0, Start::Offset(Offset(0))).await;
         let tier = kore.client.node_status(kore.nodes.address(0)).await.unwrap().tier;
@@ -701,13 +706,24 @@ async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_g
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 1711")]
+async fn a_reader_is_told_that_it_is_the_tier_which_does_not_answer() {
+    let (kore, _dir) = start_with_hanging_objects().await;
+    let fetch = format!("stream fetch {STREAM} --partition 0 --from 0 --timeout 8s");
+    until("the error names the tier", async || kore.run(&fetch).stderr.contains("the tier")).await;
+}
+
+#[tokio::test]
 async fn a_cluster_stays_healthy_while_a_rolling_restart_turns_the_tier_on() {
     let (dir, mut kore) = (TempDir::new().unwrap(), Kore::start(3).await);
-    kore.nodes.stop(0).unwrap();
     kore.nodes.options_mut().flags.push(format!("--tier={}", dir.path().display()));
-    kore.nodes.restart(0).unwrap();
-    let is_on = async || kore.client.status().await.map.tier.is_some();
-    until("the tier is on", is_on).await;
-    assert!(!status_says(&kore, "without --tier").await, "known issue 1711");
+    for node in 0..3 {
+        kore.nodes.stop(node).unwrap();
+        kore.nodes.restart(node).unwrap();
+        until("it is healthy, and names the nodes that the tier waits for", async || {
+            status_says(&kore, "without --tier").await == (node < 2)
+                && kore.client.status().await.health().can_stop_any_node()
+        })
+        .await;
+    }
+    until("the tier is on", async || kore.client.status().await.map.tier.is_some()).await;
 }

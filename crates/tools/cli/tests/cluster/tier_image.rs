@@ -1,55 +1,104 @@
 //! An exact image of a cluster's machines runs on the tier of its stopped original.
+//!
+//! An image has even the original's inodes, so the original's own directory stands for it. Only its
+//! boot differs, and these tests set that in a mount namespace of their own.
 
-use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use kore_local::Options;
+use kore_local::{Options, network};
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::backup;
 use crate::support::command::finish;
 use crate::support::{Kore, STREAM, until};
+use crate::tier::{confirm_places, objects, options, status_says, total, write};
 
-/// Only objects with events are this large.
-fn objects(store: &Path) -> usize {
-    let found = finish(Command::new("find").arg(store).args(["-type", "f", "-size", "+8k"]));
-    found.stdout.lines().count()
+/// The boot ID that a node finds as it starts.
+struct BootId(NamedTempFile);
+
+impl BootId {
+    /// Returns `None` once it has run the test in namespaces.
+    fn of_test(name: &str) -> Option<Self> {
+        if !network::is_enclosed() {
+            network::run_test_enclosed(&format!("tier_image::{name}"));
+            return None;
+        }
+        finish(Command::new("ip").args(["link", "set", "lo", "up"])).text();
+        let boot = Self(NamedTempFile::new().unwrap());
+        boot.set(1);
+        let mut mount = Command::new("mount");
+        finish(mount.arg("--bind").arg(boot.0.path()).arg("/proc/sys/kernel/random/boot_id"))
+            .text();
+        Some(boot)
+    }
+
+    fn set(&self, number: usize) {
+        std::fs::write(&self.0, format!("{number:08}-0000-4000-8000-000000000000\n")).unwrap();
+    }
 }
 
-/// An image has even the original's inodes, so the original's own directory stands for it.
-#[tokio::test]
-#[should_panic(expected = "known issue 1653")]
-async fn an_image_of_a_stopped_clusters_machines_deletes_none_of_its_objects() {
-    let store = tempfile::tempdir().unwrap();
-    let tier = format!("--tier={}", store.path().display());
-    let flags = [
-        "--log-size=1MiB",
-        "--compress-events=false",
-        "--tier-after=1s",
-        "--tier-object-size=256KiB",
-        &tier,
-    ];
-    let flags = flags.map(String::from).into();
-    let mut kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
-    for _ in 0..30 {
-        kore.client.append(STREAM, kore.event_on(0, "x".repeat(100_000))).await.unwrap();
-    }
-    let events = kore.nodes.data_dir(0).join("events");
-    until("events are in the tier alone", async || {
-        objects(store.path()) > 0 && objects(&events) == 0
-    })
-    .await;
-    kore.nodes.stop(0);
+async fn until_confirmed(kore: &Kore) {
+    let confirmed = async || total(kore, |it| it.is_confirmed.into()).await;
+    until("every place is confirmed", async || confirmed().await == kore.nodes.nodes() as u64)
+        .await;
+}
 
-    backup::start(&mut kore.nodes);
+async fn start_with_an_object(nodes: usize) -> (Kore, TempDir) {
+    let store = TempDir::new().unwrap();
+    let kore =
+        Kore::start_with(Options { nodes, ..options(store.path().to_str().unwrap(), None) }).await;
+    write(&kore, STREAM, 0..5).await;
+    until("it has an object", async || total(&kore, |it| it.objects).await > 0).await;
+    until_confirmed(&kore).await;
+    (kore, store)
+}
+
+/// Drops the stream, and returns whether its objects outlast the wait that follows a node's start.
+async fn keeps_objects_of_dropped_stream(kore: &Kore, store: &TempDir) -> bool {
     kore.run(&format!("stream drop {STREAM} --yes")).text();
-    // That is longer than a node waits after its start before it deletes.
     let deadline = Instant::now() + Duration::from_secs(18);
     until("the image deletes, or has long awaited an operator", async || {
-        objects(store.path()) == 0
-            || Instant::now() > deadline
-                && kore.run("cluster status").stdout.contains("deletes no object")
+        objects(store.path()).is_empty()
+            || Instant::now() > deadline && status_says(kore, "deletes no object").await
     })
     .await;
-    assert!(objects(store.path()) > 0, "known issue 1653");
+    !objects(store.path()).is_empty()
+}
+
+/// An image of the memory has even the original's boot, so the original's own process stands for it.
+#[tokio::test]
+#[should_panic(expected = "known issue 2210")]
+async fn an_image_of_a_clusters_memory_deletes_none_of_its_objects() {
+    let (kore, store) = start_with_an_object(1).await;
+    assert!(keeps_objects_of_dropped_stream(&kore, &store).await, "known issue 2210");
+}
+
+#[tokio::test]
+async fn an_image_of_a_stopped_clusters_machines_deletes_none_of_its_objects() {
+    let name = "an_image_of_a_stopped_clusters_machines_deletes_none_of_its_objects";
+    let Some(boot) = BootId::of_test(name) else { return };
+    let (mut kore, store) = start_with_an_object(1).await;
+    kore.nodes.stop(0);
+    boot.set(2);
+    backup::start(&mut kore.nodes);
+    assert!(keeps_objects_of_dropped_stream(&kore, &store).await);
+    confirm_places(store.path());
+    until("it deletes", async || objects(store.path()).is_empty()).await;
+}
+
+#[tokio::test]
+async fn machines_that_reboot_in_turn_delete_objects_with_no_operator() {
+    let name = "machines_that_reboot_in_turn_delete_objects_with_no_operator";
+    let Some(boot) = BootId::of_test(name) else { return };
+    let (mut kore, store) = start_with_an_object(3).await;
+    for node in 0..3 {
+        kore.nodes.stop(node);
+        boot.set(2 + node);
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+        until_confirmed(&kore).await;
+    }
+    kore.client.drop_stream(STREAM).await.unwrap();
+    until("it deletes", async || objects(store.path()).is_empty()).await;
 }
