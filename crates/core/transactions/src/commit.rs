@@ -31,7 +31,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         let open = open.without_dropped_streams(self.host);
         self.host.authorize_commit(&open)?;
         // The owners of its offsets have already published what these records are made from.
-        if open.stands_still && !open.partitions.is_empty() {
+        if open.progress.stands_still && !open.partitions.is_empty() {
             return Ok(CommitResult::Impossible);
         }
         let staged = open.read_staged(self.host).await?;
@@ -39,7 +39,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         {
             return Ok(CommitResult::Impossible);
         }
-        let batch = staged.iter().fold(batch, |batch, it| it.seal(batch));
+        let batch = staged.iter().fold(batch, |batch, it| it.seal(self.host, batch));
         let Some(batch) = open.write_offsets(self.host, batch, rereads).await? else {
             return Ok(CommitResult::Impossible);
         };

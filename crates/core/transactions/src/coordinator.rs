@@ -59,7 +59,7 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
     ) -> Result<ProducerEpoch> {
         for _ in 0..TRIES_MAX {
             let now = self.host.now();
-            let Some(loaded) = self.load_intact().await? else {
+            let Some(loaded) = self.load_intact(|_| false).await? else {
                 let term_epoch = self.term_epoch().await?;
                 let mut new =
                     Transaction::new(self.host.new_producer_id(), timeout, now, term_epoch);
@@ -100,7 +100,9 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
         partitions: &[StagingTarget],
     ) -> Result<Transaction> {
         let take_over = |old: &Loaded, new: &mut Transaction| {
-            if *new != old.transaction {
+            // KafkaJS does not repeat AddOffsetsToTxn.
+            let is_exempt = partitions.is_empty() && new.senders.is_kafkajs;
+            if *new != old.transaction && !is_exempt {
                 let asked = partitions
                     .iter()
                     .map(|it| Asked::AddPartition(it.stream.clone(), it.partition));
@@ -153,7 +155,14 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
         let outcome = if commits { TransactionState::Committed } else { TransactionState::Aborted };
         let mut first_serial = None;
         for tries in 0..TRIES_MAX {
-            let loaded = self.load_intact().await?.ok_or(TransactionError::UnknownId)?;
+            // An epoch names one transaction, so a row that shows its commit is right whatever was lost since.
+            let shows_commit = |it: &Transaction| {
+                bumps
+                    && commits
+                    && (it.previous, it.state) == (Some((producer, Bump::Ended)), outcome)
+            };
+            let loaded =
+                self.load_intact(shows_commit).await?.ok_or(TransactionError::UnknownId)?;
             let old = &loaded.transaction;
             let is_open = old.is_open();
             let is_retry = match bumps {

@@ -56,12 +56,16 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         TermEpoch::read(self.host, self.key.routing_key.clone()).await
     }
 
-    /// Reads the row, after fencing its producer if the row may have lost writes.
-    pub(crate) async fn load_intact(&self) -> Result<Option<Loaded>> {
+    /// Reads the row, after fencing its producer if the row may have lost writes, unless it `suffices`
+    /// as it is.
+    pub(crate) async fn load_intact(
+        &self,
+        suffices: impl Fn(&Transaction) -> bool,
+    ) -> Result<Option<Loaded>> {
         for _ in 0..TRIES_MAX {
             let Some(loaded) = self.load().await? else { return Ok(None) };
             let (old, term_epoch) = (&loaded.transaction, self.term_epoch().await?);
-            if old.term_epoch == term_epoch {
+            if old.term_epoch == term_epoch || suffices(old) {
                 return Ok(Some(loaded));
             }
             // The next epoch would not do, because a lost write may have given it out.

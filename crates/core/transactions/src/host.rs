@@ -1,6 +1,7 @@
 //! What transactions need from the node that they run on, and how they fail.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use kore_model::group::{GroupError, GroupRequest, GroupResult};
@@ -33,6 +34,12 @@ pub trait TransactionHost: Sync {
     /// that the transaction can finish.
     fn may_grow(&self, _id: &str, _bytes: Range<usize>) -> bool {
         true
+    }
+
+    /// How long a head outlasts its transaction's timeout. It has the sequence number for the producer's
+    /// next transaction. This is brief, because Flink can use a new producer for each.
+    fn head_ttl_margin(&self) -> Duration {
+        Duration::from_secs(3600)
     }
 
     /// Checks that the user may still write to the transaction's streams and groups.

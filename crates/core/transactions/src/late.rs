@@ -12,6 +12,9 @@
 //!   the row was read, and its connection takes over if the row has not changed since.
 //! - A client commits only once all its records are acknowledged, so their sequence numbers tell a
 //!   late copy. It may abort at any time, so after that each connection must repeat one Produce.
+//! - Old sarama cannot repeat one. But it adds a partition only to send records there, and never uses a
+//!   connection again after giving up on it. So if it commits, and all of a partition's record batches
+//!   came through one connection, none of them was late.
 //! - An epoch's first transaction follows no other, so its requests are served at once.
 //!
 //! See `journal/late-kafka-requests.md`.
@@ -37,6 +40,18 @@ const DEFERRED_ALIKE_MAX: usize = 8;
 /// The most groups whose connections a row keeps from one transaction to the next.
 const GROUPS_MAX: usize = 64;
 
+/// What a producer does about a record batch that has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientKind {
+    /// It sends that again, and then the later ones in order.
+    Repeating,
+    /// Before release 1.48, sarama may reorder what it sends again. It never reuses a sequence number.
+    OldSarama,
+    /// KafkaJS has one record batch in flight, and takes back the numbers of one that fails. It may
+    /// place the records anew when it sends them again.
+    KafkaJs,
+}
+
 /// Tells a connection from every other that the cluster has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConnectionId(i64);
@@ -44,7 +59,7 @@ pub(crate) struct ConnectionId(i64);
 /// One client's connection, and the requests that were deferred on it.
 #[derive(Debug)]
 pub struct ProducerConnection {
-    id: ConnectionId,
+    pub(crate) id: ConnectionId,
     deferred: Mutex<VecDeque<DeferredRequest>>,
 }
 
@@ -86,7 +101,7 @@ pub(crate) enum Asked {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Senders {
     /// It changes each time that a new client takes the ID.
-    instance: i64,
+    pub instance: i64,
     coordinator: Option<ConnectionId>,
     groups: BTreeMap<Name, ConnectionId>,
     /// This is `None` until a transaction has ended in this epoch.
@@ -276,26 +291,26 @@ impl Transaction {
         last_abort.map_or(Ok(()), |serial| self.require_records_after(serial, from, records))
     }
 
-    /// Defers a record batch for a partition with no head, if this epoch may have had one there that
-    /// would have shown it to be late: one that has expired, or that of a stream with the same name.
-    pub(crate) fn check_first_records(
-        &self,
-        from: &ProducerConnection,
-        records: (&StagingTarget, u32),
-        may_have_expired: bool,
-    ) -> Result<()> {
-        let may_be_late = |it: Ended| {
-            may_have_expired || it.newest_stream.is_none_or(|newest| records.0.stream_id > newest)
-        };
-        if self.senders.ended.is_some_and(may_be_late) && self.senders.coordinator != Some(from.id)
-        {
-            return self.require_records_after(self.serial - 1, from, [records]);
-        }
-        Ok(())
+    /// Whether an earlier transaction of this epoch may have had a head for a partition that has none:
+    /// one that has expired, or that of a stream with the same name.
+    pub(crate) fn may_have_had_head(&self, to: &StagingTarget, may_have_expired: bool) -> bool {
+        self.senders.ended.is_some_and(|it| {
+            may_have_expired || it.newest_stream.is_none_or(|newest| to.stream_id > newest)
+        })
+    }
+
+    /// Whether the row shows that the connection has no request of an earlier transaction.
+    pub(crate) fn trusts(&self, connection: &ProducerConnection) -> bool {
+        self.senders.coordinator == Some(connection.id)
+    }
+
+    /// Whether the transaction with this serial, or a later one of this epoch, was aborted.
+    pub(crate) fn has_aborted_since(&self, serial: u64) -> bool {
+        self.senders.ended.and_then(|it| it.last_abort) >= Some(serial)
     }
 
     /// Succeeds if the connection has repeated a record batch in a transaction after that one.
-    fn require_records_after<'t>(
+    pub(crate) fn require_records_after<'t>(
         &self,
         serial: u64,
         from: &ProducerConnection,

@@ -21,6 +21,7 @@ mod data_loss;
 mod host;
 mod late;
 mod offsets;
+mod progress;
 mod stability;
 mod staging;
 mod state;
@@ -28,7 +29,7 @@ mod stream_threads;
 
 pub use self::coordinator::TransactionCoordinator;
 pub use self::host::{TransactionError, TransactionHost};
-pub use self::late::{DeferredRequest, ProducerConnection};
+pub use self::late::{ClientKind, DeferredRequest, ProducerConnection};
 pub use self::offsets::TransactionOffset;
 pub use self::stability::unstable_offsets;
 pub use self::staging::{SequencedEvents, StagedPosition, StagingTarget};

@@ -13,7 +13,7 @@
 //! A member may commit a later offset while the transaction is open, by itself or with another
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
-use std::cmp::Ordering::{self, Equal, Greater, Less};
+use std::cmp::Ordering::{Equal, Less};
 
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
@@ -54,7 +54,7 @@ pub(crate) struct OffsetRow(pub Name, pub StreamId, pub StreamPartition);
 /// An offset that waits for the commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PendingOffset {
-    value: Bytes,
+    pub value: Bytes,
     /// The fencing token when the transaction first got an offset for the partition.
     pub token: Bytes,
     /// The version that the offset's row had then. A row from before cluster version 7 has none.
@@ -63,11 +63,11 @@ pub(crate) struct PendingOffset {
 }
 
 /// An [`OffsetRow`]'s rows as they were read.
-struct GroupRows {
-    row: OffsetRow,
-    token: Option<Row>,
-    owner: Option<Row>,
-    offset: Option<Row>,
+pub(crate) struct GroupRows {
+    pub row: OffsetRow,
+    pub token: Option<Row>,
+    pub owner: Option<Row>,
+    pub offset: Option<Row>,
     committers: Option<Row>,
 }
 
@@ -99,11 +99,12 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             let found = self.read_rows(&group, offsets).await?;
             let progress = if let Some(identity) = &identity {
                 self.check_owners(&group, identity, &found).await?;
-                Greater
+                None
             } else {
-                progress(current, &found, offsets)
+                Some(self.compare_offsets(current, &group, &found, offsets).await?)
             };
-            if progress == Less || (progress == Equal && !current.partitions.is_empty()) {
+            if progress == Some(Less) || (progress == Some(Equal) && !current.partitions.is_empty())
+            {
                 return Err(GroupError::StaleGeneration.into());
             }
             self.host.call_group(group.clone(), prepare.clone()).await?;
@@ -127,7 +128,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 }
                 self.check_offsets(from, old, &group)?;
                 transaction.senders.name_for_group(group.clone(), from);
-                transaction.stands_still = progress == Equal;
+                transaction.progress.note(progress);
                 for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
                     let first = PendingOffset {
@@ -255,24 +256,6 @@ impl Transaction {
 impl OffsetRow {
     pub fn key(&self, table: TransactionTable) -> TransactionKey {
         TransactionKey::of_group(table, &self.0, self.1, self.2)
-    }
-}
-
-/// Compares what a transaction that names no member has processed with what the partitions' owners have
-/// committed. Nothing else shows that such a one is a zombie's.
-fn progress(open: &Transaction, found: &[GroupRows], offsets: &[TransactionOffset]) -> Ordering {
-    let compare = |(rows, it): (&GroupRows, &TransactionOffset)| {
-        let row = rows.offset.as_ref().filter(|_| rows.owner.is_some())?;
-        Some(it.offset.valid_offset()?.cmp(&CommittedOffset::decode(&row.value).valid_offset()?))
-    };
-    let each = Vec::from_iter(found.iter().zip(offsets).map(compare));
-    let may_stand_still = open.stands_still || (open.offsets.is_empty() && !each.is_empty());
-    if each.contains(&Some(Less)) {
-        Less
-    } else if may_stand_still && each.iter().all(|it| *it == Some(Equal)) {
-        Equal
-    } else {
-        Greater
     }
 }
 

@@ -27,14 +27,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordinator::TRIES_MAX;
 use crate::host::{Result, call_each, encode, get, get_all, try_batch, unchanged};
-use crate::{ProducerConnection, Transaction, TransactionError, TransactionHost, limits};
+use crate::late::ConnectionId;
+use crate::{
+    ClientKind, ProducerConnection, Transaction, TransactionError, TransactionHost, limits,
+};
 
 /// How long staged rows outlast their transaction's timeout, so that a commit that began in time
 /// finds them.
 const TTL_MARGIN: Duration = Duration::from_secs(10);
-/// The same for a head, which also has the sequence number for the producer's next transaction. It is
-/// brief, because Flink can use a new producer for each.
-const HEAD_TTL_MARGIN: Duration = Duration::from_secs(3600);
 /// Sequence numbers wrap around to 0 at this value.
 const SEQUENCE_MODULUS: u32 = 1 << 31;
 
@@ -58,9 +58,7 @@ pub struct SequencedEvents {
     /// Whether the producer has gone back to it after a failure on the same connection. It is then the
     /// first of the partition's that is unacknowledged.
     pub is_resent: bool,
-    /// KafkaJS has one record batch in flight, and takes back the numbers of one that fails. It cannot
-    /// safely be made to repeat one.
-    pub is_of_kafkajs: bool,
+    pub client: ClientKind,
 }
 
 /// How many of the producer's events were staged for the partition before a record batch.
@@ -96,6 +94,8 @@ pub(crate) struct HeadRest {
     /// Whether KafkaJS has sent other records under the numbers of staged ones. So those are from a
     /// send that failed, perhaps in an aborted transaction, and must not commit.
     is_disputed: bool,
+    /// If set, the staged record batches may be late ones from this connection, so no other may add any.
+    only_from: Option<ConnectionId>,
 }
 
 /// What tells a retry of a record batch from other records.
@@ -111,6 +111,8 @@ pub(crate) struct StagedPartition<'a> {
     transaction: &'a Transaction,
     target: &'a StagingTarget,
     head: Head,
+    /// The serial of the last transaction that wrote the head.
+    written_in: u64,
     unchanged: Expect,
 }
 
@@ -123,7 +125,7 @@ impl Transaction {
         host: &impl TransactionHost,
         from: &ProducerConnection,
         target: &StagingTarget,
-        SequencedEvents { first_sequence, digest, events, is_resent, is_of_kafkajs }: SequencedEvents,
+        SequencedEvents { first_sequence, digest, events, is_resent, client }: SequencedEvents,
         admit: impl Fn(usize) -> std::result::Result<(), Invalid>,
     ) -> Result<StagedPosition> {
         if !self.partitions.contains_key(target) {
@@ -138,15 +140,17 @@ impl Transaction {
             if head.serial != self.serial || head.is_sealed {
                 return Err(TransactionError::WrongState);
             }
-            let behind = match head.epoch {
-                Some(_) => head.behind(self.producer.epoch, first_sequence)?,
-                None => {
-                    if !is_of_kafkajs {
-                        let may_have_expired = host.now() > self.epoch_began + HEAD_TTL_MARGIN / 2;
-                        self.check_first_records(from, (target, first_sequence), may_have_expired)?;
-                    }
-                    (first_sequence == 0 || is_resent || is_of_kafkajs).then_some(0)
-                }
+            let may_have_expired = || host.now() > self.epoch_began + host.head_ttl_margin() / 2;
+            let is_forgotten =
+                head.epoch.is_none() && self.may_have_had_head(target, may_have_expired());
+            if is_forgotten && client == ClientKind::Repeating && !self.trusts(from) {
+                self.require_records_after(self.serial - 1, from, [(target, first_sequence)])?;
+            }
+            let behind = match (head.epoch, client) {
+                (Some(_), _) => head.behind(self.producer.epoch, first_sequence)?,
+                (None, ClientKind::KafkaJs) => Some(0),
+                (None, ClientKind::OldSarama) if is_forgotten => Some(0),
+                (None, _) => (first_sequence == 0 || is_resent).then_some(0),
             };
             let Some(behind) = behind else {
                 return Err(if is_resent {
@@ -155,17 +159,32 @@ impl Transaction {
                     TransactionError::Early
                 });
             };
+            let is_from_another = head.rest.only_from.is_some_and(|it| it != from.id);
             if behind > 0 {
                 let is_staged = behind <= head.events;
                 let is_last = (behind, digest) == (count, head.last_digest);
                 if is_staged && (is_last || head.rest.recent.contains(&this)) {
+                    // Two connections with the same record batch are both late, or neither is.
+                    let moved = HeadRest { only_from: Some(from.id), ..head.rest };
+                    if is_from_another && !staged.replace_rest(host, moved).await? {
+                        continue;
+                    }
                     return Ok(head.position(behind));
-                } else if is_staged && is_of_kafkajs && !staged.dispute(host).await? {
+                }
+                let disputed = HeadRest { is_disputed: true, ..head.rest };
+                let disputes = is_staged && client != ClientKind::Repeating;
+                if disputes && !staged.replace_rest(host, disputed).await? {
                     continue;
                 }
+            }
+            if behind > 0 || is_from_another {
                 return Err(TransactionError::OutOfOrder);
             }
             let mut rest = head.rest;
+            if client == ClientKind::OldSarama && head.rows == 0 && !self.trusts(from) {
+                let may_be_late = is_forgotten || self.has_aborted_since(staged.written_in);
+                rest.only_from = may_be_late.then_some(from.id);
+            }
             rest.recent.rotate_right(1);
             rest.recent[0] = this;
             let (rows, bytes) = (head.rows as usize + 1, head.bytes + value.len());
@@ -187,7 +206,7 @@ impl Transaction {
                 ..head
             };
             let (key, ttl) = (staged.row_key(head.rows), self.timeout + TTL_MARGIN);
-            let batch = staged.replace_head(TransactionBatch::default(), new).put_with_ttl(
+            let batch = staged.replace_head(host, TransactionBatch::default(), new).put_with_ttl(
                 key,
                 value.clone(),
                 ttl,
@@ -219,11 +238,12 @@ impl Transaction {
     fn staged<'a>(&'a self, target: &'a StagingTarget, row: Option<Row>) -> StagedPartition<'a> {
         let head = row.as_ref().and_then(|row| Head::decode(&row.value));
         let mut head: Head = head.unwrap_or_default();
+        let written_in = head.serial;
         if head.serial < self.serial {
             let (serial, rest) = (self.serial, HeadRest::default());
             head = Head { serial, is_sealed: false, rows: 0, events: 0, bytes: 0, rest, ..head };
         }
-        StagedPartition { transaction: self, target, head, unchanged: unchanged(&row) }
+        StagedPartition { transaction: self, target, head, written_in, unchanged: unchanged(&row) }
     }
 
     fn head_key(&self, target: &StagingTarget) -> TransactionKey {
@@ -267,16 +287,15 @@ impl StagedPartition<'_> {
         self.head.rest.is_disputed
     }
 
-    /// Keeps the transaction from committing. Returns false if the head has changed.
-    async fn dispute(&self, host: &impl TransactionHost) -> Result<bool> {
-        let new = Head { rest: HeadRest { is_disputed: true, ..self.head.rest }, ..self.head };
+    /// Returns false if the head has changed.
+    async fn replace_rest(&self, host: &impl TransactionHost, rest: HeadRest) -> Result<bool> {
         let batch = TransactionBatch { is_cleanup: true, ..TransactionBatch::default() };
-        try_batch(host, self.replace_head(batch, new)).await
+        try_batch(host, self.replace_head(host, batch, Head { rest, ..self.head })).await
     }
 
     /// Adds to a transaction's commit the parts that keep any more rows from being staged.
-    pub fn seal(&self, batch: TransactionBatch) -> TransactionBatch {
-        self.replace_head(batch, Head { is_sealed: true, ..self.head })
+    pub fn seal(&self, host: &impl TransactionHost, batch: TransactionBatch) -> TransactionBatch {
+        self.replace_head(host, batch, Head { is_sealed: true, ..self.head })
     }
 
     pub fn publish(&self, batch: TransactionBatch) -> TransactionBatch {
@@ -297,13 +316,18 @@ impl StagedPartition<'_> {
         Ok(())
     }
 
-    fn replace_head(&self, batch: TransactionBatch, new: Head) -> TransactionBatch {
+    fn replace_head(
+        &self,
+        host: &impl TransactionHost,
+        batch: TransactionBatch,
+        new: Head,
+    ) -> TransactionBatch {
         let key = self.transaction.head_key(self.target);
         let batch = batch.expect(key.clone(), self.unchanged.clone());
         batch.put_with_ttl(
             key,
             encode(&(new, new.rest)),
-            self.transaction.timeout + HEAD_TTL_MARGIN,
+            self.transaction.timeout + host.head_ttl_margin(),
         )
     }
 

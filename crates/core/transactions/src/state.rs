@@ -10,6 +10,7 @@ use crate::data_loss::TermEpoch;
 use crate::host::encode;
 use crate::late::Senders;
 use crate::offsets::{OffsetRow, PendingOffset};
+use crate::progress::Progress;
 use crate::{StagingTarget, TransactionHost};
 
 /// A producer ID and its epoch. Only the pair in the row may act for a transactional ID.
@@ -49,9 +50,8 @@ pub struct Transaction {
     pub(crate) term_epoch: TermEpoch,
     #[serde(skip)]
     pub(crate) senders: Senders,
-    /// Whether it has offsets, and each named no member and had been reached by its partition's owner.
     #[serde(skip)]
-    pub(crate) stands_still: bool,
+    pub(crate) progress: Progress,
 }
 
 /// What follows a [`Transaction`] in its row, from cluster version 7.
@@ -61,7 +61,7 @@ pub(crate) struct Rest {
     senders: Senders,
     /// Each pending offset's [`PendingOffset::replaces`].
     replaces: Vec<Option<Version>>,
-    stands_still: bool,
+    progress: Progress,
 }
 
 /// Why an epoch ended.
@@ -94,7 +94,7 @@ impl Transaction {
             offsets: BTreeMap::new(),
             term_epoch,
             senders: Senders::default(),
-            stands_still: false,
+            progress: Progress::default(),
         }
     }
 
@@ -103,15 +103,15 @@ impl Transaction {
         if rest.is_empty() {
             return Some(Self { senders: Senders::unknown(it.serial), ..it });
         }
-        let Rest { senders, replaces, stands_still } = postcard::from_bytes(rest).ok()?;
+        let Rest { senders, replaces, progress } = postcard::from_bytes(rest).ok()?;
         it.offsets.values_mut().zip(replaces).for_each(|(it, version)| it.replaces = version);
-        Some(Self { senders, stands_still, ..it })
+        Some(Self { senders, progress, ..it })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let replaces = self.offsets.values().map(|it| it.replaces).collect();
-        let (senders, stands_still) = (self.senders.clone(), self.stands_still);
-        encode(&(self, Rest { senders, replaces, stands_still }))
+        let (senders, progress) = (self.senders.clone(), self.progress.clone());
+        encode(&(self, Rest { senders, replaces, progress }))
     }
 
     /// The group of each of its offsets, in order.
@@ -159,9 +159,11 @@ impl Transaction {
 
     /// Returns the row with no transaction open.
     pub(crate) fn closed(&self, state: TransactionState) -> Self {
-        let senders = self.senders.after(self, state == TransactionState::Committed);
+        let commits = state == TransactionState::Committed;
+        let (senders, progress) =
+            (self.senders.after(self, commits), self.progress.after(self, commits));
         let (partitions, offsets) = Default::default();
-        Self { state, senders, partitions, offsets, stands_still: false, ..self.clone() }
+        Self { state, senders, partitions, offsets, progress, ..self.clone() }
     }
 
     /// Moves to the next epoch, or to a new producer ID if there is none. `why` is `None` for a new client,

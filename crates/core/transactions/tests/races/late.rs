@@ -95,7 +95,7 @@ fn kafkajs_is_never_deferred_and_commits_no_records_whose_numbers_it_took_back()
     let host = Host::new();
     let producer = Producer::new(&host, "a");
     let put = |first, letters| {
-        let events = SequencedEvents { is_of_kafkajs: true, ..lettered(first, letters) };
+        let events = SequencedEvents { client: ClientKind::KafkaJs, ..lettered(first, letters) };
         producer.elsewhere().stage(host.target(0), events)
     };
     producer.add(0).and_then(|()| run(producer.end(false))).unwrap();
@@ -112,7 +112,7 @@ fn kafkajs_is_never_deferred_and_commits_no_records_whose_numbers_it_took_back()
 fn kafkajs_ends_a_transaction_with_no_staged_record_on_any_connection() {
     let host = Host::new();
     let producer = Producer::new(&host, "a");
-    let events = SequencedEvents { is_of_kafkajs: true, ..lettered(0, "a") };
+    let events = SequencedEvents { client: ClientKind::KafkaJs, ..lettered(0, "a") };
     producer.add(0).and_then(|()| producer.stage(host.target(0), events)).unwrap();
     run(producer.end(true)).unwrap();
     for commits in [true, false] {
@@ -121,13 +121,90 @@ fn kafkajs_ends_a_transaction_with_no_staged_record_on_any_connection() {
     }
 }
 
+fn put_as_sarama(through: &Producer, first: usize, letters: &str) -> Outcome {
+    let events = SequencedEvents { client: ClientKind::OldSarama, ..lettered(first, letters) };
+    through.stage(through.host.target(0), events)
+}
+
 #[test]
-#[should_panic(expected = "known issue 1252")]
 fn a_client_that_cannot_repeat_a_record_batch_goes_on_after_an_abort() {
     let host = Host::new();
     let producer = Producer::new(&host, "a");
-    let at_leader = producer.elsewhere();
-    producer.add(0).and_then(|()| at_leader.put(0, "a")).unwrap();
+    let [first, second, third] = [(); 3].map(|()| producer.elsewhere());
+    producer.add(0).and_then(|()| put_as_sarama(&first, 0, "x")).unwrap();
     run(producer.end(false)).and_then(|()| producer.add(0)).unwrap();
-    assert_eq!(at_leader.put(1, "b"), Ok(()), "known issue 1252");
+    for (through, sequence, letter) in [(&first, 1, "a"), (&second, 1, "a"), (&second, 2, "b")] {
+        assert_eq!(put_as_sarama(through, sequence, letter), Ok(()));
+    }
+    // That commit has passed the numbers of every late record batch.
+    run(producer.end(true)).and_then(|()| producer.add(0)).unwrap();
+    put_as_sarama(&second, 3, "c").and_then(|()| put_as_sarama(&third, 4, "d")).unwrap();
+    run(producer.end(true)).unwrap();
+
+    host.rig().pass(Duration::from_secs(2 * 3600));
+    producer.add(0).and_then(|()| put_as_sarama(&third, 5, "e")).unwrap();
+    assert_eq!((run(producer.end(true)), &*letters(&host)), (Ok(()), "abcde"));
+}
+
+#[test]
+fn a_client_that_cannot_repeat_a_record_batch_adds_none_to_a_late_one() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let (old, new) = (producer.elsewhere(), producer.elsewhere());
+    producer.add(0).and_then(|()| put_as_sarama(&old, 0, "a")).unwrap();
+    run(producer.end(true)).and_then(|()| producer.add(0)).unwrap();
+    run(producer.end(false)).and_then(|()| producer.add(0)).unwrap();
+    put_as_sarama(&old, 1, "x").unwrap();
+    for through in [&new, &producer] {
+        assert_eq!(put_as_sarama(through, 2, "b"), Err(OutOfOrder));
+    }
+}
+
+#[test]
+fn kafkajs_begins_a_transaction_with_offsets_on_any_connection() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let events = SequencedEvents { client: ClientKind::KafkaJs, ..lettered(0, "a") };
+    producer.add(0).and_then(|()| producer.stage(host.target(0), events)).unwrap();
+    run(producer.end(true)).unwrap();
+    let moved = producer.elsewhere();
+    moved.begin();
+    assert_eq!(repeated(|| run(moved.send_offset(false))).and(run(moved.end(true))), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "known issue 2310")]
+fn two_late_copies_on_one_connection_end_no_later_transaction() {
+    let host = Host::new();
+    let old = Producer::new(&host, "a");
+    old.begin();
+    let new = old.elsewhere();
+    run(new.end(true)).and_then(|()| new.add(0)).and_then(|()| new.put(0, "d")).unwrap();
+    _ = repeated(|| run(old.end(true)));
+    assert_eq!(letters(&host), "", "known issue 2310");
+}
+
+/// Commits, restores the cluster, and sends the same EndTxn again.
+fn retry_commit_after_a_restore(bumps: bool) -> Outcome {
+    let host = Host::new();
+    let it = Producer::new(&host, "a");
+    let commit = || run(it.coordinator.end(&it.connection, it.epoch, true, bumps));
+    it.add(0).and_then(|()| it.put(0, "a")).and_then(|()| commit()).unwrap();
+    host.rig().cluster_id += 1;
+    let next = Producer { epoch: commit()?, ..it };
+    // Its next transaction may have begun before the restore, and lost records.
+    next.add(0).and_then(|()| next.put(0, "b")).unwrap();
+    assert_eq!((run(next.end(true)), &*letters(&host)), (Err(Fenced), "a"));
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_ended_its_epoch_is_confirmed_after_a_restore() {
+    assert_eq!(retry_commit_after_a_restore(true), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "known issue 2311")]
+fn a_commit_that_kept_its_epoch_is_confirmed_after_a_restore() {
+    assert_eq!(retry_commit_after_a_restore(false), Ok(()), "known issue 2311");
 }

@@ -49,9 +49,9 @@ impl<'a> Producer<'a> {
     /// Does what a broker does for a Produce request.
     fn stage(&self, to: StagingTarget, events: SequencedEvents) -> Outcome {
         let open = run(self.coordinator.open_transaction(self.epoch, std::slice::from_ref(&to)))?;
-        if events.is_of_kafkajs {
+        if events.client == ClientKind::KafkaJs {
             run(self.coordinator.note_kafkajs(&open))?;
-        } else {
+        } else if events.client == ClientKind::Repeating {
             open.check_records(&self.connection, [(&to, events.first_sequence)])?;
         }
         run(open.stage(self.host, &self.connection, &to, events, |_| Ok(()))).map(drop)
@@ -114,7 +114,7 @@ fn lettered(first_sequence: usize, letters: &str) -> SequencedEvents {
         digest: letters.bytes().fold(0, |digest, it| digest << 8 | u64::from(it)),
         events: letters.chars().map(|it| Event::new("key", it.to_string())).collect(),
         is_resent: false,
-        is_of_kafkajs: false,
+        client: ClientKind::Repeating,
     }
 }
 

@@ -80,6 +80,20 @@ fn an_offset_that_names_no_member_is_refused_unless_it_is_past_the_owners() {
 }
 
 #[test]
+fn a_zombie_that_names_no_member_is_refused_while_its_successor_is_stopped() {
+    let host = Host::new();
+    let zombie = overtake(&host);
+    host.rig().generation = Generation(3);
+    delete(&host, TransactionKey::of_group(TransactionTable::GroupOwners, "group", STREAM, INPUT));
+    for offset in [1, 2] {
+        assert_eq!(
+            run(zombie.send_offset_of(offset, false)),
+            Err(GroupError::StaleGeneration.into())
+        );
+    }
+}
+
+#[test]
 fn records_that_follow_an_offset_which_the_owner_has_reached_commit_only_with_a_later_one() {
     let host = Host::new();
     overtake(&host);
@@ -99,6 +113,29 @@ fn records_that_follow_an_offset_which_the_owner_has_reached_commit_only_with_a_
         [Err(TransactionError::Fenced), Ok(()), Ok(())]
     );
     assert_eq!(letters(&host), "abc");
+}
+
+#[test]
+fn an_owner_that_names_no_member_may_go_back_from_an_offset_that_it_committed() {
+    let host = Host::new();
+    let zombie = overtake(&host);
+    let replay = |by: &Producer, first, letter, offset| {
+        by.add(0).and_then(|()| by.put(first, letter))?;
+        run(by.send_offset_of(offset, false)).and_then(|()| run(by.end(true)))
+    };
+    let refused = Err(GroupError::StaleGeneration.into());
+    // A zombie that shares the owner's ID may take it only now.
+    assert_eq!(replay(&Producer::new(&host, "b"), 0, "x", 1), refused);
+
+    // The owner restarts, and so is a new member.
+    delete(&host, TransactionKey::of_group(TransactionTable::Tokens, "group", STREAM, INPUT));
+    let owner = Producer::new(&host, "b");
+    for (first, (letter, offset)) in
+        [("a", 1), ("b", 2), ("b", 2), ("a", 1)].into_iter().enumerate()
+    {
+        assert_eq!(replay(&owner, first, letter, offset), Ok(()));
+    }
+    assert_eq!((run(zombie.send_offset_of(1, false)), &*letters(&host)), (refused, "ababba"));
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //!   commit only after that one. If it fails, it waits for that one's result and runs again.
 //! - A transaction's record batch is only staged. It is not pipelined.
 
+mod client_kind;
 mod describe;
 mod placement;
 mod produced_batch;
@@ -37,6 +38,7 @@ use kore_model::{
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
+use self::client_kind::Software;
 pub use self::produced_batch::{ProducedBatch, UnpackedBatch};
 pub use self::producer_id::ProducerIdIssuer;
 pub use self::sequence::RoutingKeys;
@@ -62,14 +64,12 @@ const YIELD_AFTER_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct UnknownOffset {
     base: i64,
-    is_java: bool,
-    /// Whether the client has said what software it is.
-    is_named: bool,
+    software: Software,
 }
 
 impl Default for UnknownOffset {
     fn default() -> Self {
-        Self { base: -(limits::SINGLE_PARTITION_EVENTS as i64), is_java: false, is_named: false }
+        Self { base: -(limits::SINGLE_PARTITION_EVENTS as i64), software: Software::Unnamed }
     }
 }
 
@@ -77,9 +77,11 @@ impl UnknownOffset {
     /// The Java client and franz-go give -1 to every record, and take no other number for unknown.
     pub(crate) fn of(client_software: &str) -> Self {
         match client_software {
-            "apache-kafka-java" => Self { base: -1, is_java: true, is_named: true },
-            "kgo" => Self { base: -1, is_java: false, is_named: true },
-            other => Self { is_named: !other.is_empty(), ..Self::default() },
+            "apache-kafka-java" => Self { base: -1, software: Software::Java },
+            "kgo" => Self { base: -1, software: Software::Other },
+            "sarama" => Self { software: Software::Sarama, ..Self::default() },
+            "" => Self::default(),
+            _ => Self { software: Software::Other, ..Self::default() },
         }
     }
 }

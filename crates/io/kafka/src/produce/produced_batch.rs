@@ -40,8 +40,9 @@ pub struct ProducedBatch {
     /// This is `None` unless the producer is idempotent.
     pub(super) sequence: Option<ProducerSequence>,
     pub(super) is_transactional: bool,
-    /// Whether the header has a leader epoch of 0, unlike Java's, and a latest time, unlike old Sarama's.
-    pub(super) has_kafkajs_header: bool,
+    /// These two say nothing of the records, but tell some clients apart.
+    pub(super) has_leader_epoch_0: bool,
+    pub(super) has_latest_time: bool,
     count: u32,
     time: Timestamp,
     compression: Compression,
@@ -88,7 +89,8 @@ impl ProducedBatch {
                 count,
             }),
             is_transactional: attributes & TRANSACTIONAL_BIT != 0,
-            has_kafkajs_header: leader_epoch == 0 && latest_time > 0,
+            has_leader_epoch_0: leader_epoch == 0,
+            has_latest_time: latest_time > 0,
             count,
             time,
             compression: Compression::from_id(attributes & COMPRESSION_BITS)

@@ -7,10 +7,11 @@ use kafka_protocol::messages::ProduceRequest;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Batch, Invalid, Offset};
 use kore_transactions::{
-    ProducerConnection, ProducerEpoch, SequencedEvents, StagedPosition, Transaction,
+    ClientKind, ProducerConnection, ProducerEpoch, SequencedEvents, StagedPosition, Transaction,
     TransactionError,
 };
 
+use super::client_kind::Software;
 use super::sequence::{PriorSequence, ProducerSequence, RETRY_UNCHANGED, digest};
 use super::{AppendAttempt, ProducedBatch, UnknownOffset};
 use crate::error::KafkaError;
@@ -20,8 +21,6 @@ use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// The first version of Produce that adds its own partitions to the transaction.
 const ADDS_PARTITIONS_SINCE: i16 = 12;
-/// The version of Produce that KafkaJS uses.
-const KAFKAJS_VERSION: i16 = 7;
 /// The first of [`OffsetStyle::Negative`]'s numbers.
 const NEGATIVE_BASE: i64 = -(1 << 62);
 
@@ -32,7 +31,7 @@ pub type FoundTransaction = Result<Arc<TransactionalProduce>, KafkaError>;
 pub struct TransactionalProduce {
     transaction: Transaction,
     style: OffsetStyle,
-    is_of_kafkajs: bool,
+    client: ClientKind,
     from: Arc<ProducerConnection>,
 }
 
@@ -53,7 +52,7 @@ impl OffsetStyle {
     fn of(head: &RequestHead, unknown: UnknownOffset) -> Self {
         if head.is_from_streams_producer() {
             Self::LowerBound
-        } else if unknown.is_java {
+        } else if unknown.software == Software::Java {
             Self::Unknown
         } else {
             Self::Negative
@@ -86,9 +85,7 @@ impl<H: BrokerBackend> Broker<H> {
         let first = all.next().and_then(|it| it.records.clone()).unwrap_or_default();
         let first = ProducedBatch::check(first)?;
         let producer = producer_of(&first)?.0;
-        // KafkaJS does not say what it is, but no other client that we know has all these traits.
-        let is_of_kafkajs =
-            !unknown.is_named && head.version == KAFKAJS_VERSION && first.has_kafkajs_header;
+        let client = unknown.software.kind(head, request, &first);
         let may_write = |name: &str| self.backend.allows(Permission::stream(Right::Write, name));
         let topics = request.topic_data.iter().filter(|it| may_write(&it.name));
         let found = topics.flat_map(|topic| {
@@ -104,9 +101,9 @@ impl<H: BrokerBackend> Broker<H> {
             coordinator.open_transaction(producer, &targets).await
         };
         let transaction = transaction.map_err(error)?;
-        if is_of_kafkajs {
+        if client == ClientKind::KafkaJs {
             coordinator.note_kafkajs(&transaction).await.map_err(error)?;
-        } else {
+        } else if client == ClientKind::Repeating {
             let records = targets.iter().zip(records).filter_map(|(to, records)| {
                 Some((to, ProducedBatch::check(records).ok()?.sequence?.first))
             });
@@ -116,7 +113,7 @@ impl<H: BrokerBackend> Broker<H> {
         Ok(Arc::new(TransactionalProduce {
             transaction,
             style,
-            is_of_kafkajs,
+            client,
             from: sender.connection.clone(),
         }))
     }
@@ -135,7 +132,7 @@ impl<H: BrokerBackend> Broker<H> {
                 "the request has no transactional ID",
             ));
         };
-        let TransactionalProduce { ref transaction, style, is_of_kafkajs, ref from } = **found;
+        let TransactionalProduce { ref transaction, style, client, ref from } = **found;
         let (producer, first_sequence) = producer_of(produced)?;
         if producer != transaction.producer {
             return Err(Code::InvalidProducerEpoch.into());
@@ -146,7 +143,7 @@ impl<H: BrokerBackend> Broker<H> {
         let end = self.backend.retained_offsets(topic_partition).end;
         let is_resent = produced.sequence.is_some_and(|it| it.is_first_resent(prior));
         let digest = digest(events.iter());
-        let events = SequencedEvents { first_sequence, digest, events, is_resent, is_of_kafkajs };
+        let events = SequencedEvents { first_sequence, digest, events, is_resent, client };
         let limit = self.config.transaction_bytes;
         let admit =
             |bytes| connection.staged.lock().admit(transaction, topic_partition, bytes, limit);

@@ -37,6 +37,27 @@ async fn requests_that_were_left_on_another_connection_change_no_later_transacti
 }
 
 #[tokio::test]
+async fn old_sarama_repeats_no_produce_and_only_kafkajs_repeats_no_end_txn() {
+    let kore = Kore::start(1).await;
+    for (timeout_ms, late_end) in [(10_000, Err(Code::ConcurrentTransactions)), (30_000, Ok(()))] {
+        let mut producer = Producer::new(&kore, false).await;
+        let mut other = Wire::to(&kore, 0).await;
+        producer.add_partition(0).await.unwrap();
+        producer.end(false).await.unwrap();
+        producer.add_partition(0).await.unwrap();
+        let (_, mut request) = producer.produce(0, 0, &events(["debit"]));
+        let records = request.topic_data[0].partition_data[0].records.as_mut().unwrap();
+        // Both give a leader epoch of 0, and a latest time.
+        *records = altered(records.clone(), |bytes| {
+            bytes[12..16].fill(0);
+            bytes[35..43].copy_from_slice(&1_i64.to_be_bytes());
+        });
+        appended(other.call(7, &request.with_timeout_ms(timeout_ms)).await).unwrap();
+        assert_eq!(result(other.call(1, &producer.end_request(false)).await.error_code), late_end);
+    }
+}
+
+#[tokio::test]
 async fn a_record_batch_that_follows_a_damaged_one_is_not_taken_for_the_producers_first() {
     let kore = Kore::start(1).await;
     let mut producer = Producer::new(&kore, false).await;
