@@ -92,8 +92,9 @@ impl GroupHistory {
 
 pub fn check(history: &History) -> Judgement {
     let mut histories = OffsetHistories::new();
-    // That group's offsets are committed by transactions, which have a check of their own.
-    let exchanges = history.groups.exchanges.iter().filter(|it| it.group != transactions::GROUP);
+    // Those groups' offsets are committed by transactions, which have a check of their own.
+    let exchanges =
+        history.groups.exchanges.iter().filter(|it| !it.group.starts_with(transactions::GROUP));
     exchanges.for_each(|exchange| exchange.record_in(&mut histories));
     record_batches(history, &mut histories);
     for ((group, partition), offset_history) in histories {

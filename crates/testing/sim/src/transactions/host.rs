@@ -13,16 +13,17 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use kore_groups::GroupCaller;
-use kore_model::group::{GroupError, GroupRequest, GroupResult};
+use kore_model::group::{GroupError, GroupRequest, GroupResult, StreamPartitionRef};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{
-    GeneratedId, Invalid, Name, Request, Response, StreamId, Timestamp, UnknownOutcome,
+    Catalog, GeneratedId, Invalid, Name, Request, Response, StreamId, Timestamp, UnknownOutcome,
 };
 use kore_node::Caller;
 use kore_transactions::{StagingTarget, Transaction, TransactionHost};
 
 use super::check::TransactionHistory;
 use super::remade::RemadeStream;
+use super::self_assigned::GrowingStream;
 use crate::rng::SimRng;
 use crate::world::WorldEvent;
 use crate::{Time, World, wall_clock};
@@ -41,6 +42,8 @@ pub struct Shared {
     pub fault_percent: u32,
     pub history: TransactionHistory,
     pub remade: RemadeStream,
+    pub growing: GrowingStream,
+    head_ttl_margin: Duration,
     now: Time,
     spawned: Vec<BoxFuture<'static, ()>>,
     asked: Vec<Asked>,
@@ -136,6 +139,10 @@ impl TransactionHost for SimHost {
         self.shared().remade.has_dropped(stream)
     }
 
+    fn head_ttl_margin(&self) -> Duration {
+        self.shared().head_ttl_margin
+    }
+
     fn authorize_commit(&self, _: &Transaction) -> Result<(), Invalid> {
         Ok(())
     }
@@ -155,10 +162,20 @@ impl TransactionHost for SimHost {
 }
 
 impl Executor {
-    pub fn new(rng: SimRng, fault_percent: u32) -> (Self, SimHost) {
-        let (history, remade, spawned, asked) = Default::default();
-        let shared =
-            Shared { rng, fault_percent, history, remade, now: Time::ZERO, spawned, asked };
+    pub fn new(mut rng: SimRng, fault_percent: u32) -> (Self, SimHost) {
+        let (history, remade, growing, spawned, asked) = Default::default();
+        let head_ttl_margin = Duration::from_millis(rng.pick(&[200, 3_600_000]));
+        let shared = Shared {
+            rng,
+            fault_percent,
+            history,
+            remade,
+            growing,
+            head_ttl_margin,
+            now: Time::ZERO,
+            spawned,
+            asked,
+        };
         let host = SimHost(Arc::new(shared.into()));
         (Self { host: host.clone(), tasks: Vec::new(), waiting: BTreeMap::new(), asked: 0 }, host)
     }
@@ -226,6 +243,20 @@ impl Executor {
             Asked::Group(group, request, sender) => {
                 let partition = catalog.partition_of_group(&group);
                 let host = shared.rng.pick_if_any(&world.cluster.leaders_of(partition));
+                // A broker first gets a map with the partitions that a request names.
+                let named = match &request {
+                    GroupRequest::FetchOffsets(Some(named)) => &named[..],
+                    _ => &[],
+                };
+                let knows = |catalog: &Catalog, it: &StreamPartitionRef| {
+                    catalog
+                        .stream(&it.stream)
+                        .is_ok_and(|stream| it.partition.0 < stream.partitions)
+                };
+                let host = host.filter(|&host| {
+                    let process = world.cluster[host].process();
+                    process.is_some_and(|at| named.iter().all(|it| knows(&at.map.catalog, it)))
+                });
                 let caller = host.map(|host| world.ask_group(host, group, request));
                 (
                     GROUP_TIMEOUT / if caller.is_some() { 1 } else { 20 },

@@ -9,6 +9,7 @@ mod host;
 mod processor;
 mod producer;
 mod remade;
+mod self_assigned;
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::rng::SimRng;
 use crate::workload::STREAM;
 use crate::{CALL_TIMEOUT, World};
 
+/// The name of every other group here starts with this too.
 pub const GROUP: &str = "processors";
 const OUTPUT: &str = "results";
 /// How long the processors may take to commit again, once every fault is over.
@@ -53,6 +55,7 @@ impl Transactions {
         let targets: Vec<_> = (0..output.partitions).map(StreamPartition).map(target).collect();
         let (executor, host) = Executor::new(rng.fork(), rng.pick(&[0, 2, 5, 15]));
         host.spawn(remade::produce(host.clone()));
+        host.spawn(self_assigned::live(host.clone()));
         let are_threads = rng.percent(30);
         for number in 0..rng.within(1..=3) {
             let processor =
@@ -67,6 +70,7 @@ impl Transactions {
         let mut shared = self.host.shared();
         let host::Shared { remade, rng, fault_percent, .. } = &mut *shared;
         remade.act(world, || *fault_percent > 0 && rng.percent(15));
+        shared.growing.act(world);
         drop(shared);
         self.executor.step(world);
     }
@@ -96,6 +100,7 @@ impl Transactions {
             Vec::from_iter(world.changes.events((it.stream_id, at)).iter().map(|it| it.1.clone()))
         };
         let published: Vec<_> = self.targets.iter().map(events).collect();
+        self.host.shared().growing.violation.take().map(Violation).map_or(Ok(()), Err)?;
         self.host.shared().remade.check(world).map_err(Violation)?;
         self.host.shared().history.check(&published).map_err(Violation)
     }

@@ -12,7 +12,8 @@ use kore_model::{
     StreamPartition,
 };
 use kore_transactions::{
-    StagingTarget, TransactionError, TransactionHost, TransactionOffset, unstable_offsets,
+    ClientKind, StagingTarget, TransactionError, TransactionHost, TransactionOffset,
+    unstable_offsets,
 };
 
 use super::GROUP;
@@ -173,7 +174,8 @@ impl Processor {
         let produce = Ask::produce(target, *sequence, number as u64, events);
         if self.host.is_unlucky() {
             // Some clients use its sequence numbers again, and some skip them.
-            *sequence += if self.host.percent(50) { count } else { 0 };
+            let skips = self.producer.client == ClientKind::OldSarama || self.host.percent(50);
+            *sequence += if skips { count } else { 0 };
             self.producer.abandon(produce);
             return Ok(false);
         }
@@ -189,7 +191,7 @@ impl Processor {
             offset: CommittedOffset::at(Offset(offset + ahead)),
         };
         let positions = self.positions.iter().filter(|(_, it)| *it + ahead > 0);
-        Ask::Offsets(self.identity.clone(), positions.map(offset).collect())
+        Ask::Offsets(GROUP.into(), Some(self.identity.clone()), positions.map(offset).collect())
     }
 
     /// Returns whether it committed.

@@ -1,20 +1,21 @@
 //! A transactional producer's requests, and the connections that carry them.
 //!
 //! Any request, or its repeat, may be held on its connection while the producer goes on without it. The
-//! broker never learns that such a connection was closed, and runs the request some time later.
+//! broker never learns that such a connection was closed, and runs the request some time later, or just
+//! before one of the producer's later requests.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use kore_model::group::MemberIdentity;
-use kore_model::{Event, StreamPartition};
+use kore_model::{Event, Name, StreamPartition};
 use kore_transactions::{
-    ProducerConnection, ProducerEpoch, SequencedEvents, StagingTarget, TransactionCoordinator,
-    TransactionError, TransactionOffset,
+    ClientKind, ProducerConnection, ProducerEpoch, SequencedEvents, StagingTarget,
+    TransactionCoordinator, TransactionError, TransactionOffset,
 };
 
-use super::GROUP;
 use super::host::SimHost;
 
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(4);
@@ -32,7 +33,7 @@ pub enum Ask {
     /// With no partitions, this is AddOffsetsToTxn.
     Add(Vec<StagingTarget>),
     Produce(StagingTarget, SequencedEvents),
-    Offsets(MemberIdentity, Vec<TransactionOffset>),
+    Offsets(Name, Option<MemberIdentity>, Vec<TransactionOffset>),
     End {
         commits: bool,
     },
@@ -52,11 +53,15 @@ pub struct Producer {
     transactional_id: String,
     /// Whether it takes a new epoch for each transaction, and adds partitions as it produces.
     pub is_new: bool,
+    pub client: ClientKind,
+    pub timeout: Duration,
     pub epoch: Option<ProducerEpoch>,
     /// Whether any copy of its last request had no certain answer.
     pub is_unsure: bool,
     connections: [Arc<Connection>; CONNECTIONS],
     routes: BTreeMap<Role, usize>,
+    /// Dropping one lets a request that is held run.
+    held: Vec<Arc<oneshot::Sender<()>>>,
 }
 
 /// What a broker keeps for one connection.
@@ -70,7 +75,20 @@ impl Producer {
     pub fn new(host: SimHost, transactional_id: String) -> Self {
         let connections = std::array::from_fn(|_| Connection::new(&host));
         let (is_new, routes) = (host.percent(40), BTreeMap::new());
-        Self { host, transactional_id, is_new, epoch: None, is_unsure: false, connections, routes }
+        let is_sarama = !is_new && host.percent(35);
+        let client = if is_sarama { ClientKind::OldSarama } else { ClientKind::Repeating };
+        Self {
+            host,
+            transactional_id,
+            is_new,
+            client,
+            timeout: TRANSACTION_TIMEOUT,
+            epoch: None,
+            is_unsure: false,
+            connections,
+            routes,
+            held: Vec::new(),
+        }
     }
 
     /// Another process with the same transactional ID.
@@ -81,6 +99,10 @@ impl Producer {
     /// Sends a request until its answer is final, or for a few tries.
     pub async fn send(&mut self, ask: Ask) -> Result {
         self.is_unsure = false;
+        if !self.held.is_empty() && self.host.percent(40) {
+            self.held.remove(0);
+            self.host.sleep(1..60).await;
+        }
         for _ in 0..TRIES {
             if self.host.is_unlucky() {
                 self.abandon(ask.clone());
@@ -102,9 +124,16 @@ impl Producer {
         let connection = std::mem::replace(&mut self.connections[nth], Connection::new(&self.host));
         self.routes.remove(&ask.role());
         self.is_unsure = true;
-        let late = self.clone();
+        let late = Self { held: Vec::new(), ..self.clone() };
+        let (hold, released) = self.host.percent(40).then(oneshot::channel).unzip();
+        self.held.extend(hold.map(Arc::new));
         self.host.spawn(async move {
-            late.host.sleep(if late.host.percent(70) { 1..200 } else { 200..2000 }).await;
+            match released {
+                Some(released) => _ = released.await,
+                None => {
+                    late.host.sleep(if late.host.percent(70) { 1..200 } else { 200..2000 }).await
+                }
+            }
             _ = late.serve(&connection, &ask).await;
         });
     }
@@ -126,7 +155,7 @@ impl Producer {
             TransactionCoordinator::new(host, &self.transactional_id)?.for_kafka_streams();
         let epoch = || self.epoch.ok_or(TransactionError::Fenced);
         match ask {
-            Ask::Init => return coordinator.init(from, self.epoch, TRANSACTION_TIMEOUT).await,
+            Ask::Init => return coordinator.init(from, self.epoch, self.timeout).await,
             &Ask::End { commits } => {
                 return coordinator.end(from, epoch()?, commits, self.is_new).await;
             }
@@ -134,8 +163,8 @@ impl Producer {
                 let targets = Vec::from_iter(targets.iter().map(|it| host.resolve(it)));
                 coordinator.add_partitions(from, epoch()?, &targets).await?;
             }
-            Ask::Offsets(identity, offsets) => {
-                let (group, identity) = (GROUP.into(), Some(identity.clone()));
+            Ask::Offsets(group, identity, offsets) => {
+                let (group, identity) = (group.clone(), identity.clone());
                 coordinator
                     .add_offsets(from, epoch()?, self.is_new, group, identity, offsets)
                     .await?;
@@ -150,9 +179,11 @@ impl Producer {
                     true => coordinator.add_partitions(from, epoch, &target).await?,
                     false => coordinator.open_transaction(epoch, &target).await?,
                 };
-                open.check_records(from, [(&target[0], first)])?;
+                if self.client == ClientKind::Repeating {
+                    open.check_records(from, [(&target[0], first)])?;
+                }
                 host.maybe_pause().await;
-                let events = SequencedEvents { is_resent, ..events.clone() };
+                let events = SequencedEvents { is_resent, client: self.client, ..events.clone() };
                 open.stage(host, from, &target[0], events, |_| Ok(())).await?;
                 failed().remove(to);
             }
@@ -168,11 +199,8 @@ impl Ask {
         digest: u64,
         events: Vec<Event>,
     ) -> Self {
-        let (is_resent, is_of_kafkajs) = (false, false);
-        Self::Produce(
-            to,
-            SequencedEvents { first_sequence, digest, events, is_resent, is_of_kafkajs },
-        )
+        let (is_resent, client) = (false, ClientKind::Repeating);
+        Self::Produce(to, SequencedEvents { first_sequence, digest, events, is_resent, client })
     }
 
     fn role(&self) -> Role {

@@ -1,4 +1,5 @@
 //! Transactions on a stream that is dropped and made again, through nodes whose maps may be old.
+//! Their producer sometimes idles until its head has expired.
 //!
 //! - A transaction that commits has its event in the stream, unless that was dropped meanwhile.
 //! - No event is published twice, in one stream or in two, and none without a commit.
@@ -14,6 +15,7 @@ use super::producer::{Ask, Producer, Result};
 use crate::{CALL_TIMEOUT, Time, World};
 
 const NAME: &str = "remade";
+const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(1500);
 const PERIOD: Duration = Duration::from_millis(400);
 
 /// The streams that have had the name, and what was sent to them.
@@ -103,6 +105,7 @@ pub async fn produce(host: SimHost) {
 
 async fn produce_in_one_epoch(host: &SimHost, producer: &mut Producer) -> Result {
     let Some(target) = host.shared().remade.targets.first().cloned() else { return Ok(()) };
+    producer.timeout = TRANSACTION_TIMEOUT;
     producer.send(Ask::Init).await?;
     for count in 0.. {
         let began_in = host.shared().remade.current;
@@ -120,7 +123,7 @@ async fn produce_in_one_epoch(host: &SimHost, producer: &mut Producer) -> Result
         if let Some(stream) = began_in.filter(|_| began_in == current) {
             host.shared().remade.sent[number] = Expected::In(stream);
         }
-        host.sleep(50..300).await;
+        host.sleep(if host.percent(10) { 2000..3500 } else { 50..300 }).await;
     }
     Ok(())
 }
