@@ -9,8 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CopyDate, EndOffsets, EventsChange, Instant, Layout, NodeId,
-    PartitionId, RaftGroupId, Resource, Response, Term, TierCommand, TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, CopyDate, EndOffsets, EventLogId, EventsChange, Instant,
+    Layout, NodeId, Offset, PartitionId, RaftGroupId, Resource, Response, Term, TierCommand,
+    TimeOrigin, Timestamp,
 };
 
 use crate::{
@@ -294,8 +295,12 @@ pub enum Effect {
     },
     /// Apply this to the node's stored events.
     Events(EventsChange),
-    /// The events that follow are from a Kafka transaction, and may be only some of its events.
-    Publishing(RaftGroupId),
+    /// Keep the log's events from readers, from this offset on, because a Kafka transaction has more to
+    /// come. An earlier offset that is in force stays. `None` lets them have all.
+    Withhold {
+        log: EventLogId,
+        from: Option<Offset>,
+    },
     /// Delivers a peer's [`Input::Compaction`], for the event store.
     Compaction {
         from: NodeId,

@@ -48,8 +48,6 @@ pub(crate) enum JobBody {
     UnconfirmedRead(ReadQuery),
     /// Asks for the replica's term. A follower answers it too.
     Term,
-    /// Asks any replica where its events end. It is refused as contended within a Kafka transaction.
-    WholeEnd(EventLogId),
     AlterCluster(MetadataProposal),
     /// A step of a backup. Any replica answers it.
     Cut(CutRequest),
@@ -107,7 +105,6 @@ impl JobBody {
                 Self::Read(_)
                 | Self::UnconfirmedRead(_)
                 | Self::Term
-                | Self::WholeEnd(_)
                 | Self::AlterCluster(_)
                 | Self::Cut(_) => 0,
             }
@@ -231,11 +228,6 @@ impl Job {
         Self::for_partition(layout, log.partition, JobBody::Read(ReadQuery::StartOffset(log)))
     }
 
-    /// Asks this node's replica for an end of its events that is within no Kafka transaction.
-    pub fn whole_end(layout: Layout, log: EventLogId) -> Self {
-        Self::for_partition(layout, log.partition, JobBody::WholeEnd(log))
-    }
-
     /// Asks for the term of this node's replica.
     pub fn term(map: &ClusterMap, partition: PartitionId) -> Result<Self, Invalid> {
         Self::for_replica(map, partition, JobBody::Term)
@@ -280,8 +272,7 @@ impl Job {
             JobBody::Term | JobBody::Read(ReadQuery::TermEpoch) => JobKind::Term,
             JobBody::Read(
                 ReadQuery::EndOffset(..) | ReadQuery::PublishedEnd(..) | ReadQuery::StartOffset(_),
-            )
-            | JobBody::WholeEnd(_) => JobKind::EndOffset,
+            ) => JobKind::EndOffset,
             JobBody::Read(ReadQuery::Outcome(_)) => JobKind::Inspect,
             JobBody::Read(ReadQuery::Scan(..)) => JobKind::Scan,
             JobBody::AlterCluster(_) | JobBody::Cut(_) | JobBody::Snapshot(_) => JobKind::Admin,

@@ -113,6 +113,9 @@ impl Partition {
             LocalRead::Dropped
         } else if self.pending_writes(lock).any(|(staged, _)| staged <= began) {
             LocalRead::Wait
+        } else if self.is_publishing(log) {
+            // A Kafka transaction that began after the read would be cut in two.
+            LocalRead::Wait
         } else if stream.changed_table().is_some_and(|it| self.is_writing(it, began, |_| true)) {
             // A change is published when its write is applied, which may be after the batch has
             // been acknowledged.

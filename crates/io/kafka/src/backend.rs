@@ -105,17 +105,22 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Whether the replica has caught up before, and may still serve a reader that only goes on.
     fn has_caught_up(&self, topic_partition: &TopicPartition) -> bool;
 
-    /// The range from the log start offset of this node's replica to its log end offset.
+    /// The range from the log start offset of this node's replica to its high watermark, which is within no
+    /// transaction.
     fn retained_offsets(&self, topic_partition: &TopicPartition) -> Range<Offset>;
 
     /// See [`kore_transactions::TransactionHost::may_grow`].
     fn may_grow_transaction(&self, id: &str, bytes: Range<usize>) -> bool;
 
-    /// A counter that rises before this node's replica stores any events of a transaction.
-    fn publication_count(&self, topic_partition: &TopicPartition) -> u64;
+    /// Has that node's replica catch up, and waits briefly for that.
+    fn catch_up_replica(
+        &self,
+        topic_partition: &TopicPartition,
+        replica: NodeId,
+    ) -> impl Future<Output = ()> + Send;
 
-    /// Asks this node's replica where its events end, with all those of any transaction that has begun.
-    fn whole_end(&self, topic_partition: &TopicPartition) -> impl Future<Output = WholeEnd> + Send;
+    /// The earliest date that an event can have if it was committed at or after `time`.
+    fn earliest_date(&self, topic_partition: &TopicPartition, time: Timestamp) -> Timestamp;
 
     /// The size of the events in this node's replica.
     fn stored_bytes(&self, topic_partition: &TopicPartition) -> u64;
@@ -159,26 +164,6 @@ pub trait BrokerBackend: Send + Sync + 'static {
 
     /// Starts watching these partitions of a stream. Each starts out marked as changed.
     fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Watcher;
-}
-
-/// An end of a replica's events that is within no transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WholeEnd {
-    At(Offset),
-    /// A transaction is being published, so at least one more event will come.
-    Further,
-    Unknown,
-}
-
-impl WholeEnd {
-    /// The high watermark to report, given an end that was read before this.
-    pub fn after(self, end: Offset) -> Option<Offset> {
-        match self {
-            Self::At(whole) => Some(end.max(whole)),
-            Self::Further => Some(Offset(end.0 + 1)),
-            Self::Unknown => None,
-        }
-    }
 }
 
 /// Marks those of its partitions that get new events, and wakes the fetch that is waiting for them.

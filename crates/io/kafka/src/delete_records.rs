@@ -1,8 +1,10 @@
 //! The DeleteRecords request, which raises a partition's log start offset. The new start is
-//! committed in the partition's log before the client is answered.
+//! committed in the partition's log before the client is answered. As in Kafka, each replica that is alive
+//! has it by then too, since its readers do not ask the leader again.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::DeleteRecordsRequest;
@@ -12,6 +14,7 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Offset, Response, limits, start_offsets};
 
 use crate::error::KafkaError;
+use crate::leaders::live_replicas;
 use crate::requester::Requester;
 use crate::topic_partition::{Topic, partitions_of};
 use crate::{Broker, BrokerBackend};
@@ -82,6 +85,9 @@ impl<H: BrokerBackend> Broker<H> {
         let needed = Permission::stream(Right::Admin, topic.name);
         match self.backend.commit_as_admin(needed, action, batch, TIMEOUT).await {
             Response::Final(Ok(_)) => {
+                let replicas = live_replicas(map, topic_partition.raft_partition);
+                join_all(replicas.map(|it| self.backend.catch_up_replica(&topic_partition, it)))
+                    .await;
                 Ok(self.backend.retained_offsets(&topic_partition).start.max(offset))
             }
             other => Err(KafkaError::from_response(other).code),

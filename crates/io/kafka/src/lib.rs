@@ -27,6 +27,7 @@ mod groups;
 mod leaders;
 mod list_offsets;
 mod listing;
+mod map_check;
 mod metadata;
 mod operations;
 mod produce;
@@ -47,8 +48,9 @@ use std::time::Duration;
 use kore_budget::{ClientMemory, FairPool};
 use tokio::sync::Semaphore;
 
-pub use self::backend::{BrokerBackend, PartitionWatcher, WholeEnd};
+pub use self::backend::{BrokerBackend, PartitionWatcher};
 use self::leaders::LeaderCache;
+use self::map_check::MapCheck;
 pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};
 use self::produce::{ProducerIdIssuer, RoutingKeys};
 use self::read_queue::ReadQueue;
@@ -112,6 +114,7 @@ pub struct BrokerShared {
     held_pages: FairPool,
     unpack_budget: Semaphore,
     leader_cache: LeaderCache,
+    map_check: MapCheck,
     producer_ids: ProducerIdIssuer,
     deferred_inits: DeferredInits,
     routing_keys: OnceLock<RoutingKeys>,
@@ -131,6 +134,7 @@ impl<H: BrokerBackend> Broker<H> {
             config,
             memory,
             leader_cache: LeaderCache::default(),
+            map_check: MapCheck::default(),
             producer_ids: ProducerIdIssuer::new(),
             deferred_inits: DeferredInits::default(),
             routing_keys: OnceLock::new(),

@@ -102,7 +102,11 @@ impl<H: BrokerBackend> Broker<H> {
             }
             LATEST => Ok(Some((self.end_offset(&topic_partition).await?, None))),
             GREATEST_TIMESTAMP => self.search_greatest(&topic_partition).await,
-            0.. => self.search(&topic_partition, Timestamp(time as u64)).await,
+            0.. => {
+                let time = Timestamp(time as u64);
+                let found = self.search(&topic_partition, time).await?;
+                Ok(self.search_dated_early(&topic_partition, time, found).await?.or(found))
+            }
             _ => Err(Code::UnsupportedVersion),
         }
     }
@@ -129,6 +133,34 @@ impl<H: BrokerBackend> Broker<H> {
             let (times, next) = self.read_times(topic_partition, from..end).await?;
             if let Some((offset, created)) = times.into_iter().find(|(_, it)| *it >= time) {
                 return Ok(Some((offset, Some(created))));
+            }
+            from = next;
+        }
+        Err(Code::LeaderNotAvailable)
+    }
+
+    /// Finds an event before `found` that has no creation time, and was committed at or after `time`. Its
+    /// timestamp is earlier only because a stop of the cluster was in doubt then.
+    async fn search_dated_early(
+        &self,
+        of: &TopicPartition,
+        time: Timestamp,
+        found: FoundOffset,
+    ) -> Result<FoundOffset, Code> {
+        if self.backend.earliest_date(of, time) == time {
+            return Ok(None);
+        }
+        let first = self.backend.read(of, Start::Time(time), 0).await;
+        let first = first.map_err(|_| Code::NotLeaderOrFollower)?;
+        let (mut from, end) = (first.first, found.map_or(first.end, |it| it.0));
+        for _ in 0..PAGES_MAX {
+            if from >= end {
+                return Ok(None);
+            }
+            let (times, next) =
+                self.read_times_of(of, from..end, |created| created.is_none()).await?;
+            if let Some(&(offset, date)) = times.first() {
+                return Ok(Some((offset, Some(date))));
             }
             from = next;
         }
@@ -191,12 +223,22 @@ impl<H: BrokerBackend> Broker<H> {
         of: &TopicPartition,
         offsets: Range<Offset>,
     ) -> Result<(Vec<(Offset, Timestamp)>, Offset), Code> {
+        self.read_times_of(of, offsets, |_| true).await
+    }
+
+    /// The same for the events whose creation time `is_wanted`.
+    async fn read_times_of(
+        &self,
+        of: &TopicPartition,
+        offsets: Range<Offset>,
+        is_wanted: fn(Option<Timestamp>) -> bool,
+    ) -> Result<(Vec<(Offset, Timestamp)>, Offset), Code> {
         let page = self.backend.read(of, Start::Offset(offsets.start), PAGE_BYTES).await;
         let page = page.ok().filter(|it| !it.is_empty()).ok_or(Code::NotLeaderOrFollower)?;
         let (mut records, mut times) = (kore_records::decode(page.batches), Vec::new());
         while let Some(record) = records.next_ref_from(offsets.start) {
             let record = record.map_err(|_| Code::KafkaStorageError)?;
-            if record.offset < offsets.end {
+            if record.offset < offsets.end && is_wanted(record.created) {
                 times.push((record.offset, record.created.unwrap_or(record.time)));
             }
         }

@@ -12,6 +12,7 @@ use kafka_protocol::messages::metadata_response::*;
 use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
 use kore_control::{ClusterMap, ClusterMember, Permission, Right, Scope};
 use kore_model::NodeId;
+use rand::seq::IteratorRandom;
 use tokio::io::AsyncWrite;
 
 use crate::error::CloseReason;
@@ -27,12 +28,7 @@ impl<H: BrokerBackend> Broker<H> {
         out: ListingWriter<'_, impl AsyncWrite + Unpin>,
     ) -> Result<(), CloseReason> {
         let asked = request.topics.filter(|topics| out.head.version > 0 || !topics.is_empty());
-        let mut map = self.backend.map();
-        let mut is_sure =
-            asked.as_ref().is_some_and(|it| it.iter().all(|it| find(&map, it).is_ok()));
-        if !is_sure && let Some(latest) = self.backend.latest_map().await {
-            (map, is_sure) = (latest, true);
-        }
+        let (mut map, is_sure) = self.checked_map().await;
         let mut if_missing = BTreeMap::new();
         if is_sure && request.allow_auto_topic_creation && self.config.auto_create {
             if_missing = self.create_missing(&map, asked.iter().flatten()).await;
@@ -73,11 +69,15 @@ impl<H: BrokerBackend> Broker<H> {
         let operations =
             self.operations(request.include_cluster_authorized_operations, Scope::Cluster, "");
 
+        // Any node can change a topic, unless it is cut off from the control group.
+        let (brokers, here) = (self.brokers(&map, &leaders), broker_id(self.backend.id()));
+        let others = brokers.iter().map(|it| it.node_id).filter(|&it| !is_sure && it != here);
+        let controller = others.choose(&mut rand::rng()).unwrap_or(here);
         let response = MetadataResponse::default()
             .with_cluster_authorized_operations(operations)
-            .with_brokers(self.brokers(&map, &leaders))
+            .with_brokers(brokers)
             .with_cluster_id(Some(text(map.cluster)))
-            .with_controller_id(broker_id(self.backend.id()));
+            .with_controller_id(controller);
         out.send(topics.into_iter().chain(described), |it| response.clone().with_topics(it)).await
     }
 

@@ -35,6 +35,15 @@ impl<'a> Requester<'a> {
     pub fn has_hung_up(&self) -> bool {
         (self.has_hung_up)()
     }
+
+    /// Call it after reading the state to which a change will be bound.
+    pub fn check_waiting(&self) -> Result<(), KafkaError> {
+        if self.since.elapsed() > MAP_TIMEOUT || self.has_hung_up() {
+            let why = "this node could not learn the latest state in time, and changed nothing";
+            return Err(KafkaError::new(Code::RequestTimedOut, why));
+        }
+        Ok(())
+    }
 }
 
 impl<H: BrokerBackend> Broker<H> {
@@ -42,10 +51,8 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn map_for(&self, requester: &Requester<'_>) -> ConfirmedMap {
         loop {
             let latest = self.backend.latest_map().await;
-            if requester.since.elapsed() > MAP_TIMEOUT || requester.has_hung_up() {
-                let why = "this node could not learn the topic's latest state in time, and changed nothing";
-                return Err(KafkaError::new(Code::RequestTimedOut, why));
-            } else if let Some(latest) = latest {
+            requester.check_waiting()?;
+            if let Some(latest) = latest {
                 return Ok(latest);
             }
             sleep(RETRY_DELAY).await;

@@ -401,3 +401,23 @@ fn a_stream_that_is_created_while_a_pattern_is_matched_is_assigned_too() {
     coordinator.settle(std::slice::from_mut(&mut client));
     assert_eq!(client.using.len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "known issue 2312")]
+fn a_late_heartbeat_releases_no_partition_that_its_member_got_afterwards() {
+    let (mut coordinator, mut first) = (Coordinator::new(0), Client::new("a", "orders"));
+    coordinator.settle(std::slice::from_mut(&mut first));
+    let mut second = Client::new("b", "orders");
+    second.beat(&mut coordinator).unwrap();
+    let late = Client { sends_all: true, ..second.clone() }.heartbeat();
+    let mut pair = [first, second];
+    coordinator.settle(&mut pair);
+    let mut later = ["c", "d"].map(|id| Client::new(id, "orders"));
+    later.iter_mut().for_each(|it| it.beat(&mut coordinator).unwrap());
+    pair[1].beat(&mut coordinator).unwrap();
+    coordinator.ask(late).unwrap();
+    for it in &mut later {
+        it.beat(&mut coordinator).unwrap();
+        assert!(it.told.is_disjoint(&pair[1].using), "known issue 2312");
+    }
+}

@@ -15,6 +15,7 @@ use kore_model::{EndOffsets, EventLogId, EventsChange, LogIndex, NO_EPOCH, Term}
 use kore_partition::{ApplyOutput, ApplyRole, Partition, epoch, first_term};
 
 use super::entry;
+use super::publishing::PublishingLogs;
 use crate::record::{EpochGap, LogEntry, LogId};
 use crate::replica::RaftGroup;
 use crate::{Corrupt, Effect};
@@ -35,6 +36,7 @@ pub(super) struct Applier {
     is_epoch_unnamed: bool,
     /// The term in which the state was last given its term history.
     recorded_term: Term,
+    publishing: PublishingLogs,
 }
 
 impl Applier {
@@ -49,6 +51,7 @@ impl Applier {
             adopted: None,
             is_epoch_unnamed: false,
             recorded_term: Term(0),
+            publishing: PublishingLogs::default(),
         }
     }
 
@@ -113,8 +116,9 @@ impl Applier {
                 observe(output, partition)
             })?;
             if has_published {
-                effects.insert(first, Effect::Publishing(self.partition.id()));
+                self.publishing.begin(effects, first);
             }
+            self.publishing.end_finished(&self.partition, effects);
             assert_eq!(self.partition.index(), entry.index(), "an entry advances the state by one");
         } else if entry.index() > self.partition.index() {
             self.backlog_bytes += entry.payload.len();
@@ -192,7 +196,9 @@ impl Applier {
 
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
-        // This comes first, or what is in the tier would look like a hole for a moment.
+        let mut publishing = std::mem::take(&mut self.publishing);
+        publishing.begin_unfinished(&partition, effects);
+        // This comes before the offsets, or what is in the tier would look like a hole for a moment.
         super::tier::announce_objects(&partition, effects);
         effects.extend(entry::event_ages(&partition, partition.event_ages()));
         let offsets = partition.layout().split_offsets(partition.id(), partition.next_offsets());
@@ -202,7 +208,8 @@ impl Applier {
         for (EventLogId { stream, partition }, offset) in partition.start_offsets() {
             effects.push(Effect::Events(EventsChange::DeleteBefore { stream, partition, offset }));
         }
-        let fresh = Self { current_epoch: self.current_epoch, ..Self::new(partition) };
+        publishing.end_finished(&partition, effects);
+        let fresh = Self { current_epoch: self.current_epoch, publishing, ..Self::new(partition) };
         let backlog = std::mem::replace(self, fresh).backlog;
         match self.former_gap() {
             Some(_) => self.leave_epoch(effects),

@@ -157,7 +157,7 @@ impl LeaderState {
                 let read = PendingRead { caller, query, deadline, is_unconfirmed };
                 self.reads.push(read, commit, &mut self.rounds)
             }
-            JobBody::Term | JobBody::WholeEnd(_) | JobBody::Cut(_) | JobBody::Snapshot(_) => {
+            JobBody::Term | JobBody::Cut(_) | JobBody::Snapshot(_) => {
                 unreachable!("the shard answers it, whoever leads")
             }
             JobBody::AlterCluster(_) => unreachable!("metadata changes are for the control group"),

@@ -32,6 +32,7 @@ mod leadership;
 mod migration;
 mod numbering;
 mod partition_replica;
+mod publishing;
 mod reads;
 mod rebuild;
 mod receipts;
@@ -239,16 +240,6 @@ impl Shard {
                     let report = report.filter(|_| !cx.state.health.slow_nodes.contains(&cx.id()));
                     return match report {
                         Some(report) => cx.reply(caller, Response::Term(report.into())),
-                        None => cx.refuse(caller, NotAttempted::unavailable(id)),
-                    };
-                }
-                if let JobBody::WholeEnd(log) = job.body {
-                    let state = self.replicas.get(id).map(|it| &it.applier.partition);
-                    return match state.filter(|it| !it.is_unloaded()) {
-                        Some(it) if it.is_publishing(log) => {
-                            cx.refuse(caller, NotAttempted::Contended)
-                        }
-                        Some(it) => cx.reply(caller, Response::Offset(it.next_offset(log))),
                         None => cx.refuse(caller, NotAttempted::unavailable(id)),
                     };
                 }

@@ -247,7 +247,6 @@ impl SystemWorker {
                 | JobBody::Read(_)
                 | JobBody::UnconfirmedRead(_)
                 | JobBody::Term
-                | JobBody::WholeEnd(_)
                 | JobBody::Cut(_)
                 | JobBody::Snapshot(_) => {
                     unreachable!("these are for a shard")

@@ -81,7 +81,7 @@ impl<H: BrokerBackend> Broker<H> {
             let (kind, name) = (resource.resource_type, resource.resource_name.clone());
             let altered = if kind == GROUP {
                 let edit = |it: &mut _| resource.configs.iter().try_for_each(|e| edit_group(it, e));
-                self.alter_group_settings(&name, request.validate_only, edit).await
+                self.alter_group_settings(requester, &name, request.validate_only, edit).await
             } else {
                 self.alter_resource(requester, &map, kind, &name, request.validate_only, edit).await
             };

@@ -14,6 +14,7 @@ use kore_model::{AbortReason, Batch, Expect, Key, Request, Response, Row, limits
 use super::topic::invalid;
 use super::{DEFAULT, Described, config};
 use crate::error::KafkaError;
+use crate::requester::Requester;
 use crate::{Broker, BrokerBackend};
 
 /// Kafka's code for a value that was set for this group.
@@ -105,6 +106,7 @@ impl<H: BrokerBackend> Broker<H> {
     /// Commits what `alter` makes of the settings. It is asked again if they change meanwhile.
     pub(super) async fn alter_group_settings(
         &self,
+        requester: &Requester<'_>,
         group: &str,
         validate_only: bool,
         alter: impl Fn(&mut GroupSettings) -> Result<(), KafkaError>,
@@ -112,6 +114,7 @@ impl<H: BrokerBackend> Broker<H> {
         self.authorize_group(Right::Admin, group)?;
         loop {
             let row = self.settings_row(group).await?;
+            requester.check_waiting()?;
             let mut settings = GroupSettings::decode(row.as_ref());
             alter(&mut settings)?;
             settings.check()?;

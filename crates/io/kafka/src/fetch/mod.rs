@@ -106,7 +106,6 @@ impl<H: BrokerBackend> FetchSession<H> {
         let mut permits = Vec::new();
         let bytes =
             self.read_or_wait(broker, &map, params, has_unknown_partitions, &mut permits).await;
-        self.partitions.find_whole_ends(&broker.backend).await;
         // A right may have been revoked during the wait.
         if !self.partitions.is_readable(&broker.backend) {
             *self = Self::default();

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::response::{PartitionResponse, TopicRef};
 use crate::leaders::live_replicas;
 use crate::response::UNCOUNTED_BYTES;
-use crate::{Broker, BrokerBackend, TopicPartition, WholeEnd};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// What a fetch session remembers about one partition, and what the current fetch has read from it.
 pub struct SessionPartition {
@@ -30,8 +30,6 @@ pub struct SessionPartition {
     is_requested: bool,
     /// The log start offset, and the highest log end offset seen so far.
     retained: Range<Offset>,
-    /// What the replica last said of its end, and its publication count before that.
-    whole_end: (WholeEnd, u64),
     /// The log start offset and the high watermark in the last response.
     last_reported: Option<Range<Offset>>,
     /// Whether this node was the leader when the partition last had nothing to read.
@@ -115,7 +113,6 @@ impl SessionPartition {
             requested,
             is_requested: true,
             retained,
-            whole_end: (WholeEnd::Unknown, 0),
             last_reported: None,
             was_leader,
             goes_on_from: None,
@@ -167,19 +164,6 @@ impl SessionPartition {
         fits.unwrap_or(true)
     }
 
-    /// Whether the end that was read may be within a transaction, which a reader would take for whole.
-    pub fn may_end_within_transaction(&self, backend: &impl BrokerBackend) -> bool {
-        let count = || backend.publication_count(&self.topic_partition);
-        self.is_requested
-            && self.data.error != Some(Code::NotLeaderOrFollower)
-            && !matches!(self.whole_end, (WholeEnd::At(end), then) if end >= self.retained.end || then == count())
-    }
-
-    pub async fn find_whole_end(&mut self, backend: &impl BrokerBackend) {
-        let count = backend.publication_count(&self.topic_partition);
-        self.whole_end = (backend.whole_end(&self.topic_partition).await, count);
-    }
-
     /// Takes the partition's part of the response. An incremental fetch omits a partition that has
     /// nothing new to report.
     pub fn take_response(&mut self, is_full: bool) -> Option<PartitionResponse> {
@@ -189,9 +173,8 @@ impl SessionPartition {
         // Read again next time: only the client's next offset shows whether it has consumed these
         // records.
         self.needs_read |= has_content;
-        let offsets = self.whole_end.0.after(self.retained.end).map(|end| self.retained.start..end);
-        let is_unchanged =
-            !is_full && !has_content && offsets.is_some() && self.last_reported == offsets;
+        let offsets = Some(self.retained.clone());
+        let is_unchanged = !is_full && !has_content && self.last_reported == offsets;
         if !self.is_requested || is_unchanged {
             return None;
         }

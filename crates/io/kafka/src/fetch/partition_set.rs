@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use futures::future::{join_all, pending, select_all};
+use futures::future::{pending, select_all};
 use kafka_protocol::messages::FetchRequest;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::limits;
@@ -21,8 +21,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// How often partitions that are no longer requested are removed. A client leaves a partition out
 /// whenever it has buffered enough of it, so removing it at once would be wasteful.
 const PRUNE_INTERVAL: Duration = Duration::from_secs(60);
-/// How many partitions' replicas are asked for their ends at once.
-const ASKED_AT_ONCE: usize = 256;
 /// The memory that one partition takes, including its part of a watcher.
 const PARTITION_BYTES: usize = size_of::<SessionPartition>() + 64;
 
@@ -180,19 +178,6 @@ impl<H: BrokerBackend> PartitionSet<H> {
             several => {
                 drop(select_all(several.iter().map(|watcher| Box::pin(watcher.changed()))).await)
             }
-        }
-    }
-
-    /// Finds the high watermarks to report. Call it after the last read.
-    pub async fn find_whole_ends(&mut self, backend: &H) {
-        for some in self.partitions.chunks_mut(ASKED_AT_ONCE) {
-            let mut asking = Vec::new();
-            for partition in some {
-                if partition.may_end_within_transaction(backend) {
-                    asking.push(partition.find_whole_end(backend));
-                }
-            }
-            join_all(asking).await;
         }
     }
 

@@ -6,20 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
-use kore_kafka::{BrokerBackend, TopicPartition, WholeEnd};
+use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{
     Batch, Invalid, KeyClaim, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response,
     StreamId, Timestamp,
 };
-use kore_wire::{AlterCluster, CallOptions, Leadership, Page, Start};
+use kore_wire::{AlterCluster, CallOptions, Fetch, Leadership, Page, Start};
 use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::offset_allowance::Rows;
 use crate::fanout::cursor::ReadCursor;
-use crate::fanout::high_watermark::whole_end;
 use crate::fanout::notifier::Watcher;
 use crate::security::{Authorizer, Principal};
 use crate::shared::inbox::RequestCost;
@@ -27,6 +26,8 @@ use crate::shared::inbox::RequestCost;
 /// The timeout for a request to another node. For Kafka's clients, stale metadata is better than
 /// late.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A replica gives up on catching up a little before this.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a record waits for its stream's key placement, before its producer is told to retry.
 const CLAIM_WAIT: Duration = Duration::from_secs(1);
 
@@ -222,15 +223,19 @@ impl BrokerBackend for KafkaBackend {
     }
 
     fn retained_offsets(&self, partition: &TopicPartition) -> Range<Offset> {
-        self.0.node.events.retained_offsets(partition.stream, partition.raft_partition)
+        let (node, log) = (&self.0.node, partition.log());
+        let Range { start, end } = node.events.retained_offsets(log.stream, log.partition);
+        start..node.end_of_transactions(log).map_or(end, |it| it.max(start))
     }
 
-    fn publication_count(&self, partition: &TopicPartition) -> u64 {
-        self.0.node.publication_count(partition.raft_partition)
+    async fn catch_up_replica(&self, partition: &TopicPartition, replica: NodeId) {
+        let fetch = Fetch::new(partition.name.clone(), partition.partition, Start::End);
+        let client = self.0.forwarder.client();
+        _ = timeout(REPLICA_TIMEOUT, client.fetch_from(replica, fetch)).await;
     }
 
-    async fn whole_end(&self, partition: &TopicPartition) -> WholeEnd {
-        whole_end(&self.0.node, partition.log()).await
+    fn earliest_date(&self, partition: &TopicPartition, time: Timestamp) -> Timestamp {
+        self.0.node.events.earliest_date(partition.raft_partition, time)
     }
 
     fn may_grow_transaction(&self, id: &str, bytes: Range<usize>) -> bool {

@@ -47,7 +47,7 @@ impl Fanout {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
             // Try the local disk first, because most of a damaged segment can still be read.
-            let page = match cursor.next_page(self, PAGE_BYTES).await.transpose() {
+            let page = match cursor.next_stored_page(self, PAGE_BYTES).await.transpose() {
                 Some(salvaged) => salvaged,
                 None => self.remote_read(&cursor, PAGE_BYTES).await,
             };

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use kore_budget::LogLimit;
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, NotAttempted, Offset, PartitionId, StreamId, StreamPartition};
+use kore_model::{
+    EventLogId, Invalid, Name, NotAttempted, Offset, PartitionId, StreamId, StreamPartition,
+};
 use kore_storage::{Error, EventLookup, FetchedEvents, Hole, ReadMiss};
 use kore_wire::{Page, ReadPosition, Start};
 use tokio::time::{Instant, sleep};
@@ -40,6 +42,10 @@ impl ReadCursor {
         Ok(Self { name: name.clone(), stream: stream.id, partition, raft_partition, at: start })
     }
 
+    pub fn log(&self) -> EventLogId {
+        EventLogId { stream: self.stream, partition: self.raft_partition }
+    }
+
     pub fn position(&self) -> ReadPosition {
         ReadPosition { partition: self.partition, start: self.at }
     }
@@ -60,7 +66,8 @@ impl ReadCursor {
         if self.may_miss_deletion(node, first) {
             return None;
         }
-        tail_cache.page(first, node.events.truncations(), |first| {
+        let start = || node.events.retained_offsets(self.stream, self.raft_partition).start;
+        let page = tail_cache.page(first, node.events.truncations(), start, |first| {
             let found = node.events.read_from_memory(
                 self.stream,
                 self.raft_partition,
@@ -68,13 +75,25 @@ impl ReadCursor {
                 CACHED_PAGE_BYTES,
             );
             Some(to_page(self.partition, first, found?.ok()?))
-        })
+        });
+        Some(node.readable_part(self.log(), page?))
+    }
+
+    /// Like [`Self::next_stored_page`], but with no part of a transaction that is still being published.
+    pub async fn next_page(
+        &mut self,
+        fanout: &Fanout,
+        max_bytes: usize,
+    ) -> Result<Option<Page>, NotAttempted> {
+        let page = self.next_stored_page(fanout, max_bytes).await?;
+        let page = page.map(|it| fanout.node.readable_part(self.log(), it));
+        Ok(page.inspect(|it| self.at = Start::Offset(it.next)))
     }
 
     /// Reads the next page and advances the cursor. The page is empty if the replica has no events
     /// there yet. Returns `None` if the cursor is in a hole, or at events that may be stale. Fails
     /// only if it is before the replica's start.
-    pub async fn next_page(
+    pub async fn next_stored_page(
         &mut self,
         fanout: &Fanout,
         max_bytes: usize,
@@ -84,7 +103,7 @@ impl ReadCursor {
         loop {
             let first = match at {
                 Start::Offset(offset) => offset,
-                Start::End => node.events.end(stream, raft_partition),
+                Start::End => node.readable_end(self.log()),
                 Start::Time(time) => {
                     let (shared, time) =
                         (node.clone(), node.events.earliest_date(raft_partition, time));

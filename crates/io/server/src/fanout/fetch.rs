@@ -8,13 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::{Permission, Right};
-use kore_model::{EventLogId, Name, NotAttempted, PartitionId, StreamPartition, Term};
+use kore_model::{NotAttempted, PartitionId, Term};
 use kore_wire::{Fetch, Page, Start};
 use tokio::time::{Instant, timeout_at};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
-use super::high_watermark::whole_end;
 use super::subscription::find_stream;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
@@ -28,11 +27,7 @@ impl Fanout {
         self.node.auth.charge(principal, 0)?;
         // A fetch from the end would skip the page if it were sent again.
         let may_repeat = !fetch.wait.is_zero() && fetch.from.start != Start::End;
-        let mut page = self.wait_for_page(fetch).await?;
-        if let Some(log) = self.log_with_transactions(&stream, page.partition) {
-            page.end =
-                Box::pin(whole_end(&self.node, log)).await.after(page.end).unwrap_or(page.end);
-        }
+        let page = self.wait_for_page(fetch).await?;
         // Check again, because the right may have been revoked during the wait.
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.check_in_touch(principal)?;
@@ -44,19 +39,6 @@ impl Fanout {
         }
         self.node.auth.charge_read(principal, page.batches.len());
         Ok(page)
-    }
-
-    /// The stream partition's log, if a Kafka transaction may have been published in it.
-    fn log_with_transactions(
-        &self,
-        stream: &Name,
-        partition: StreamPartition,
-    ) -> Option<EventLogId> {
-        let catalog = &self.node.view.borrow_map().catalog;
-        let stream = catalog.streams.get(stream)?;
-        let partition = catalog.raft_partition(stream, partition).ok()?;
-        (self.node.publication_count(partition) > 0)
-            .then_some(EventLogId { stream: stream.id, partition })
     }
 
     async fn wait_for_page(&self, fetch: Fetch) -> Result<Page, NotAttempted> {
@@ -101,7 +83,12 @@ impl Fanout {
         let watcher = self.notifier.watch(cursor.stream, vec![cursor.raft_partition]);
         loop {
             watcher.take_mark(0);
-            let page = match cursor.next_page(self, fetch.max_bytes as usize).await {
+            // Only a peer names an epoch.
+            let page = match fetch.epoch {
+                Some(_) => cursor.next_stored_page(self, fetch.max_bytes as usize).await,
+                None => cursor.next_page(self, fetch.max_bytes as usize).await,
+            };
+            let page = match page {
                 Ok(Some(page)) => page,
                 Ok(None) if !may_ask_peers => {
                     let page = self.tier_page(&cursor, fetch.max_bytes as usize).await;

@@ -23,7 +23,6 @@ pub mod cursor;
 pub mod fetch;
 pub mod follower_reads;
 pub mod framed_tail;
-pub mod high_watermark;
 pub mod notifier;
 pub mod read_index;
 pub mod remote_read;

@@ -132,6 +132,11 @@ impl Notifier {
         }
     }
 
+    /// Has the partition's next reader look at the store, with no wait for a wake-up.
+    pub fn mark_stale(&self, stream: StreamId, partition: PartitionId) {
+        self.with_watch_list(stream, partition, |list| list.tail_cache.mark_stale());
+    }
+
     /// Runs forever, and wakes the watchers of changed partitions with a pause after each wake-up.
     pub async fn run(self: Arc<Self>, load: Arc<NodeLoad>) {
         loop {

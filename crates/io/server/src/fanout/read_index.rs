@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use kore_model::{EventLogId, NodeId, NotAttempted, Offset, PartitionId, Response, StreamId, Term};
+use kore_model::{NodeId, NotAttempted, Offset, PartitionId, Response, StreamId, Term};
 use kore_node::{Job, epoch_of_term};
 use kore_wire::{Fetch, Start};
 use parking_lot::RwLock;
@@ -51,7 +51,8 @@ impl Fanout {
             while !self.has_reached(cursor, epoch, end) || retained().start < start {
                 sleep(POLL_PERIOD).await;
             }
-            Some(end)
+            // The leader's end may be within a Kafka transaction.
+            Some(self.node.end_of_transactions(cursor.log()).map_or(end, |it| it.max(end)))
         };
         let end = timeout(CATCH_UP_TIMEOUT, catch_up).await.ok().flatten();
         end.ok_or(NotAttempted::Unavailable { partition: Some(cursor.raft_partition) })
@@ -86,9 +87,8 @@ impl Fanout {
         term: Term,
         cursor: &ReadCursor,
     ) -> Option<Range<Offset>> {
-        let (partition, deadline) = (cursor.raft_partition, clock::instant() + CATCH_UP_TIMEOUT);
+        let (log, deadline) = (cursor.log(), clock::instant() + CATCH_UP_TIMEOUT);
         let run = |job| self.node.run(job, RequestCost::of(0), deadline);
-        let log = EventLogId { stream: cursor.stream, partition };
         let start = run(Job::start_offset(self.node.layout, log));
         let end = run(Job::published_end(self.node.layout, log));
         match tokio::join!(start, end) {
@@ -128,7 +128,7 @@ impl Fanout {
     fn has_reached(&self, cursor: &ReadCursor, epoch: u64, end: Offset) -> bool {
         let events = &self.node.events;
         epoch_of_term(Term(events.first_term(cursor.raft_partition))) == epoch
-            && events.end(cursor.stream, cursor.raft_partition) >= end
+            && self.node.readable_end(cursor.log()) >= end
     }
 
     fn remember_end(&self, cursor: &ReadCursor, epoch: u64, end: Offset) {

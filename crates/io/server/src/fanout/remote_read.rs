@@ -38,7 +38,7 @@ impl Fanout {
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
         if let Some(page) = self.tier_page(cursor, max_bytes).await {
-            return Ok(page);
+            return Ok(self.node.readable_part(cursor.log(), page));
         }
         let Range { start: first, end } =
             self.node.events.retained_offsets(cursor.stream, cursor.raft_partition);
@@ -49,7 +49,7 @@ impl Fanout {
             }
             _ => self.remote_read(cursor, max_bytes).await,
         };
-        page.map(|page| Page { end: page.end.max(end), ..page })
+        page.map(|it| self.node.readable_part(cursor.log(), Page { end: it.end.max(end), ..it }))
     }
 
     /// Returns the page from any peer that still has it. A peer may not have heard that it was

@@ -7,7 +7,8 @@
 //! - The pages are consecutive.
 //! - Unless the cache is stale, a wake-up is still to come for every event after its last page.
 //! - A page is dropped at the second sweep after it was cached, so a stalled reader pins none.
-//! - A truncation drops all pages, because they may be of a history that was lost.
+//! - A truncation drops all pages, because they may be of a history that was lost. So does a deletion
+//!   of any of their events.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -30,11 +31,12 @@ pub struct TailCache {
 impl TailCache {
     /// Returns the page that begins at `first`, which is empty if there are no new events, or
     /// `None` if the reader is too far behind. `read` gives a page from the event store, if that
-    /// has it in memory, and `truncations` is the store's count of them.
+    /// has it in memory, and `truncations` is the store's count of them. `start` gives its first offset.
     pub fn page(
         &self,
         first: Offset,
         truncations: u64,
+        start: impl FnOnce() -> Offset,
         read: impl Fn(Offset) -> Option<Page>,
     ) -> Option<Page> {
         let mut pages = self.pages.lock();
@@ -45,6 +47,9 @@ impl TailCache {
             return None;
         }
         if pages.is_empty() || self.is_stale.load(Ordering::Acquire) {
+            if pages.front().is_some_and(|(oldest, _)| oldest.first < start()) {
+                pages.clear();
+            }
             let read = |from| {
                 self.is_stale.swap(false, Ordering::AcqRel);
                 let page = read(from);
@@ -112,9 +117,12 @@ mod tests {
         }
 
         fn page(&self, first: u64) -> Option<Range<u64>> {
-            let page = self
-                .tail_cache
-                .page(Offset(first), self.truncations, |first| Some(self.read(first)))?;
+            let page = self.tail_cache.page(
+                Offset(first),
+                self.truncations,
+                Offset::default,
+                |first| Some(self.read(first)),
+            )?;
             let offsets = kore_records::decode(page.batches).map(|record| record.unwrap().offset.0);
             assert!(offsets.eq(page.first.0..page.next.0), "it has exactly its own events");
             Some(page.first.0..page.next.0)

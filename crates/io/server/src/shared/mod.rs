@@ -12,3 +12,4 @@ pub mod peer_connection;
 pub mod peer_frames;
 pub mod response_queue;
 pub mod responses;
+pub mod withheld;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU16};
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
@@ -23,6 +23,7 @@ use super::inbox::{Inbox, RequestCost, Submission};
 use super::load::NodeLoad;
 use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;
+use super::withheld::WithheldOffsets;
 use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::view::LocalView;
 use crate::os::clock;
@@ -53,8 +54,7 @@ pub struct Node {
     pub security: Arc<Security>,
     pub auth: Authorizer,
     pub events: EventStore,
-    /// For each Raft group, the number of [`kore_node::Effect::Publishing`].
-    publications: Box<[AtomicU64]>,
+    pub(super) withheld: Box<[WithheldOffsets]>,
     pub checkpoints: Checkpoints,
     pub is_disk_full: AtomicBool,
     /// The neighbours that are heard, but accept no new connection from this node.
@@ -90,7 +90,11 @@ impl Node {
         let workers = layout.groups().map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
         let view = Arc::new(LocalView::new(map));
         Ok(Self {
-            publications: layout.groups().map(|_| AtomicU64::new(0)).collect(),
+            withheld: layout
+                .groups()
+                .flat_map(|it| layout.partitions_of(it))
+                .map(|_| WithheldOffsets::new())
+                .collect(),
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
             layout,
@@ -207,15 +211,6 @@ impl Node {
         let reply_to = ReplyTo::Task(sender);
         self.inbox_of(&job).submit([Submission { job, cost, deadline, reply_to }]);
         response.await.expect("every job gets a reply")
-    }
-
-    pub fn count_publication(&self, group: RaftGroupId) {
-        self.publications[group.0 as usize].fetch_add(1, Release);
-    }
-
-    /// How many log entries have published a Kafka transaction's events in the partition's replica.
-    pub fn publication_count(&self, partition: PartitionId) -> u64 {
-        self.publications[self.layout.group_of(partition).0 as usize].load(Acquire)
     }
 
     /// The term in which this node believes that it leads the partition.

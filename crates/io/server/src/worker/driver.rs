@@ -214,7 +214,12 @@ impl WorkerDriver {
             Effect::LargestPartition { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
             }
-            Effect::Publishing(group) => node.count_publication(group),
+            Effect::Withhold { log, from } => {
+                node.withhold(log, from);
+                if from.is_none() {
+                    out.publish(log.stream, log.partition);
+                }
+            }
             Effect::ReserveMemory { bytes } => {
                 node.reserved_memory.lock().insert(self.id, bytes);
             }
@@ -283,7 +288,10 @@ impl WorkerDriver {
                 is_disk_full_or_halt(applied);
                 return out.publish(log.stream, log.partition);
             }
-            EventsChange::DeleteBefore { stream, partition, .. } => out.publish(stream, partition),
+            EventsChange::DeleteBefore { stream, partition, .. } => {
+                out.publish_deletion(stream, partition)
+            }
+            EventsChange::Discard { partition } => self.node.withhold_nothing(partition),
             EventsChange::Resume { partition, ref next_offsets } => {
                 next_offsets.keys().for_each(|&stream| out.publish(stream, partition))
             }

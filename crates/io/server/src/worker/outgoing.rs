@@ -98,6 +98,12 @@ impl OutputBuffers {
         self.published.push((stream, partition));
     }
 
+    /// The same for events that have been deleted, which no cache may serve from now on.
+    pub fn publish_deletion(&mut self, stream: StreamId, partition: PartitionId) {
+        self.notifier.mark_stale(stream, partition);
+        self.publish(stream, partition);
+    }
+
     pub fn forget_published(&mut self) {
         self.published.clear();
     }

@@ -178,12 +178,10 @@ impl BrokerBackend for RigHost {
         true
     }
 
-    fn publication_count(&self, _: &TopicPartition) -> u64 {
-        0
-    }
+    async fn catch_up_replica(&self, _: &TopicPartition, _: NodeId) {}
 
-    async fn whole_end(&self, place: &TopicPartition) -> kore_kafka::WholeEnd {
-        kore_kafka::WholeEnd::At(self.retained_offsets(place).end)
+    fn earliest_date(&self, _: &TopicPartition, time: Timestamp) -> Timestamp {
+        time
     }
 
     fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset> {

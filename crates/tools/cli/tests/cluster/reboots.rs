@@ -340,10 +340,8 @@ async fn a_read_from_a_time_skips_the_earlier_events_of_a_doubt_once_ntp_has_ans
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 1652")]
 async fn kafkas_search_by_time_finds_the_events_that_were_dated_in_a_doubt() {
-    // Only a panic skips a test that is expected to fail.
-    let machines = Machines::new(false).expect("known issue 1652 cannot be shown here");
+    let Some(machines) = Machines::new(false) else { return };
     let mut kore = machines.found().await;
     kore.nodes.kill_all();
     machines.reboot(&mut kore);
@@ -355,7 +353,7 @@ async fn kafkas_search_by_time_finds_the_events_that_were_dated_in_a_doubt() {
     until("the search is answered", async || {
         let response = Wire::to(&kore, 0).await.call(6, &request).await;
         let answer = &response.topics[0].partitions[0];
-        assert!(answer.error_code != 0 || answer.offset == 1, "known issue 1652: {answer:?}");
+        assert!(answer.error_code != 0 || answer.offset == 1, "{answer:?}");
         answer.error_code == 0
     })
     .await;

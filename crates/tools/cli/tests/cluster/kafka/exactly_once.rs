@@ -5,7 +5,9 @@ use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::*;
-use kore_model::{Event, Offset, limits};
+use kore_client::{Fetch, Start};
+use kore_model::{Event, Offset, StreamPartition, limits};
+use kore_wire::{Push, ReadPosition, TailRequest, TailRole, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::transactions::{GROUP, Member, Producer, committed, init, insist, offset_commit};
@@ -82,8 +84,7 @@ async fn stage_many_steps(kore: &Kore, producer: &mut Producer) -> (i32, i64) {
     let group_of = |it| catalog.layout().group_of(it);
     let homes = [catalog.partition_of_key(b"tx"), catalog.partition_of_group(GROUP)].map(group_of);
     let is_away = |&it: &u32| {
-        let holder =
-            catalog.raft_partition(&catalog.streams[STREAM], kore_model::StreamPartition(it));
+        let holder = catalog.raft_partition(&catalog.streams[STREAM], StreamPartition(it));
         !homes.contains(&group_of(holder.unwrap()))
     };
     let partition = (0..Kore::PARTITIONS).find(is_away).unwrap() as i32;
@@ -95,6 +96,15 @@ async fn stage_many_steps(kore: &Kore, producer: &mut Producer) -> (i32, i64) {
     (partition, (STEPS * many.len()) as i64)
 }
 
+/// Appends records until one comes after some of a transaction's, and returns how many.
+async fn await_first_step(wire: &mut Wire, partition: i32) -> i64 {
+    let mut sent = 0;
+    while wire.produce(partition, batch(&events(["probe"]))).await.unwrap() == sent {
+        sent += 1;
+    }
+    sent + 1
+}
+
 #[tokio::test]
 async fn no_record_overtakes_a_transaction_whose_retried_commit_or_offset_has_been_seen() {
     for retries in [true, false] {
@@ -103,13 +113,13 @@ async fn no_record_overtakes_a_transaction_whose_retried_commit_or_offset_has_be
         let (partition, count) = stage_many_steps(&kore, &mut producer).await;
         let commit = producer.end_request(true);
         producer.wire.send(5, &commit).await;
-        wire.fetch(&fetch(&[(partition, 0)]).with_max_bytes(1)).await;
+        let probes = await_first_step(&mut wire, partition).await;
         if retries {
             insist(&mut wire, 5, &commit, |it| it.error_code).await.unwrap();
         } else {
             until("the offset shows", async || committed(&mut wire).await == 1).await;
         }
-        assert_eq!(wire.produce(partition, batch(&events(["later"]))).await, Ok(count));
+        assert_eq!(wire.produce(partition, batch(&events(["later"]))).await, Ok(count + probes));
     }
 }
 
@@ -122,10 +132,39 @@ async fn no_reader_reaches_the_high_watermark_within_a_transaction() {
     let mut next = 0;
     while next < count {
         let fetched = &wire.fetch(&fetch(&[(partition, next)])).await[0];
+        if fetched.error_code == Code::NotLeaderOrFollower.code() {
+            continue;
+        }
         next += records(fetched).len() as i64;
         let end = fetched.high_watermark;
-        assert!(end <= count && (end != next || [0, count].contains(&end)), "{next} of {end}");
+        assert!(next <= end && [0, count].contains(&end), "{next} of {end}");
     }
+}
+
+#[tokio::test]
+async fn no_native_reader_starts_or_ends_within_a_transaction() {
+    let kore = Kore::start(1).await;
+    let (mut producer, mut wire) = (Producer::new(&kore, true).await, Wire::to(&kore, 0).await);
+    let (number, count) = stage_many_steps(&kore, &mut producer).await;
+    let partition = StreamPartition(number as u32);
+    let (stream, from) = (STREAM.into(), vec![ReadPosition { partition, start: Start::OLDEST }]);
+    let tail = TailRequest { stream, stream_id: None, from, decoded: false, role: TailRole::Any };
+    let pushes = kore.plain(0).await.tail(pb::TailRequest::from(tail)).await;
+    let (mut pushes, mut ends) = (pushes.unwrap().into_inner(), Vec::new());
+    let tail = async {
+        while ends.last() < Some(&count) {
+            let push = Push::try_from(soon(pushes.message()).await.unwrap().unwrap()).unwrap();
+            ends.extend(push.pages.iter().map(|it| it.end.0 as i64));
+        }
+    };
+    let commit = async {
+        producer.wire.send(5, &producer.end_request(true)).await;
+        let probes = await_first_step(&mut wire, number).await;
+        (probes, kore.client.fetch(Fetch::new(STREAM, partition, Start::End)).await.unwrap())
+    };
+    let ((), (probes, page)) = tokio::join!(tail, commit);
+    ends.extend([page.first.0 as i64, page.end.0 as i64]);
+    assert!(ends.iter().all(|&it| it <= probes || it >= count), "{ends:?}");
 }
 
 #[tokio::test]

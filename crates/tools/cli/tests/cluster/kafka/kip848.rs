@@ -187,3 +187,19 @@ async fn a_groups_settings_give_its_members_their_timing() {
     until("its session ends", async || &*member.describe().await.group_state == "Empty").await;
     assert_eq!(member.beat().await, Err(Code::UnknownMemberId));
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_hold_a_change_of_a_groups_settings() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    [1, 2].into_iter().for_each(|node| kore.nodes.freeze(node));
+    let change = configure(GROUP, &[("consumer.heartbeat.interval.ms", "150")]);
+    let trial = change.clone().with_validate_only(true);
+    until("it is cut off", async || wire.call(1, &trial).await.responses[0].error_code != 0).await;
+    wire.send(1, &change).await;
+    tokio::time::sleep(std::time::Duration::from_millis(3500)).await;
+    [1, 2].into_iter().for_each(|node| kore.nodes.thaw(node));
+    let answer = wire.receive::<IncrementalAlterConfigsRequest>(1).await;
+    assert_ne!(answer.responses[0].error_code, 0);
+}

@@ -245,6 +245,22 @@ async fn a_record_batch_that_an_old_row_does_not_list_has_an_unknown_outcome() {
     assert_eq!(kore.end(0).await, Offset(31));
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 2314")]
+async fn a_retry_from_before_cluster_version_3_gets_its_offset() {
+    let (_kore, mut wire) = with_an_old_row().await;
+    assert_eq!(insist(&mut wire, ten(10)).await, Ok(10), "known issue 2314");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2314")]
+async fn a_retry_by_a_producer_whose_row_has_expired_is_not_appended_again() {
+    let (kore, mut wire) = with_an_old_row().await;
+    kore.client.commit(Batch::new().delete(producer_row(&kore, ""))).await.unwrap();
+    _ = insist(&mut wire, ten(10)).await;
+    assert_eq!(kore.end(0).await, Offset(20), "known issue 2314");
+}
+
 /// Its row lists nothing before the gap, as if that were from before cluster version 3.
 #[tokio::test]
 async fn a_record_batch_that_was_skipped_is_not_taken_for_a_later_one_with_the_same_records() {

@@ -1,7 +1,7 @@
 //! Each replica applies retention on its own. That their starts differ stops no reader.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError as Code;
@@ -116,5 +116,24 @@ async fn a_page_from_a_peer_that_lags_does_not_end_before_an_acknowledged_event(
                 .is_ok()
         })
         .await;
+    }
+}
+
+#[tokio::test]
+async fn a_consumer_that_goes_on_at_a_follower_gets_no_deleted_record() {
+    let kore = with_starts([0; 3]).await;
+    let (mut leader, mut follower) = (Wire::to(&kore, 0).await, Wire::to(&kore, 1).await);
+    let mut read = async |offset| {
+        result(follower.fetch(&fetch(&[(0, offset)]).with_max_bytes(1)).await[0].error_code)
+    };
+    for offset in [0, 2, 4, 6] {
+        until("the follower serves it", async || read(offset).await.is_ok()).await;
+        let began = Instant::now();
+        let deleted = leader.call(2, &delete_before(offset + 2)).await;
+        assert_eq!(deleted.topics[0].partitions[0].error_code, 0);
+        // A follower that takes longer counts as down.
+        if began.elapsed() < Duration::from_millis(900) {
+            assert_eq!(read(offset + 1).await, Err(Code::OffsetOutOfRange));
+        }
     }
 }

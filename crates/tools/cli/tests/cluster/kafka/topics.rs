@@ -1,5 +1,7 @@
 //! Brokers and topics, as tools see them.
 
+use std::time::{Duration, Instant};
+
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
@@ -172,4 +174,49 @@ async fn a_setting_is_accepted_only_if_kore_does_as_much_as_it_asks() {
             assert_eq!(result(answer.topics[0].error_code), expected, "{name}={value}");
         }
     }
+}
+
+/// Adds a second partition to the topic `grown` while node 2 is stopped.
+async fn grown_without_a_node(stop: fn(&mut kore_local::Cluster, usize)) -> (Kore, Wire) {
+    let mut kore = Kore::start(3).await;
+    kore.run("stream create grown --partitions 1").text();
+    kore.settle().await;
+    let wire = Wire::to(&kore, 2).await;
+    stop(&mut kore.nodes, 2);
+    kore.run("stream alter grown --partitions 2").text();
+    (kore, wire)
+}
+
+#[tokio::test]
+async fn a_node_that_was_paused_describes_a_partition_that_was_added_meanwhile() {
+    let (mut kore, mut wire) = grown_without_a_node(kore_local::Cluster::freeze).await;
+    wire.send(12, &about(&["grown"])).await;
+    let began = Instant::now();
+    kore.nodes.thaw(2);
+    let described = wire.receive::<MetadataRequest>(12).await;
+    // After this long, the node does without the control group.
+    let has_given_up = began.elapsed() >= Duration::from_millis(500);
+    assert!(described.topics[0].partitions.len() == 2 || has_given_up, "{described:?}");
+}
+
+#[tokio::test]
+async fn a_node_without_the_control_group_names_another_as_the_controller() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    until("it knows all", async || wire.call(12, &about(&[])).await.brokers.len() == 3).await;
+    [1, 2].into_iter().for_each(|node| kore.nodes.freeze(node));
+    assert_ne!(wire.call(12, &about(&[])).await.controller_id.0, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2313")]
+async fn a_node_without_the_control_group_describes_no_topic_as_it_was() {
+    let (mut kore, _) = grown_without_a_node(|nodes, node| _ = nodes.stop(node)).await;
+    [0, 1].into_iter().for_each(|node| kore.nodes.kill(node));
+    kore.nodes.restart(2).unwrap();
+    let address = kore.nodes.kafka_address(2);
+    until("it listens", async || tokio::net::TcpStream::connect(&address).await.is_ok()).await;
+    let described = Wire::at(address).await.call(12, &about(&["grown"])).await;
+    assert_ne!(described.topics[0].partitions.len(), 1, "known issue 2313");
 }
