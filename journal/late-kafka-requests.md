@@ -33,7 +33,18 @@ We read how librdkafka, franz-go 1.22.5, sarama 1.43 to 1.62 and KafkaJS 2.2.4 h
 KafkaJS never repeats an EndTxn, and cannot go on after one has failed. So none of its EndTxns is ever late. When it repeats a Produce it places keyless records anew, and leaves out
 the brokers that have answered, so a deferral would make it lose and double records. It is exempt from both. It takes back the sequence numbers of a failed send, so a late
 record batch of its meets the live one under the same numbers, and the transaction is then kept from committing. KafkaJS does not name itself. It is known by that, by version 7 of Produce,
-and by a leader epoch of 0 with a latest time in the record batch. Another client with all those traits would be as exposed to a late EndTxn as it is on Kafka.
+by a leader epoch of 0 with a latest time in the record batch, and by its default client ID or timeout. **We wrongly guessed** that no other client had the first four: [sarama 1.45 does](bugs/bug-2300-sarama-taken-for-kafkajs.md).
+
+## A client that cannot repeat a Produce
+
+Sarama before 1.48 [reorders what it repeats](bugs/bug-1252-old-sarama-repeats-badly.md). But it has three habits that give another proof.
+
+- It adds a partition only to send records there, and commits only once they are acknowledged. So a transaction that commits has a live record batch on each of its partitions.
+- It closes a connection on which it gives up. So a connection that carries a live record batch carries no late one.
+- It never reuses a sequence number. So one commit on a partition passes the numbers of all late record batches.
+
+So after an abort, a partition's head names the connection of the transaction's first record batch, and refuses new records from any other. If the first was late, the live one is refused, and the client aborts.
+An exact retry moves the head to its own connection, since both copies belong to one transaction.
 
 ## Kafka Streams
 
@@ -53,8 +64,23 @@ is not fenced in this way, nor is one that has not rebalanced since cluster vers
 
 These are argued, and Kafka is no safer in any.
 
-- **Two late copies on one connection.** If a client or a proxy sends a request twice without awaiting the answer, the second is byte for byte a repeat. One late copy is enough to fool Kafka.
+- [Two late copies on one connection](bugs/bug-2310-late-copies-that-look-live.md).
+- [A zombie that names no member, and is ahead](bugs/bug-1220-unnamed-zombie-ahead.md).
+- [A retried commit after a restore](bugs/bug-2311-commit-unknown-after-a-restore.md), by a client that keeps its epoch.
+- [An idempotent producer that Kore has forgotten](bugs/bug-2314-retry-of-a-forgotten-record-batch.md).
 - **A commit after a send that failed.** The send may have been staged, and EndTxn does not say what was sent. Kafka commits it too.
-- **A retried EndTxn after a restore, `recover` or `trust-disk`** is fenced, though its first try may have committed. The row that would say so may be among what was lost, and so may the commit itself. Kafka promises nothing after an unclean election.
-- **A late heartbeat of KIP-848** can pass for a release, since it does not say which assignment it answers. See [kip-848](kip-848.md#what-fences-a-commit).
-- **An idempotent producer that Kore has forgotten,** after a day, or whose row is from before cluster version 3, has nothing to be compared with. Kafka forgets after a day too.
+
+## Suspicions that are no bugs of Kore
+
+| suspicion | |
+|---|---|
+| Kore goes on without an idempotent producer's missing record batch. | It does so only once the producer has gone back to the later one, and so has given up the earlier. That is never acknowledged: `a_record_batch_that_was_skipped_is_not_taken_for_a_later_one_with_the_same_records`. |
+| KafkaJS doubles records, or commits without some, after a send to several partitions has partly failed. | It resends under new numbers, or leaves out a broker that has answered. No broker gets the missing records, or can tell the doubles from new ones. |
+| franz-go gives up on EndTxn when it dials a dead node twice. | That is its own limit on dials, and it reports an error. The same EndTxn may be sent again. |
+| Kore fails 17 tests of the clients' own suites. | [Each](../crates/testing/kafka-clients/README.md) needs a feature that the manual says Kore lacks. |
+| DeleteTopics for 149 topics outlasts librdkafka's timeout. | The client is told of a timeout, and each drop is bound to its topic's ID. |
+
+## The simulator
+
+Its producers abandon any request or repeat, on a connection whose close is lost. The copy runs after a delay, or just before one of the producer's later requests.
+They reuse or skip sequence numbers, keep or end their epochs, act as old sarama, share a pool, and idle until their heads expire. Streams are made again and grow, groups are deleted, and nodes fill up.

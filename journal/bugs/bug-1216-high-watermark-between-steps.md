@@ -21,3 +21,5 @@ One call to the node's own shard for each partition of a new fetch session, and 
 ## The tests
 
 `no_reader_reaches_the_high_watermark_within_a_transaction`, in `cli/tests/cluster/kafka`.
+
+**Since then,** the fix of [bug 2304](bug-2304-readers-end-within-a-transaction.md) has replaced this one.

@@ -17,6 +17,10 @@ TxnOffsetCommit has only the next offset. The owner's own next request, after ev
 |---|---|
 | Refuse every such offset while the group has members | KafkaJS can name no member, so it could not use transactions with groups. |
 | Let the first transactional ID after an assignment keep the partition | The zombie can be first, and a pool of producers would be fenced. |
+| Fence a transaction, or an epoch, that began before the assignment | The zombie can be paused before either begins: KafkaJS takes its epoch at its first transaction. A member that rejoins keeps its epoch too. |
+| Go by the client's host and ID | Instances share both, behind one address or on one machine. |
+
+No rule can do. Take a second history, in which the first process has died, and the owner has a pool of two producers, and uses the other for event 2. Kore gets the same requests in both, apart from the records' contents.
 
 Name the member, or use one transactional ID for each input partition.
 

@@ -1,0 +1,24 @@
+# An owner that named no member could not replay events in transactions
+
+**A transactional ID may go back from an offset that it committed itself.**
+
+## How it showed
+
+An independent test of the fix of [bug 1219](bug-1219-unnamed-zombie-rewinds.md) suspected it, before any release had it. After a seek back, each TxnOffsetCommit got `ILLEGAL_GENERATION`.
+
+## The cause
+
+That fix took any offset that had been reached for a zombie's.
+
+## The fix
+
+The ID's row remembers the offsets that it has committed. Nobody has overtaken such an ID. A new client of the ID inherits that only if the partition has changed owner since, as in a restart.
+So a zombie that takes a shared ID late is still refused, unless the partition has meanwhile gone to a third member, which has committed nothing. That is [bug 1220](bug-1220-unnamed-zombie-ahead.md).
+
+## The cost
+
+The row has up to 1,024 such offsets. An owner with a new transactional ID must commit its new position outside a transaction first.
+
+## The tests
+
+`an_owner_that_names_no_member_may_go_back_from_an_offset_that_it_committed`, in `transactions/tests/races`.
