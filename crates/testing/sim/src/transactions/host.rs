@@ -44,6 +44,7 @@ pub struct Shared {
     pub remade: RemadeStream,
     pub growing: GrowingStream,
     head_ttl_margin: Duration,
+    connections: u16,
     now: Time,
     spawned: Vec<BoxFuture<'static, ()>>,
     asked: Vec<Asked>,
@@ -83,6 +84,12 @@ impl SimHost {
     pub async fn sleep(&self, millis: std::ops::Range<u64>) {
         let span = self.shared().rng.millis(millis);
         self.ask(|wake| Asked::Sleep(span, wake)).await;
+    }
+
+    pub fn name_connection(&self) -> u16 {
+        let mut shared = self.shared();
+        shared.connections = shared.connections.wrapping_add(1);
+        shared.connections
     }
 
     pub fn percent(&self, percent: u32) -> bool {
@@ -172,6 +179,7 @@ impl Executor {
             remade,
             growing,
             head_ttl_margin,
+            connections: 0,
             now: Time::ZERO,
             spawned,
             asked,

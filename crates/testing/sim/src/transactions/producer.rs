@@ -5,6 +5,7 @@
 //! before one of the producer's later requests.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use kore_transactions::{
     ClientKind, ProducerConnection, ProducerEpoch, SequencedEvents, StagingTarget,
     TransactionCoordinator, TransactionError, TransactionOffset,
 };
+use tracing::debug;
 
 use super::host::SimHost;
 
@@ -66,6 +68,7 @@ pub struct Producer {
 
 /// What a broker keeps for one connection.
 struct Connection {
+    name: u16,
     deferred: ProducerConnection,
     /// The epoch and the first sequence number of each partition's last record batch, if that failed.
     failed: Mutex<BTreeMap<StagingTarget, (ProducerEpoch, u32)>>,
@@ -148,8 +151,18 @@ impl Producer {
             .or_insert_with(|| self.host.shared().rng.within(0..CONNECTIONS))
     }
 
-    /// Does what a broker does, and returns the producer's epoch from then on.
     async fn serve(&self, connection: &Connection, ask: &Ask) -> Result<ProducerEpoch> {
+        let served = self.run(connection, ask).await;
+        let Self { transactional_id, epoch, client, .. } = self;
+        debug!(
+            "{transactional_id} ({client:?}, {epoch:?}) on {:04x}: {ask}: {served:?}",
+            connection.name
+        );
+        served
+    }
+
+    /// Does what a broker does, and returns the producer's epoch from then on.
+    async fn run(&self, connection: &Connection, ask: &Ask) -> Result<ProducerEpoch> {
         let (host, from) = (&self.host, &connection.deferred);
         let coordinator =
             TransactionCoordinator::new(host, &self.transactional_id)?.for_kafka_streams();
@@ -212,8 +225,30 @@ impl Ask {
     }
 }
 
+impl fmt::Display for Ask {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Init => write!(f, "init"),
+            Self::Add(all) => {
+                write!(f, "add {:?}", Vec::from_iter(all.iter().map(|it| it.partition.0)))
+            }
+            Self::Produce(to, SequencedEvents { first_sequence, digest, events, .. }) => {
+                write!(
+                    f,
+                    "produce {first_sequence}+{} of {digest} to {}",
+                    events.len(),
+                    to.partition
+                )
+            }
+            Self::Offsets(group, ..) => write!(f, "offsets of {group}"),
+            Self::End { commits } => write!(f, "{}", if *commits { "commit" } else { "abort" }),
+        }
+    }
+}
+
 impl Connection {
     fn new(host: &SimHost) -> Arc<Self> {
-        Arc::new(Self { deferred: ProducerConnection::new(host), failed: Mutex::default() })
+        let name = host.name_connection();
+        Arc::new(Self { name, deferred: ProducerConnection::new(host), failed: Mutex::default() })
     }
 }
