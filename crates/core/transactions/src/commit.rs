@@ -35,7 +35,8 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             return Ok(CommitResult::Impossible);
         }
         let staged = open.read_staged(self.host).await?;
-        if staged.iter().any(|it| it.is_disputed()) || open.may_have_lost_records(self.host).await?
+        if staged.iter().any(|it| it.is_disputed() || it.may_have_expired(self.host))
+            || open.may_have_lost_records(self.host).await?
         {
             return Ok(CommitResult::Impossible);
         }

@@ -18,7 +18,7 @@ const GETS_MAX: usize = 128;
 
 /// The node on which a request is served.
 pub trait TransactionHost: Sync {
-    /// Cluster time. It is only a hint, so no error in it is unsafe.
+    /// Cluster time. No error in it is unsafe that is under half of [`Self::head_ttl_margin`].
     fn now(&self) -> Timestamp;
 
     /// The cluster's ID, which a restore changes.

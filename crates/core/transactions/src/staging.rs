@@ -12,6 +12,8 @@
 //!   earlier will come. A partition with no head then takes it, and any other refuses it.
 //! - Every batch that changes staged rows locks their head.
 //! - Staged rows have a TTL. If one is gone, the commit fails as a whole.
+//! - A stop of the ID's partition prolongs a transaction, while heads elsewhere expire. So once it is long
+//!   overdue, a partition with no head may have lost records, and it can only abort.
 
 use std::time::Duration;
 
@@ -137,12 +139,11 @@ impl Transaction {
         for _ in 0..TRIES_MAX {
             let staged = self.staged(target, get(host, self.head_key(target)).await?);
             let head = staged.head;
-            if head.serial != self.serial || head.is_sealed {
+            if head.serial != self.serial || head.is_sealed || staged.may_have_expired(host) {
                 return Err(TransactionError::WrongState);
             }
-            let may_have_expired = || host.now() > self.epoch_began + host.head_ttl_margin() / 2;
-            let is_forgotten =
-                head.epoch.is_none() && self.may_have_had_head(target, may_have_expired());
+            let is_old = host.now() > self.epoch_began + host.head_ttl_margin() / 2;
+            let is_forgotten = head.epoch.is_none() && self.may_have_had_head(target, is_old);
             if is_forgotten && client == ClientKind::Repeating && !self.trusts(from) {
                 self.require_records_after(self.serial - 1, from, [(target, first_sequence)])?;
             }
@@ -285,6 +286,13 @@ impl Head {
 impl StagedPartition<'_> {
     pub fn is_disputed(&self) -> bool {
         self.head.rest.is_disputed
+    }
+
+    /// Whether this transaction may have had a head here that has expired.
+    pub fn may_have_expired(&self, host: &impl TransactionHost) -> bool {
+        let Transaction { began, timeout, .. } = *self.transaction;
+        let (now, margin) = (host.now(), host.head_ttl_margin() / 2);
+        self.head.epoch.is_none() && (now > began + timeout + margin || now + margin < began)
     }
 
     /// Returns false if the head has changed.

@@ -58,3 +58,22 @@ fn a_node_with_an_old_map_acknowledges_no_record_or_offset_of_a_dropped_topic() 
     producer.put(0, "a").and_then(|()| run(producer.end(true))).unwrap();
     assert_eq!(letters(&host), "a");
 }
+
+#[test]
+fn a_transaction_whose_lease_has_outlasted_its_records_neither_goes_on_nor_commits() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    producer.add(0).and_then(|()| producer.put(0, "d")).unwrap();
+    // A stop of the ID's partition ages no lease, while the other partitions run on.
+    let lease = TransactionKey::of_id(TransactionTable::Leases, "a");
+    run(host.call(TransactionRequest::Batch(TransactionBatch::default().put_with_ttl(
+        lease,
+        "",
+        3 * HOUR,
+    ))));
+    host.rig().pass(2 * HOUR);
+    let resent = SequencedEvents { is_resent: true, ..lettered(1, "c") };
+    _ = producer.stage(host.target(0), resent);
+    assert_eq!((run(producer.end(true)), &*letters(&host)), (Err(TransactionError::Fenced), ""));
+}

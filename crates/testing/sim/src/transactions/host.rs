@@ -171,7 +171,7 @@ impl TransactionHost for SimHost {
 impl Executor {
     pub fn new(mut rng: SimRng, fault_percent: u32) -> (Self, SimHost) {
         let (history, remade, growing, spawned, asked) = Default::default();
-        let head_ttl_margin = Duration::from_millis(rng.pick(&[200, 3_600_000]));
+        let head_ttl_margin = Duration::from_millis(rng.pick(&[2200, 3_600_000]));
         let shared = Shared {
             rng,
             fault_percent,

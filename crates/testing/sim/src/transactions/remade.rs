@@ -123,7 +123,7 @@ async fn produce_in_one_epoch(host: &SimHost, producer: &mut Producer) -> Result
         if let Some(stream) = began_in.filter(|_| began_in == current) {
             host.shared().remade.sent[number] = Expected::In(stream);
         }
-        host.sleep(if host.percent(10) { 2000..3500 } else { 50..300 }).await;
+        host.sleep(if host.percent(10) { 3800..4500 } else { 50..300 }).await;
     }
     Ok(())
 }
