@@ -460,7 +460,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1052-upgraded-replica-kept-expired-events](bug-1052-upgraded-replica-kept-expired-events.md) | After an upgrade, a replica that had been down kept expired events for ever. | A leader with no event left logs their expiry. | Fixed. |
 | [bug-1250-zombie-sends-offsets-first](bug-1250-zombie-sends-offsets-first.md) | A paused member that sent its offsets before its records paid twice. | EndTxn checks that an offset has moved on. | Fixed. |
 | [bug-1251-kafkajs-cannot-end](bug-1251-kafkajs-cannot-end.md) | KafkaJS could not end a transaction with no staged record on a new connection. | The ID's row notes that its client is KafkaJS. | Fixed. |
-| [bug-1252-old-sarama-repeats-badly](bug-1252-old-sarama-repeats-badly.md) | Older releases of sarama fail some transactions after an abort. | None. | Open. |
+| [bug-1252-old-sarama-repeats-badly](bug-1252-old-sarama-repeats-badly.md) | Older releases of sarama failed some transactions after an abort. | Old sarama repeats no Produce. Instead, after an abort, a partition takes a transaction's records from one connection only. | Fixed. |
 | [bug-1550-quota-starves-a-consumer](bug-1550-quota-starves-a-consumer.md) | A consumer under a quota of bytes could not heartbeat or commit | Calls to groups wait only for their own bytes | Fixed. |
 | [bug-1551-admin-checks-flood-the-logs](bug-1551-admin-checks-flood-the-logs.md) | One user's checks of `admin` kept others out of the audit log, and flooded the node's | Each user has a share of the queue | Fixed. |
 | [bug-1552-token-printed-as-an-id](bug-1552-token-printed-as-an-id.md) | `revoke-token` printed a token that was given in place of its ID | The error leaves out the value | Fixed. |
@@ -472,7 +472,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1455-standby-empties-itself-at-a-gap](bug-1455-standby-empties-itself-at-a-gap.md) | At a gap, a standby empties itself before it has read the new base. | None yet. | Open. |
 | [bug-1650-read-from-a-time-after-late-ntp](bug-1650-read-from-a-time-after-late-ntp.md) | After a reboot with late NTP, a read from a time began too early. | The believed stop bounds the doubt's dates. | Fixed. |
 | [bug-1651-healthy-while-every-key-waits](bug-1651-healthy-while-every-key-waits.md) | The status was healthy while every older key with a TTL waited for NTP. | Such clocks count as behind. | Fixed. |
-| [bug-1652-kafka-search-misses-events-of-a-doubt](bug-1652-kafka-search-misses-events-of-a-doubt.md) | Kafka's search by time misses events that were dated in a doubt. | None. | Open. |
+| [bug-1652-kafka-search-misses-events-of-a-doubt](bug-1652-kafka-search-misses-events-of-a-doubt.md) | Kafka's search by time missed events that were dated in a doubt. | The search also takes the first event with no creation time that a native read from that time gives. | Fixed. |
 | [bug-1653-image-deletes-the-originals-objects](bug-1653-image-deletes-the-originals-objects.md) | An exact image of a cluster's machines deleted the original's objects. | A node's place includes its boot, and only a confirmed peer or an operator confirms a new one. | Fixed. |
 | [bug-1300-seek-after-failed-commit](bug-1300-seek-after-failed-commit.md) | A commit ignored a seek after a failed commit. | A seek moves the partition's entry at once, even after a failed commit. A commit that fails undoes the seeks before it. | Fixed. |
 | [bug-1301-seek-before-first-poll](bug-1301-seek-before-first-poll.md) | A seek before the first poll was not committed. | A seek waits for its partition's committed offset. | Fixed. |
@@ -523,3 +523,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2212-clearing-a-gap-deletes-earlier-events](bug-2212-clearing-a-gap-deletes-earlier-events.md) | Clearing a gap deletes the events before it. | None. | Open. |
 | [bug-2213-runaway-stream-with-no-quota](bug-2213-runaway-stream-with-no-quota.md) | A runaway stream with no quota can stop all new data. | None. | Open. |
 | [bug-2214-list-of-objects-grows](bug-2214-list-of-objects-grows.md) | The list of a stream's objects grows without end. | None. | Open. |
+| [bug-2300-sarama-taken-for-kafkajs](bug-2300-sarama-taken-for-kafkajs.md) | Sarama 1.45 passed for KafkaJS, so its late requests were served. | A client is taken for KafkaJS only if it also has KafkaJS's client ID or its timeout. | Fixed. |
+| [bug-2301-owner-cannot-seek-back](bug-2301-owner-cannot-seek-back.md) | An owner that named no member could not replay events in transactions. | A transactional ID may go back from an offset that it committed itself. | Fixed. |
+| [bug-2302-zombie-commits-with-no-owner](bug-2302-zombie-commits-with-no-owner.md) | A zombie that was behind paid twice while its successor was stopped. | Offsets that name no member are compared in any group that has ever had a member. | Fixed. |
+| [bug-2303-kafkajs-cannot-begin-with-offsets](bug-2303-kafkajs-cannot-begin-with-offsets.md) | KafkaJS failed a transaction that began with offsets on a new connection. | KafkaJS's AddOffsetsToTxn is not sent back. | Fixed. |
+| [bug-2304-readers-end-within-a-transaction](bug-2304-readers-end-within-a-transaction.md) | A reader could take part of a large transaction for all of it. | A replica withholds a transaction's events from every reader until it has stored them all. | Fixed. |
+| [bug-2305-metadata-from-an-old-map](bug-2305-metadata-from-an-old-map.md) | Metadata left out a partition that had been added. | Metadata waits for the latest map, and a node that cannot get it names another as the controller. | Fixed. |
+| [bug-2306-follower-serves-deleted-records](bug-2306-follower-serves-deleted-records.md) | A follower served records after DeleteRecords had succeeded. | DeleteRecords waits for each live replica, and the tail cache drops deleted events. | Fixed. |
+| [bug-2307-committed-transaction-called-fenced](bug-2307-committed-transaction-called-fenced.md) | A retried commit was called fenced after a restore that had it. | A row that shows the commit of the request's own epoch answers the retry, whatever was lost since. | Fixed. |
+| [bug-2308-held-group-settings](bug-2308-held-group-settings.md) | A cut-off node held a change of a group's settings, and could undo a later one. | The change is decided within two seconds, while its client is connected. | Fixed. |
+| [bug-2310-late-copies-that-look-live](bug-2310-late-copies-that-look-live.md) | Some late copies of a request cannot be told from live ones. | None is possible. | Open. |
+| [bug-2311-commit-unknown-after-a-restore](bug-2311-commit-unknown-after-a-restore.md) | A retried commit is called fenced after a restore, if its client keeps its epoch. | None is possible. | Open. |
+| [bug-2312-late-heartbeat-releases](bug-2312-late-heartbeat-releases.md) | A late heartbeat of KIP-848 passes for a release. | None. | Open. |
+| [bug-2313-metadata-without-the-control-group](bug-2313-metadata-without-the-control-group.md) | A node without the control group describes topics as they were. | None. | Open. |
+| [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | None. | Open. |
+| [bug-2309-lease-outlasts-the-records](bug-2309-lease-outlasts-the-records.md) | A transaction committed without records that had expired during a stop of its ID's partition. | One that is half an hour overdue can neither stage nor commit on a partition with no head. | Fixed. |

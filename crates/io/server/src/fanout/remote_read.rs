@@ -49,7 +49,8 @@ impl Fanout {
             }
             _ => self.remote_read(cursor, max_bytes).await,
         };
-        page.map(|it| self.node.readable_part(cursor.log(), Page { end: it.end.max(end), ..it }))
+        let page = page?;
+        Ok(self.node.readable_part(cursor.log(), Page { end: page.end.max(end), ..page }))
     }
 
     /// Returns the page from any peer that still has it. A peer may not have heard that it was
