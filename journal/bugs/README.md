@@ -538,3 +538,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2313-metadata-without-the-control-group](bug-2313-metadata-without-the-control-group.md) | A node without the control group describes topics as they were. | None. | Open. |
 | [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | None. | Open. |
 | [bug-2309-lease-outlasts-the-records](bug-2309-lease-outlasts-the-records.md) | A transaction committed without records that had expired during a stop of its ID's partition. | One that is half an hour overdue can neither stage nor commit on a partition with no head. | Fixed. |
+| [bug-2206-live-keys-were-compressed-anew](bug-2206-live-keys-were-compressed-anew.md) | A compacted stream lost live keys, because its count compressed them anew. | Live events count no more than their share of their range's logged size. | Fixed. |
+| [bug-2215-restart-forgets-a-pass](bug-2215-restart-forgets-a-pass.md) | Live keys can still count more than they first took. | None. | Open. |

@@ -43,6 +43,10 @@ impl EventSizes {
         self.0.iter().map(|it| it.bytes).sum()
     }
 
+    pub fn ranges(&self) -> &[SizedRange] {
+        &self.0
+    }
+
     /// The size of the ranges that have any of these offsets.
     pub fn bytes_around(&self, offsets: Range<Offset>) -> u64 {
         let past = self.0.partition_point(|it| it.end < offsets.end) + 1;

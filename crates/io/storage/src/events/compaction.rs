@@ -30,6 +30,7 @@ use super::purge::PurgeState;
 use super::record_set::RecordSet;
 use super::segment::{DraftSegment, EventSegment};
 use super::segment_list::SegmentList;
+use super::surviving_sizes::SurvivingSizes;
 use crate::{Error, Result};
 
 /// The most that one step reads.
@@ -65,6 +66,7 @@ pub struct CleaningPass {
     clean_to: Offset,
     /// For the hash of each key, the offset of its latest event.
     latest: HashMap<[u64; 2], Offset>,
+    surviving: SurvivingSizes,
     stage: Stage,
 }
 
@@ -147,6 +149,7 @@ impl PartitionLog {
             was_clean_to,
             clean_to: was_clean_to,
             latest: HashMap::new(),
+            surviving: self.sizes_before_pass(),
             stage: Stage::NotingKeys,
         }))
     }
@@ -209,7 +212,9 @@ impl CleaningPass {
                 for set in sets {
                     bytes += set.bytes.len();
                     for (batch, records) in decode(&set) {
+                        let before = rewritten.len();
                         self.rewrite_batch(&mut rewrite, batch, records?, now, &mut rewritten);
+                        self.surviving.note(batch.end(), batch.len, rewritten.len() - before);
                     }
                 }
                 let is_whole = rewrite.gap.end == self.segments[rewrite.inputs - 1].summary.end;
@@ -326,11 +331,14 @@ impl CleaningPass {
     }
 
     /// Puts the new segment in the place of its inputs. Returns false if the log has changed.
-    fn replace(&mut self, Rewrite { draft, inputs, .. }: Rewrite) -> Result<bool> {
+    fn replace(&mut self, Rewrite { draft, inputs, gap, .. }: Rewrite) -> Result<bool> {
         // Later segments count too, because their events are why earlier ones are removed.
         let is_as_planned =
             |list: &SegmentList| self.segments.iter().all(|segment| list.is_intact(segment));
         let is_replaced = self.log.replace_segments(draft, is_as_planned)?;
+        if is_replaced {
+            self.log.live_keys.lock().surviving = self.surviving.before(gap.end);
+        }
         self.segments.drain(..inputs);
         Ok(is_replaced)
     }

@@ -2,6 +2,8 @@
 //!
 //! A *count* finds that out. It reads the log from its end, so the first event that it meets of each key
 //! is the live one, and it stops at the limit. It writes nothing, so a limit frees a full disk too.
+//! The live events of a logged range count what they would take here, but no more than
+//! [their share](super::surviving_sizes) of its size.
 //!
 //! The limit deletes nothing until a count has covered every event that the log had when it was first
 //! found to be over that limit. Replaced events and tombstones never push out a live key, however late
@@ -9,7 +11,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{EventSizes, Offset, StreamId};
+use kore_model::{EventSizes, Offset, SizedRange, StreamId};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +19,7 @@ use super::EventStore;
 use super::compaction::{STEP_BYTES, decode, is_tombstone};
 use super::partition_log::PartitionLog;
 use super::record_set::RecordSet;
+use super::surviving_sizes::{RangeShare, SurvivingSizes};
 use crate::Result;
 
 /// A log that is over its limit gets a count and a pass each time that it has grown by this part of that.
@@ -24,6 +27,8 @@ const GROWTH_DIVISOR: u64 = 2;
 /// A count has a word of bits for each offset, within these bounds. The greater is 32 MiB.
 const WORDS_MIN: u64 = 1 << 10;
 const WORDS_MAX: u64 = 1 << 22;
+/// A count finds where the limit is reached to within this part of it.
+const MARKS_PER_LIMIT: u64 = 256;
 
 /// What a partition log knows of the size of its live keys. A restart only makes it find out again.
 #[derive(Debug, Default)]
@@ -33,6 +38,8 @@ pub struct LiveKeys {
     /// A pass is due until one has got this far.
     wanted: Offset,
     over: Option<OverLimit>,
+    /// What the last pass kept, which may not be logged yet.
+    pub(super) surviving: SurvivingSizes,
 }
 
 /// What is known since the log was first found to be over one limit.
@@ -67,9 +74,24 @@ pub struct LiveKeyCount {
     page_starts: Vec<Offset>,
     /// A bit for the hash of each key that it has met. Keys that share one make the stream keep more.
     seen: Vec<u64>,
-    /// What the live events take, apart from those in `run`, which have yet to be compressed.
+    logged: EventSizes,
+    /// What the live events after `range` count.
     bytes: u64,
+    range: CountedRange,
+    /// Live events of `range` that have yet to be compressed.
     run: Vec<u8>,
+}
+
+/// The logged range that a count has come to.
+#[derive(Debug, Default)]
+struct CountedRange {
+    /// It is `None` for events whose sizes are not logged yet.
+    share: Option<RangeShare>,
+    /// The first offset that has been read, and what the live events from there would take here.
+    first: Offset,
+    bytes: u64,
+    /// Earlier values of those two.
+    marks: Vec<(Offset, u64)>,
 }
 
 impl LiveKeys {
@@ -127,15 +149,24 @@ impl LiveKeyCount {
         }
         if self.seen.is_empty() {
             self.seen = vec![0; (to.0 - start.0).clamp(WORDS_MIN, WORDS_MAX) as usize];
+            let logged = self.log.logged_sizes();
+            self.logged = self.log.live_keys.lock().surviving.lower(&logged);
         }
         for bytes in page.record_batches.into_iter().rev() {
             let set = RecordSet { offsets: from..page.next, bytes };
             for (batch, records) in Vec::from_iter(decode(&set)).into_iter().rev() {
+                if batch.first >= to {
+                    continue;
+                }
+                let ranges = self.logged.ranges();
+                let range = ranges.get(ranges.partition_point(|it| it.end < batch.end())).copied();
+                if range.map(|it| it.end) != self.range.share.map(|it| it.logged.end)
+                    && let Some(full) = self.begin_range(range)
+                {
+                    return Ok(self.finish(full));
+                }
                 let records = records?.into_iter().filter(|it| (from..to).contains(&it.offset));
                 self.add(batch, records.rev());
-                if self.bytes >= self.limit.max(1) {
-                    return Ok(self.finish(CountOutcome::FullFrom(batch.first)));
-                }
             }
         }
         self.counted_from = from;
@@ -147,19 +178,52 @@ impl LiveKeyCount {
         let mut live = Vec::from_iter(newest_first.filter(|it| {
             it.event.key.as_ref().is_none_or(|key| self.is_new(key)) && !is_tombstone(it)
         }));
-        if live.is_empty() {
-            return;
+        let before = self.run.len();
+        if !live.is_empty() {
+            live.reverse();
+            let compacted =
+                Compacted { clean_to: self.end, is_purged: false, tombstones_since: None };
+            kore_records::encode_compacted(
+                batch.offsets(),
+                batch.time,
+                compacted,
+                &live,
+                &mut self.run,
+            );
+            self.range.first = batch.first;
         }
-        live.reverse();
-        let compacted = Compacted { clean_to: self.end, is_purged: false, tombstones_since: None };
-        let offsets = batch.first..batch.end();
-        kore_records::encode_compacted(offsets, batch.time, compacted, &live, &mut self.run);
+        self.range.share.iter_mut().for_each(|it| it.note(batch.len, self.run.len() - before));
         let config = &self.log.directory.config;
         if !config.compresses || self.run.len() >= config.extent_bytes {
-            let packed = config.compresses.then(|| kore_compression::shrink_to(&self.run, 100));
-            self.bytes += packed.flatten().map_or(self.run.len(), |it| it.len()) as u64;
-            self.run.clear();
+            self.end_run();
         }
+    }
+
+    fn end_run(&mut self) {
+        let compresses = self.log.directory.config.compresses && !self.run.is_empty();
+        let packed = compresses.then(|| kore_compression::shrink_to(&self.run, 100));
+        let CountedRange { first, bytes, marks, .. } = &mut self.range;
+        *bytes += packed.flatten().map_or(self.run.len(), |it| it.len()) as u64;
+        self.run.clear();
+        if *bytes > marks.last().map_or(0, |it| it.1) + self.limit.max(*bytes) / MARKS_PER_LIMIT {
+            marks.push((*first, *bytes));
+        }
+    }
+
+    /// Adds up the range that has been read, and returns an outcome if that reaches the limit.
+    fn begin_range(&mut self, logged: Option<SizedRange>) -> Option<CountOutcome> {
+        self.end_run();
+        let next = CountedRange { share: logged.map(RangeShare::new), ..CountedRange::default() };
+        let CountedRange { share, first, bytes, marks } = std::mem::replace(&mut self.range, next);
+        let most = share
+            .map_or(bytes, |it| it.bytes().max(self.log.least_size(bytes)).min(it.logged.bytes));
+        let (counted, room) = (bytes.min(most), self.limit.saturating_sub(self.bytes).max(1));
+        self.bytes += counted;
+        let fills = |part: u64| {
+            u128::from(part) * u128::from(counted) >= u128::from(room) * u128::from(bytes)
+        };
+        let from = marks.into_iter().find(|it| fills(it.1)).map_or(first, |it| it.0);
+        (counted >= room).then_some(CountOutcome::FullFrom(from))
     }
 
     /// Notes the key, and returns whether it certainly had not been met.
@@ -169,7 +233,8 @@ impl LiveKeyCount {
         std::mem::replace(word, *word | bit) & bit == 0
     }
 
-    fn finish(&self, outcome: CountOutcome) -> Option<usize> {
+    fn finish(&mut self, outcome: CountOutcome) -> Option<usize> {
+        let outcome = self.begin_range(None).unwrap_or(outcome);
         if let Some(over) = &mut self.log.live_keys.lock().over
             && (over.limit, over.end) == (self.limit, self.end)
         {
@@ -194,9 +259,19 @@ impl PartitionLog {
             counted_from: end,
             page_starts: Vec::new(),
             seen: Vec::new(),
+            logged: EventSizes::default(),
             bytes: 0,
+            range: CountedRange::default(),
             run: Vec::new(),
         })
+    }
+
+    /// The sizes that a new pass divides. Only a leader goes on from its last pass. A follower's may have
+    /// divided sizes that its leader had lowered already.
+    pub fn sizes_before_pass(&self) -> SurvivingSizes {
+        let (logged, live_keys) = (self.logged_sizes(), self.live_keys.lock());
+        let leads = live_keys.over.is_some();
+        SurvivingSizes::new(&if leads { live_keys.surviving.lower(&logged) } else { logged })
     }
 
     pub fn note_finished_pass(&self, clean_to: Offset) {

@@ -126,16 +126,23 @@ impl PartitionLog {
         }
     }
 
-    /// The `known` sizes with those of the compacted segments in their place, if that lowers them.
+    /// The `known` sizes without what compaction has removed, if that lowers them. The compacted events
+    /// count what they take here, or their share of the known sizes if that is less.
     fn compacted_sizes(&self, start: Offset, known: &EventSizes) -> Result<Option<EventSizes>> {
         let first = self.start_offset();
         let clean_to = self.segment_list.lock().clean_to(first);
-        let (before, after) = known.split(clean_to);
-        if clean_to == first || before.bytes() <= self.written_bytes_in(&(Offset(0)..clean_to)) {
+        if clean_to == first {
             return Ok(None);
         }
-        let compacted = self.sizes_of(start, clean_to)?;
-        let is_lower = compacted.end() == clean_to && compacted.bytes() < before.bytes();
+        let (before, after) = known.split(clean_to);
+        let share = self.live_keys.lock().surviving.lower(&before);
+        if before.bytes() <= share.bytes().min(self.written_bytes_in(&(Offset(0)..clean_to))) {
+            return Ok(None);
+        }
+        let stored = self.sizes_of(start, clean_to)?;
+        let bytes = share.bytes().clamp(self.least_size(stored.bytes()), stored.bytes());
+        let is_lower = stored.end() == clean_to && bytes < before.bytes();
+        let compacted = if bytes == share.bytes() { share } else { stored.scaled_to(bytes) };
         Ok(is_lower.then(|| compacted.followed_by(&after)))
     }
 

@@ -39,6 +39,7 @@ mod salvage;
 mod segment;
 mod segment_list;
 mod streams;
+mod surviving_sizes;
 mod tail;
 mod tiered;
 

@@ -294,6 +294,49 @@ fn live_keys_count_what_they_take_once_they_are_compacted_and_compressed() {
 }
 
 #[test]
+fn live_keys_that_fit_as_first_stored_stay_under_a_leader_that_compresses_less() {
+    let original = Replica::new(true);
+    // Three in four events are replaced, in every range.
+    original.write((1..2000).flat_map(|it| [it; 4]), true);
+    original.lead(compacted(Some(u64::MAX)));
+    let logged = original.logged().unwrap();
+    let limit = logged.sizes.bytes() / 2;
+    let (replica, retention) = (original.restart(Some(logged)), compacted(Some(limit)));
+    for _ in 0..5 {
+        replica.write((0..limit / VALUE_BYTES as u64).map(|_| 0), true);
+        replica.lead(retention);
+        replica.compact(retention);
+        replica.lead(retention);
+        assert_eq!(replica.offsets().start, Offset(0));
+    }
+    let lower = compacted(Some(limit / 4));
+    replica.lead(lower);
+    replica.compact(lower);
+    replica.lead(lower);
+    assert!(replica.offsets().start > Offset(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue 2215")]
+fn live_keys_stay_under_a_leader_that_compresses_less_and_restarts_before_it_logs_its_pass() {
+    let original = Replica::new(true);
+    original.write((1..2000).flat_map(|it| [it; 4]), true);
+    original.lead(compacted(Some(u64::MAX)));
+    let retention = compacted(Some(original.logged().unwrap().sizes.bytes() / 2));
+    let replica = original.restart(original.logged());
+    replica.store.compact_soon(STREAM);
+    for _ in 0..2 {
+        replica.compact(retention);
+        replica.store.sync(STREAM, FIRST).unwrap();
+    }
+    let replica = replica.restart(original.logged());
+    replica.lead(retention);
+    replica.compact(retention);
+    replica.lead(retention);
+    assert_eq!(replica.offsets().start, Offset(0), "known issue 2215");
+}
+
+#[test]
 fn a_pass_lowers_the_logged_sizes_of_a_stream_that_is_never_quiet() {
     let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
     replica.write(0..5, true);
