@@ -56,9 +56,8 @@ fn split(text: &str) -> Option<(DateTime, Option<TimeZone>)> {
     let (day, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, "00:00"));
     day.get(..4)?.parse::<u16>().ok()?;
     let day = DATE_FORMATS.iter().find_map(|it| Date::strptime(it, day).ok())?;
-    // Whatever follows an offset only names its zone, as in `+0100 CET` or `+01:00[Europe/Paris]`.
     let by_offset = rest.find(['+', '-', 'Z', 'z']).map(|at| rest.split_at(at));
-    let by_offset = by_offset.and_then(|(time, zone)| Some((time, zone.split([' ', '[']).next()?)));
+    let by_offset = by_offset.and_then(|(time, zone)| Some((time, without_name(zone)?)));
     let mut splits = by_offset.into_iter().chain(rest.rsplit_once(' '));
     let zoned =
         splits.find_map(|(time, zone)| Some((parse_time(time)?, Some(parse_zone(zone).ok()?))));
@@ -66,8 +65,37 @@ fn split(text: &str) -> Option<(DateTime, Option<TimeZone>)> {
     Some((day.to_datetime(time), zone))
 }
 
+/// Only its zone's name may follow an offset, as in `+0100 CET`, `+0300 +03` or `+01:00[Europe/Paris]`.
+/// Go also adds its monotonic clock, as `m=+0.1`.
+fn without_name(zone: &str) -> Option<&str> {
+    let (offset, rest) = zone.split_once([' ', '[']).unwrap_or((zone, ""));
+    let is_name = |word: &str| {
+        let is_half_day = ["am", "pm"].contains(&&*word.replace('.', "").to_lowercase());
+        let is_word = word.starts_with(|it: char| it.is_alphabetic() || it == '(');
+        is_word && !is_half_day || word.ends_with(']') || offset.starts_with(word)
+    };
+    rest.split_whitespace().all(is_name).then_some(offset)
+}
+
 fn parse_time(text: &str) -> Option<Time> {
     // The ISO parser would pass over a zone.
     let text = Some(text.trim()).filter(|it| !it.contains(['+', '-', '[']))?;
     text.parse().ok().or_else(|| TIME_FORMATS.iter().find_map(|it| Time::strptime(it, text).ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_name_of_its_zone_may_follow_an_offset() {
+        let read =
+            |time: &str| parse(format!("2030-01-31 {time}").as_bytes(), Some(&TimeZone::UTC)).ok();
+        for named in ["+0300 MSK", "+0300 +03", "+03:00[Europe/Moscow]", "+0300 MSK m=+0.1"] {
+            assert_eq!(read(&format!("10:00:00 {named}")).unwrap(), read("07:00").unwrap());
+        }
+        for garbled in ["10:00:00+05 30", "10:00 +02 PM", "10:00Z +02:00"] {
+            assert_eq!(read(garbled), None, "{garbled}");
+        }
+    }
 }

@@ -1,50 +1,32 @@
-//! An import of rows with expiry times, from a machine with a slow link to the cluster.
+//! Imports from a machine with a slow link to the cluster.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::TryStreamExt;
-use kore_local::Options;
 use kore_model::{Scan, ScannedRow, Timestamp};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Mutex;
 
-use crate::support::{Kore, TABLE};
+use crate::support::{Kore, SlowLink, TABLE};
 
 const ROWS: usize = 7000;
-const BYTES_PER_SECOND: f64 = 2e6;
+const LINK: SlowLink = SlowLink { delay: Duration::ZERO, bytes_per_second: 2e6 };
 
-/// Carries connections to the node. All that they send to it shares one rate.
-async fn slow_link(listener: TcpListener, node: String) {
-    let link = Arc::new(Mutex::new(()));
-    while let Ok((near, _)) = listener.accept().await {
-        let Ok(far) = TcpStream::connect(&node).await else { continue };
-        let ((mut requests, mut to_client), (mut responses, mut to_node)) =
-            (near.into_split(), far.into_split());
-        tokio::spawn(async move { tokio::io::copy(&mut responses, &mut to_client).await });
-        let (link, mut buffer) = (link.clone(), vec![0; 64 << 10]);
-        tokio::spawn(async move {
-            while let Ok(size @ 1..) = requests.read(&mut buffer).await {
-                let _turn = link.lock().await;
-                tokio::time::sleep(Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND)).await;
-                _ = to_node.write_all(&buffer[..size]).await;
-            }
-        });
-    }
+/// The file takes the link 14 seconds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_import_sends_no_more_at_once_than_its_link_carries_within_the_timeout() {
+    let kore = Kore::behind(SlowLink { bytes_per_second: 5e5, ..LINK }).await;
+    kore.client.create_table(TABLE).await.unwrap();
+    let rows = String::from_iter((0..ROWS).map(|key| format!("{key},{:>1000}\n", "paid")));
+    let file = format!("key,value\n{rows}");
+    let said = kore.feed("table import orders - --timeout 10s", file.as_bytes());
+    assert_eq!(
+        said.text().replace(',', "").trim_end(),
+        format!("imported {ROWS} rows into {TABLE}")
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_import_over_a_slow_link_is_whole_and_keeps_its_expiry_times() {
-    let room = Kore::room().await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let flags = vec![format!("--advertise={address}"), format!("--seeds={address}")];
-    let mut nodes = kore_local::Cluster::launch(Options { flags, ..Kore::options(1) }).unwrap();
-    tokio::spawn(slow_link(listener, nodes.address(0).to_string()));
-    nodes.init().unwrap();
-    nodes.wait_ready().unwrap();
-    let kore = Kore::connect(nodes, room).await;
+    let kore = Kore::behind(LINK).await;
     kore.client.create_table(TABLE).await.unwrap();
 
     let expires = SystemTime::now() + Duration::from_secs(3600);

@@ -2,7 +2,7 @@
 //!
 //! A row's time of expiry is sent as a TTL, which counts from the commit. So the rows of a batch that was
 //! slow are put again, unless somebody has written them since. On a slow link the import's own batches
-//! make each other slow, so it then sends fewer at once, and smaller ones.
+//! make each other slow. So it starts with one at a time, as TCP does, and sends more only while they are quick.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -28,13 +28,15 @@ type Put = (Row, Option<Expect>);
 /// What one import has learnt of its way to the cluster.
 pub struct Committer {
     at_once: usize,
+    /// The least that a batch has taken. Any more is time spent behind other batches.
+    quickest: Duration,
     /// Why some rows are left to expire too late. No more are corrected then.
     uncorrected: Option<String>,
 }
 
 impl Committer {
     pub fn new() -> Self {
-        Self { at_once: BATCHES_AT_ONCE, uncorrected: None }
+        Self { at_once: 1, quickest: Duration::MAX, uncorrected: None }
     }
 
     /// After a failure it sends no new rows, and waits for the batches that are under way.
@@ -55,13 +57,19 @@ impl Committer {
                     .filter(|_| self.uncorrected.is_none())
                     .or_else(|| unsent.next().filter(|_| failure.is_none()))
             {
+                let is_timed =
+                    self.uncorrected.is_none() && puts.iter().any(|it| it.0.expires.is_some());
                 running.push(async move {
                     let (count, began) = (puts.len(), Instant::now());
                     let outcome = one(client, &mut puts).await;
-                    (outcome, round, began.elapsed(), puts.len(), count - puts.len())
+                    (outcome, round, (began.elapsed(), is_timed), puts.len(), count - puts.len())
                 });
             }
-            let Some((outcome, round, took, rows, skipped)) = running.next().await else { break };
+            let Some((outcome, round, (took, is_timed), rows, skipped)) = running.next().await
+            else {
+                break;
+            };
+            self.pace(took, is_timed);
             if round == 0 {
                 done.skipped += skipped;
                 match outcome {
@@ -71,7 +79,7 @@ impl Committer {
                 }
             }
             match outcome {
-                Ok(late) => corrections.extend(self.correct(late, round, took)),
+                Ok(late) => corrections.extend(self.correct(late, round)),
                 Err(why) if round == 0 => _ = failure.get_or_insert(why),
                 Err(why) => _ = self.uncorrected.get_or_insert(why.to_string()),
             }
@@ -89,19 +97,27 @@ impl Committer {
         self.uncorrected.as_ref().map(harm).map_or(Ok(()), Err)
     }
 
-    /// Sets the pace by a batch that has committed, and returns the batches that put its late rows again.
-    fn correct(&mut self, late: Vec<Put>, round: usize, took: Duration) -> Vec<(Vec<Put>, usize)> {
-        if late.is_empty() || self.uncorrected.is_some() {
-            let has_room = took < LATENESS_MAX / 2 || self.uncorrected.is_some();
-            self.at_once = BATCHES_AT_ONCE.min(self.at_once + usize::from(has_room));
-        } else if round == CORRECTIONS_MAX {
-            self.uncorrected = Some("commits take over a second".into());
-        } else {
+    /// Keeps batches from waiting for each other for over a second, since a client closes a connection that
+    /// seems stalled. One that has times of expiry must even commit within that second.
+    fn pace(&mut self, took: Duration, is_timed: bool) {
+        self.quickest = self.quickest.min(took);
+        let delay = if is_timed { took } else { took - self.quickest };
+        if delay > LATENESS_MAX {
             self.at_once = self.at_once.div_ceil(2);
-            let halves = late.chunks(late.len().div_ceil(2));
-            return halves.map(|half| (half.to_vec(), round + 1)).collect();
+        } else if delay < LATENESS_MAX / 4 {
+            self.at_once = BATCHES_AT_ONCE.min(self.at_once + 1);
         }
-        Vec::new()
+    }
+
+    /// Returns the batches that put a batch's late rows again.
+    fn correct(&mut self, late: Vec<Put>, round: usize) -> Vec<(Vec<Put>, usize)> {
+        if !late.is_empty() && round == CORRECTIONS_MAX {
+            self.uncorrected.get_or_insert("commits take over a second".into());
+        }
+        if late.is_empty() || self.uncorrected.is_some() {
+            return Vec::new();
+        }
+        late.chunks(late.len().div_ceil(2)).map(|half| (half.to_vec(), round + 1)).collect()
     }
 }
 

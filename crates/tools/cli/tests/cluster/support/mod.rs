@@ -5,6 +5,7 @@ pub mod command;
 pub mod http;
 mod kore;
 pub mod load;
+mod slow_link;
 pub mod tool;
 pub mod users;
 
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 use kore_model::{Key, Outcome, Receipt};
 
 pub use self::kore::Kore;
+pub use self::slow_link::SlowLink;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_kore");
 /// For anything that should happen. Only a failing test waits this long.
