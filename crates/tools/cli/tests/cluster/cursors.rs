@@ -69,6 +69,28 @@ async fn a_search_for_events_refuses_the_cursor_of_another_key() {
 }
 
 #[tokio::test]
+async fn a_search_for_events_refuses_the_cursor_of_another_stream() {
+    let kore = Kore::start_with_http(1).await;
+    let create = |stream: &str| {
+        kore.run(&format!("stream create {stream}")).text();
+        kore.run(&format!("batch --append {stream} ann 1 --append {stream} ann 2")).text();
+    };
+    let search = async |stream: &str, cursor: &str| {
+        kore.http(0)
+            .get(&format!("/v1/streams/{stream}/events?limit=1&key=ann&cursor={cursor}"))
+            .await
+    };
+    create("debits");
+    create("credits");
+    let first = search("debits", "0").await.json(200);
+    let cursor = first["cursor"].as_str().unwrap();
+    assert_eq!(search("credits", cursor).await.status, 400);
+    kore.client.drop_stream("debits").await.unwrap();
+    create("debits");
+    assert_eq!(search("debits", cursor).await.status, 400);
+}
+
+#[tokio::test]
 async fn a_page_across_partitions_ends_with_the_row_that_fills_it() {
     let (kore, value) = (Kore::start(1).await, vec![0; limits::SCAN_BYTES / 4]);
     for (partition, name) in (0..2).flat_map(|it| ["a", "b", "c"].map(|name| (it, name))) {

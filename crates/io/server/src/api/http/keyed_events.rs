@@ -6,7 +6,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use kore_control::{Permission, Right};
-use kore_model::{Name, Offset, StreamPartition};
+use kore_model::{Name, Offset, StreamId, StreamPartition};
 use kore_wire::{Fetch, Start};
 use serde::Deserialize;
 use serde_json::json;
@@ -34,10 +34,10 @@ pub struct SearchParameters {
 }
 
 impl SearchParameters {
-    pub fn cursor(&self) -> Result<(u32, Option<Offset>), HttpError> {
+    pub fn cursor(&self, stream: StreamId) -> Result<(u32, Option<Offset>), HttpError> {
         let text = self.cursor.as_deref().unwrap_or("0");
         let cursor = text.split('.').next().unwrap_or_default();
-        if text != "0" && text != self.sealed(cursor) {
+        if text != "0" && text != self.sealed(stream, cursor) {
             return Err(malformed("`cursor` is from no page of this search"));
         }
         let (partition, offset) =
@@ -47,8 +47,8 @@ impl SearchParameters {
     }
 
     /// Adds the checksum, without which a garbled cursor, or another search's, would skip events.
-    fn sealed(&self, position: &str) -> String {
-        let fields = format!("{position} {} {}", self.all_partitions, self.key);
+    fn sealed(&self, stream: StreamId, position: &str) -> String {
+        let fields = format!("{position} {} {} {}", stream.0, self.all_partitions, self.key);
         format!("{position}.{:08x}", xxhash_rust::xxh3::xxh3_64(fields.as_bytes()) as u32)
     }
 }
@@ -63,13 +63,14 @@ pub async fn search(
     // Authorize first, or the response would tell any caller whether the stream exists.
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
     let Query(parameters) = parameters?;
-    let (key, (resumed, offset)) = (parameters.key.as_bytes(), parameters.cursor()?);
+    let key = parameters.key.as_bytes();
     let from = parse_start(parameters.from.as_deref().unwrap_or("oldest"))?;
     let limit = parameters.limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
     let _permit = api.reserve_task(&principal, RequestCost::of(name.len() + key.len()))?;
 
     let map = api.node.current_map().await?;
     let (catalog, stream) = (&map.catalog, map.catalog.stream(&name)?);
+    let (resumed, offset) = parameters.cursor(stream.id)?;
     let is_whole = parameters.all_partitions || !catalog.knows_places_of(stream.id, key);
     let may_have_key = |it: &u32| is_whole || catalog.hashes_to(stream, key, StreamPartition(*it));
     let first_from = |first: u32| (first..stream.partitions).find(may_have_key);
@@ -93,8 +94,8 @@ pub async fn search(
         };
     }
     let cursor = at.map(|(partition, offset)| match offset {
-        Some(Offset(offset)) => parameters.sealed(&format!("{partition}:{offset}")),
-        None => parameters.sealed(&partition.to_string()),
+        Some(Offset(offset)) => parameters.sealed(stream.id, &format!("{partition}:{offset}")),
+        None => parameters.sealed(stream.id, &partition.to_string()),
     });
     Ok(json_response(&json!({ "events": events, "cursor": cursor, "all_partitions": is_whole })))
 }

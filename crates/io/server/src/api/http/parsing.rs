@@ -20,7 +20,8 @@ pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bo
             | Query::<GetParameters>::try_from_uri(&uri).is_ok()
             | Query::try_from_uri(&uri).is_ok_and(scan)
             | Query::<PageParameters>::try_from_uri(&uri).is_ok_and(|it| it.start().is_ok())
-            | Query::<SearchParameters>::try_from_uri(&uri).is_ok_and(|it| it.cursor().is_ok())
+            | Query::<SearchParameters>::try_from_uri(&uri)
+                .is_ok_and(|it| it.cursor(kore_model::StreamId(0)).is_ok())
             | Query::<TailParameters>::try_from_uri(&uri).is_ok_and(|it| it.positions(8).is_ok())
     });
     let header = |&(name, value): &(&[u8], &[u8])| {
