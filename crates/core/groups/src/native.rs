@@ -62,6 +62,9 @@ struct Member {
     /// It is saved apart from the rest. See [`crate::group::Group::encode`].
     #[serde(skip)]
     instance: Option<Name>,
+    /// Its heartbeats name the partitions that it reads.
+    #[serde(skip)]
+    lists_partitions: bool,
     #[serde(skip)]
     silence: Duration,
     #[serde(skip)]
@@ -108,7 +111,12 @@ impl NativeMembers {
         {
             let holder = self.by_stream.get(&stream).zip(heartbeat.instance.as_ref());
             let holder = holder.and_then(|(subscribers, instance)| subscribers.holder_of(instance));
-            if let Some(holder) = obstacle(heartbeat, holder.as_ref(), cx.metadata.generation)? {
+            let obstacle = obstacle(heartbeat, holder.as_ref(), cx.metadata.generation);
+            if obstacle == Err(GroupError::InstanceReplaced) {
+                // That stops a process for good. The reply waits for a save, which a deposed coordinator cannot make.
+                cx.mark_changed();
+            }
+            if let Some(holder) = obstacle? {
                 cx.reply(caller, Ok(GroupResponse::InstanceHeld(holder)));
                 return Ok(());
             }
@@ -119,7 +127,10 @@ impl NativeMembers {
         let member =
             subscribers.members.get_mut(&heartbeat.member).expect("it was there, or was admitted");
         let is_hung = heartbeat.idle / IDLE_RELEASE_TIMEOUTS_MAX > member.release_timeout;
-        if is_hung && has_others {
+        let listed = &heartbeat.subscription.partitions;
+        member.lists_partitions = !listed.is_empty();
+        let is_outgrown = member.lists_partitions && listed.len() < subscribers.partitions.len();
+        if is_hung && has_others || is_outgrown {
             // Being slow is no crash.
             member.call = None;
             self.leave(&heartbeat.member, cx)?;
@@ -246,11 +257,20 @@ impl NativeMembers {
         let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?;
         let Some(subscribers) = self.by_stream.get_mut(&stream.id) else { return Ok(()) };
         let count = subscribers.partitions.len() as u32;
-        let reads_all = subscribers.members.contains_key(&heartbeat.member)
-            || count == cx.metadata.streams.partitions_of(stream.id);
+        let reads_all = (subscribers.members.contains_key(&heartbeat.member)
+            || count == cx.metadata.streams.partitions_of(stream.id))
+            && !subscribers.members.values().all(|it| it.lists_partitions);
         if reads_all && count < stream.partitions {
             cx.track(&heartbeat.subscription.stream, StreamPartition(stream.partitions - 1))?;
             subscribers.partitions.extend((0..stream.partitions).map(StreamPartition));
+            // A member that has listed the old partitions joins again, and is then told why it cannot.
+            subscribers.members.retain(|_, it| {
+                cx.reply(
+                    it.parked.take_if(|_| it.lists_partitions),
+                    Err(GroupError::UnknownMember),
+                );
+                !it.lists_partitions
+            });
             subscribers.balance(cx);
         }
         Ok(())

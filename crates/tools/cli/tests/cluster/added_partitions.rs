@@ -356,3 +356,20 @@ async fn only_a_reader_that_must_know_every_partition_needs_the_control_group() 
     kore.run(&format!("stream fetch {stream} --timeout=1s")).failed(4, &[]);
     assert_eq!(http.lines(&path).await.map(drop).ok(), None);
 }
+
+#[tokio::test]
+async fn a_member_that_lists_its_partitions_is_not_given_an_added_one() {
+    let kore = Kore::start(1).await;
+    kore.client.create_stream(GROWS, Some(1), Retention::default()).await.unwrap();
+    let member = || kore.client.consumer(GROUP, GROWS);
+    let _whole = member().join().await.unwrap();
+    let mut listed = member().partitions([StreamPartition(0)]).join().await.unwrap();
+    add_with_event(&kore, 1).await;
+    let error = loop {
+        match soon(listed.poll()).await {
+            Ok(_) => assert_eq!(listed.partitions(), []),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error, kore_client::GroupError::Incompatible.into());
+}

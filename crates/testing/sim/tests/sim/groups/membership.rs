@@ -59,6 +59,18 @@ fn a_coordinator_that_is_behind_a_member_does_not_call_it_replaced() -> Judgemen
     Ok(())
 }
 
+/// Its successor may have admitted and removed the member that joins again.
+#[test]
+fn a_coordinator_that_is_cut_off_calls_no_member_replaced() -> Judgement {
+    let mut story = Story::new()?;
+    generation(story.ask(join_replacing("old", "", false))?);
+    let coordinator = story.coordinator();
+    story.0.cluster.isolate(coordinator);
+    let reply = story.ask(join_replacing("newest", "new", true))?;
+    assert!(reply.as_ref().is_err_and(|it| it.is_retryable()), "{reply:?}");
+    Ok(())
+}
+
 /// The coordinator hears the same of a kill as of a crash. A processor gives up at a count of 3.
 #[test]
 #[should_panic(expected = "known issue 1320")]
