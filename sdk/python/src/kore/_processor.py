@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import inspect
+import sys
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
@@ -51,9 +52,11 @@ class Processor:
         self._announcer = Announcer(consumer, policy)
         # The last event that failed in each partition.
         self._failures: dict[int, _Failure] = {}
+        # What the caller was handling when it started the processor. Python chains every later error to it.
+        self._outer: BaseException | None = None
 
     async def run(self) -> NoReturn:
-        interruptions = 0
+        interruptions, self._outer = 0, sys.exception()
         while True:
             try:
                 records = await self._poll()
@@ -65,7 +68,7 @@ class Processor:
                     await self._consumer.commit()
                 interruptions = 0
             except Exception as error:
-                if not _is_transient(error):
+                if not _is_transient(error, self._outer):
                     raise
                 log.warning("group %s will process events again: %s", self._config.group, error)
                 self._consumer.rewind()
@@ -102,7 +105,7 @@ class Processor:
             try:
                 await self._attempt(run)
             except Exception as error:
-                if _is_transient(error) or _is_fatal(error):
+                if _is_transient(error, self._outer) or _is_fatal(error):
                     raise
                 if len(run) > 1:
                     runs.extendleft([run[len(run) // 2 :], run[: len(run) // 2]])
@@ -145,22 +148,22 @@ class Processor:
         return True
 
 
-def _causes(error: BaseException) -> Iterator[BaseException]:
-    """The error and all that it wraps, except what the handler has declared a dead letter."""
+def _causes(error: BaseException, outer: BaseException | None) -> Iterator[BaseException]:
+    """The error and all that it wraps, even by `from None`, except what the handler has declared a dead letter."""
     found = [error]
     for it in found:
         yield it
         if not isinstance(it, DeadLetter):
             inner = [it.__cause__ or it.__context__, *(it.exceptions if isinstance(it, BaseExceptionGroup) else ())]
-            found += [cause for cause in inner if cause is not None and cause not in found]
+            found += [cause for cause in inner if cause is not None and cause is not outer and cause not in found]
 
 
-def _is_transient(error: Exception) -> bool:
+def _is_transient(error: Exception, outer: BaseException | None) -> bool:
     return any(
         is_outage(it)
         or isinstance(it, TemporaryFailure)
         or (isinstance(it, KoreError) and it.reason in _SIGNS_OF_A_REBALANCE)
-        for it in _causes(error)
+        for it in _causes(error, outer)
     )
 
 
