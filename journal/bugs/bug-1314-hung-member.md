@@ -10,6 +10,6 @@
 
 **Fix.** They wait for a poll, and carry `idle_ms`. The limit is five minutes by default, like Kafka's. A group's only member is spared, since nobody would gain.
 
-**Cost.** A handler that takes longer than that is fenced, unless its `release_timeout` is raised.
+**Cost.** A handler that takes longer than that is fenced, until [its member has raised its release timeout](bug-1352-slow-members-fence-each-other.md).
 
 **Test.** The conformance cases "a hung member does not join again" and "a hung member keeps no partition".

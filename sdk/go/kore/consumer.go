@@ -139,7 +139,7 @@ func (c *Consumer) enter(ctx context.Context) (err error) {
 // Poll waits for events through any outage, and returns those of each partition in order. If the
 // context ends first, it returns the context's error, and no event is lost.
 func (c *Consumer) Poll(ctx context.Context) ([]Record, error) {
-	c.session.idleSince.Store(0)
+	c.session.beginPoll()
 	defer c.session.noteIdle()
 	c.finishPolled()
 	for {

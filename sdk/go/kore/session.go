@@ -41,12 +41,16 @@ type session struct {
 	changed chan struct{}
 	// idleSince is when the last poll ended, or 0 during a poll.
 	idleSince atomic.Int64
+	// longestIdle is the longest time between two polls. After a removal the member asks for a release
+	// timeout that covers it, or slow members would remove each other in turn.
+	longestIdle atomic.Int64
 
 	// Only the goroutine that sends the heartbeats uses these.
 	streamID uint32
 	// replaces is the only member whose instance this one may take.
-	replaces   string
-	wasRemoved bool
+	replaces     string
+	wasRemoved   bool
+	releaseMsMax uint64
 
 	mu     sync.Mutex
 	latest *membership
@@ -59,6 +63,7 @@ type session struct {
 
 func beginSession(ctx context.Context, c *Client, config *GroupConfig, streamID uint32) (*session, error) {
 	s := &session{client: c, config: config, changed: make(chan struct{}, 1), interrupt: func() {}}
+	s.releaseMsMax = millis(config.ReleaseTimeout)
 	s.host, _ = os.Hostname()
 	s.acked = newMembership()
 	s.latest, s.streamID = s.acked, streamID
@@ -73,6 +78,12 @@ func beginSession(ctx context.Context, c *Client, config *GroupConfig, streamID 
 }
 
 func (s *session) noteIdle() { s.idleSince.Store(int64(monotonic())) }
+
+func (s *session) beginPoll() {
+	if since := s.idleSince.Swap(0); since != 0 {
+		s.longestIdle.Store(max(s.longestIdle.Load(), int64(monotonic())-since))
+	}
+}
 
 // run ends with the context, or after an error that a retry cannot fix.
 func (s *session) run(ctx context.Context) {
@@ -96,6 +107,7 @@ func (s *session) run(ctx context.Context) {
 		case err == nil && next.generation == known.generation, isInterrupted:
 		case errors.Is(err, unknownMember):
 			s.replaces, s.wasRemoved = known.member, true
+			s.releaseMsMax = min(10*s.releaseMsMax, 1<<31)
 			s.publish(newMembership(), nil)
 		case err != nil && !IsRetryable(err):
 			s.publish(known, err)
@@ -129,6 +141,7 @@ func (s *session) acknowledge(m *membership) {
 }
 
 func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32) (*membership, error) {
+	neededMs := min(2*millis(time.Duration(s.longestIdle.Load())), s.releaseMsMax)
 	heartbeat := &korepb.GroupHeartbeat{
 		Member:           known.member,
 		Client:           &korepb.ClientInfo{Id: s.config.Name, Host: s.host},
@@ -137,7 +150,7 @@ func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32
 		IsRejoin:         s.wasRemoved,
 		Partitions:       s.config.Partitions,
 		SessionTimeoutMs: uint32(min(millis(s.config.SessionTimeout), 1<<31)),
-		ReleaseTimeoutMs: uint32(min(millis(s.config.ReleaseTimeout), 1<<31)),
+		ReleaseTimeoutMs: uint32(min(max(millis(s.config.ReleaseTimeout), neededMs), 1<<31)),
 		KnownGeneration:  known.generation,
 		AckedGeneration:  acked,
 	}

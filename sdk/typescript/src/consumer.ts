@@ -82,7 +82,7 @@ export class Consumer {
   #poll(offer: Offer, options: PollOptions): Promise<StreamRecord[]> {
     return this.#alone(async () => {
       this.#finishPolled();
-      this.#session.idleSince = undefined;
+      this.#session.beginPoll();
       try {
         return await pollWith(
           () => this.#fill(),

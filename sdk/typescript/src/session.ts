@@ -30,7 +30,9 @@ export class Session {
   #streamId = 0;
   /** The only member whose instance this one may take. */
   #replaces = "";
-  #wasRemoved = false;
+  #removals = 0;
+  /** After a removal it asks for a release timeout that covers this, or slow members would remove each other in turn. */
+  #longestIdleMs = 0;
 
   constructor(
     private readonly requests: Requests,
@@ -42,6 +44,15 @@ export class Session {
     this.#streamId = streamId;
     while (!this.latest.generation) this.latest = await this.#heartbeat();
     this.idleSince = monotonic();
+  }
+
+  beginPoll(): void {
+    this.#longestIdleMs = Math.max(this.#longestIdleMs, this.#idleMs());
+    this.idleSince = undefined;
+  }
+
+  #idleMs(): number {
+    return this.idleSince === undefined ? 0 : Math.min(Math.floor(monotonic() - this.idleSince), 2 ** 31);
   }
 
   async run(): Promise<void> {
@@ -81,7 +92,7 @@ export class Session {
 
   #noteRemoval(): void {
     this.#replaces = this.latest.member;
-    this.#wasRemoved = true;
+    this.#removals++;
     this.latest = newMembership();
   }
 
@@ -96,18 +107,19 @@ export class Session {
       releaseTimeoutMs = 30_000,
     } = this.config;
     const { member, generation } = this.latest;
+    const neededMs = Math.min(2 * this.#longestIdleMs, releaseTimeoutMs * 10 ** Math.min(this.#removals, 10), 2 ** 31);
     const heartbeat = {
       member,
       client: { id: name, host: hostname() },
       stream,
       streamId: generation ? undefined : this.#streamId,
       replaces: this.#replaces,
-      isRejoin: this.#wasRemoved,
-      idleMs: this.idleSince === undefined ? 0 : Math.min(Math.floor(monotonic() - this.idleSince), 2 ** 31),
+      isRejoin: this.#removals > 0,
+      idleMs: this.#idleMs(),
       instance,
       partitions: [...partitions],
       sessionTimeoutMs: Math.ceil(sessionTimeoutMs),
-      releaseTimeoutMs: Math.ceil(releaseTimeoutMs),
+      releaseTimeoutMs: Math.ceil(Math.max(releaseTimeoutMs, neededMs)),
       knownGeneration: generation,
       ackedGeneration: this.#acked.member === member ? this.#acked.generation : 0,
     };

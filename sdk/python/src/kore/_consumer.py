@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Coroutine, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from time import monotonic
 from typing import Any, Self
 
@@ -88,7 +88,7 @@ class AsyncConsumer:
 
         Cancelling it loses no event.
         """
-        self._session.idle_since = None
+        self._session.begin_poll()
         try:
             return await self._poll(timeout)
         finally:
@@ -133,8 +133,9 @@ class AsyncConsumer:
         if self._owned.is_commit_pending:
             self._go_back()
         self._committer.enqueue(self.member, [])
+        mark = self._owned.marker_for(list(self._owned.uncommitted.values()))
         await self._committer.flush(self._owned.still_owned())
-        self._owned.mark_committed(self._owned.uncommitted.values())
+        mark()
 
     def rewind(self) -> None:
         """Goes back to the committed offsets, so that all uncommitted events come again."""
@@ -213,14 +214,19 @@ class AsyncConsumer:
         finally:
             self.close()
 
-    async def _commit(self, batch: Batch, commits: list[Commit], id: RequestId | None = None) -> Receipt:
+    def _commit(self, batch: Batch, commits: list[Commit], id: RequestId | None = None) -> Coroutine[Any, Any, Receipt]:
+        return self._send(batch, commits, id, self._owned.marker_for(commits))
+
+    async def _send(
+        self, batch: Batch, commits: list[Commit], id: RequestId | None, mark: Callable[[], None]
+    ) -> Receipt:
         self._check_open()
         receipt = Receipt([], [], [])
         message = batch._message
         if commits or message.conditions or message.reads or message.writes or message.events:
             offsets = offset_commit(self._config, self.member, commits, exact=True) if commits else None
             receipt = await self._requests.commit(batch, id, offsets)
-        self._owned.mark_committed(commits)
+        mark()
         return receipt
 
     def _check_open(self) -> None:

@@ -7,7 +7,7 @@ aborts that batch if another member has processed the event.
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -60,6 +60,8 @@ class OwnedPartitions:
         self.uncommitted: dict[int, Commit] = {}
         self.is_commit_pending = False
         """A batch was sent with the uncommitted offsets, and is not known to have committed."""
+        # Rises with each commit that begins and each rewind, which supersede any commit in flight.
+        self._epoch = 0
 
     def assign(self, generations: Mapping[int, int]) -> None:
         """A partition with a new generation may have had other owners, so it must be initialized again."""
@@ -117,6 +119,7 @@ class OwnedPartitions:
     def begin_commit(self) -> None:
         """Unless `mark_committed` follows, the next poll undoes every uncommitted delivery and seek."""
         self.is_commit_pending = True
+        self._epoch += 1
         for partition in self.uncommitted:
             if owned := self.partitions.get(partition):
                 owned.sought = None
@@ -126,6 +129,16 @@ class OwnedPartitions:
         ends = {it.partition: it.offset + 1 for it in records}
         whole = [self.uncommitted[partition] for partition in ends]
         return [it._replace(offset=max(ends[it.partition], it.expected)) for it in whole]
+
+    def marker_for(self, commits: list[Commit]) -> Callable[[], None]:
+        """What to call once these have committed. It changes nothing if another task has superseded them."""
+        epoch = self._epoch
+
+        def mark() -> None:
+            if epoch == self._epoch:
+                self.mark_committed(commits)
+
+        return mark
 
     def mark_committed(self, commits: Iterable[Commit]) -> list[Commit]:
         """Returns those of the commits whose partitions the member still owns."""
@@ -143,6 +156,7 @@ class OwnedPartitions:
 
     def rewind(self, partitions: Iterable[int]) -> None:
         """Goes back to the group's committed offsets."""
+        self._epoch += 1
         for partition in list(partitions):
             if owned := self.partitions.get(partition):
                 owned.is_initialized = False

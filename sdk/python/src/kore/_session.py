@@ -51,6 +51,15 @@ class Session:
         self._was_removed = False
         self.idle_since: float | None = None
         """When the last poll ended. None during a poll."""
+        # After a removal it asks for the release timeout that its polls need, or slow members would remove each other.
+        self._longest_idle = 0.0
+        self._release_timeout_max = to_seconds(config.release_timeout)
+
+    def begin_poll(self) -> None:
+        self._longest_idle, self.idle_since = max(self._longest_idle, self._idle()), None
+
+    def _idle(self) -> float:
+        return 0 if self.idle_since is None else monotonic() - self.idle_since
 
     async def join(self, stream_id: int) -> None:
         self._stream_id = stream_id
@@ -83,6 +92,7 @@ class Session:
                 return False
             if error.reason is Reason.UNKNOWN_MEMBER:
                 self._replaces, self._was_removed = self.latest.member, True
+                self._release_timeout_max *= 10
                 self.latest = _new_membership()
             else:
                 self.error = error
@@ -103,6 +113,7 @@ class Session:
 
     async def _heartbeat(self) -> Membership:
         config, known = self._config, self.latest
+        release = max(to_seconds(config.release_timeout), min(2 * self._longest_idle, self._release_timeout_max))
         heartbeat = GroupHeartbeat(
             member=known.member,
             client=ClientInfo(id=config.name, host=socket.gethostname()),
@@ -110,13 +121,13 @@ class Session:
             stream_id=None if known.generation else self._stream_id,
             partitions=config.partitions,
             session_timeout_ms=min(to_millis(config.session_timeout), 1 << 31),
-            release_timeout_ms=min(to_millis(config.release_timeout), 1 << 31),
+            release_timeout_ms=min(to_millis(release), 1 << 31),
             known_generation=known.generation,
             acked_generation=self._acked.generation if self._acked.member == known.member else 0,
             instance=config.instance,
             replaces=self._replaces,
             is_rejoin=self._was_removed,
-            idle_ms=0 if self.idle_since is None else min(to_millis(monotonic() - self.idle_since), 1 << 31),
+            idle_ms=min(to_millis(self._idle()), 1 << 31),
         )
         hold = min(to_seconds(config.session_timeout) / 4, _HEARTBEAT_HOLD_MAX)
         response = await self._requests.group(GroupRequest(group=config.group, heartbeat=heartbeat), "assigned", hold)

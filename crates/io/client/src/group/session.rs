@@ -2,6 +2,7 @@
 //!
 //! They continue while the application is busy. A member that has been removed joins again only at
 //! its next poll, so that a hung one gets no partitions. It has a new ID, so that its earlier requests are fenced.
+//! It also asks for as long a release timeout as its polls have needed, or slow members would remove each other in turn.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,29 +35,43 @@ pub struct GroupSession {
     /// The only member whose instance this one may take.
     replaces: Name,
     was_removed: bool,
+    /// The most that it may ask for as its release timeout.
+    release_timeout_max: Duration,
 }
 
-/// When the consumer's last poll ended. It has `None` during a poll.
+/// Times the gaps between a consumer's polls.
 #[derive(Clone, Default)]
-pub struct IdleClock(Arc<Mutex<Option<Instant>>>);
+pub struct IdleClock(Arc<Mutex<Gaps>>);
+
+#[derive(Default)]
+struct Gaps {
+    /// When the last poll ended. It is `None` during a poll.
+    since: Option<Instant>,
+    longest: Duration,
+}
 
 /// A poll, which ends when this is dropped.
 pub struct Polling(IdleClock);
 
 impl IdleClock {
     pub fn begin_poll(&self) -> Polling {
-        *self.0.lock() = None;
+        let longest = self.longest().max(self.elapsed());
+        *self.0.lock() = Gaps { since: None, longest };
         Polling(self.clone())
     }
 
     fn elapsed(&self) -> Duration {
-        self.0.lock().map(|since| since.elapsed()).unwrap_or_default()
+        self.0.lock().since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+
+    fn longest(&self) -> Duration {
+        self.0.lock().longest
     }
 }
 
 impl Drop for Polling {
     fn drop(&mut self) {
-        *self.0.0.lock() = Some(Instant::now());
+        self.0.0.lock().since = Some(Instant::now());
     }
 }
 
@@ -71,8 +86,9 @@ impl GroupSession {
     pub async fn begin(config: Arc<ConsumerBuilder>, stream: StreamId) -> Result<Self, GroupError> {
         let (state, idle) = (MemberState::new_member(), IdleClock::default());
         let _joining = idle.begin_poll();
+        let (replaces, release_timeout_max) = (Name::default(), config.release_timeout);
         let mut session =
-            Self { config, state, idle, stream, replaces: Name::default(), was_removed: false };
+            Self { config, state, idle, stream, replaces, was_removed: false, release_timeout_max };
         while session.known_generation() == Generation(0) {
             session.state.assignment = session.heartbeat(Generation(0)).await?;
         }
@@ -104,6 +120,7 @@ impl GroupSession {
                     self.replaces =
                         std::mem::replace(&mut self.state, MemberState::new_member()).member;
                     self.was_removed = true;
+                    self.release_timeout_max = self.release_timeout_max.saturating_mul(10);
                 }
                 Err(error) if !error.is_retryable() => {
                     return drop(assignments.send_replace(Err(error)));
@@ -130,7 +147,8 @@ impl GroupSession {
             client: ClientInfo { id: self.config.name.clone(), host: Name::default() },
             subscription: GroupSubscription { stream_id, ..self.config.subscription.clone() },
             session_timeout: self.config.session_timeout,
-            release_timeout: self.config.release_timeout,
+            release_timeout: (2 * self.idle.longest())
+                .clamp(self.config.release_timeout, self.release_timeout_max),
             known_generation: self.known_generation(),
             acked_generation,
             instance: self.config.instance.clone(),

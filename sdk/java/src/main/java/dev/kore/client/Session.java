@@ -51,9 +51,16 @@ final class Session {
   /** When the last poll ended, or 0 during a poll. */
   volatile long idleSince;
 
+  /**
+   * The longest time between two polls. After a removal the member asks for a release timeout that
+   * covers it, or slow members would remove each other in turn.
+   */
+  private volatile long longestIdle;
+
   // Only the thread that sends the heartbeats uses the rest.
   private int streamId;
   private boolean wasRemoved;
+  private int releaseMsMax;
 
   /** The only member whose instance this one may take. */
   private String replaces = "";
@@ -63,6 +70,12 @@ final class Session {
     this.config = config;
     this.timeout = timeout;
     this.changed = changed;
+    releaseMsMax = millis(config.releaseTimeout);
+  }
+
+  void beginPoll() {
+    longestIdle = Math.max(longestIdle, idleSince == 0 ? 0 : Time.now() - idleSince);
+    idleSince = 0;
   }
 
   void join(int streamId) {
@@ -125,6 +138,7 @@ final class Session {
       if (e.reason() == Reason.UNKNOWN_MEMBER) {
         replaces = known.member;
         wasRemoved = true;
+        releaseMsMax = millis(Duration.ofMillis(10L * releaseMsMax));
         latest = Membership.fresh();
       } else {
         failure = e;
@@ -135,6 +149,7 @@ final class Session {
   }
 
   private Membership heartbeat(Membership known) {
+    int neededMs = Math.min(millis(Duration.ofNanos(2 * longestIdle)), releaseMsMax);
     var heartbeat =
         GroupHeartbeat.newBuilder()
             .setMember(known.member)
@@ -145,7 +160,7 @@ final class Session {
             .setStream(config.stream)
             .addAllPartitions(config.partitions)
             .setSessionTimeoutMs(millis(config.sessionTimeout))
-            .setReleaseTimeoutMs(millis(config.releaseTimeout))
+            .setReleaseTimeoutMs(Math.max(millis(config.releaseTimeout), neededMs))
             .setKnownGeneration(known.generation)
             .setReplaces(replaces)
             .setIsRejoin(wasRemoved);
