@@ -37,7 +37,7 @@ shrinks by one with each failure. Repeats for a group that is down add at most a
 - **The same bytes in another table or stream looked like a repeat.** A digest now has the table, the routing key, and an event's stream and key.
 - **A node's forwarding client had one pacer for all its callers,** so one caller's failed get delayed another's. It now paces nothing.
 
-Repeats for a busy partition still compete for turns with a healthy partition's, on one client. Reading the socket's hand-over and the direct write found no fault.
+Repeats for a busy partition still compete for turns with a healthy partition's, on one client. That only delays them: one that gets no turn is unsent, and is reported as not attempted. Reading the socket's hand-over and the direct write found no fault.
 
 ## What it gave
 
@@ -54,7 +54,16 @@ Three nodes and the generator had 16 cores of a busy 32-core VM, with data in me
 | 50,000 | the same, with later nodes | 49,900; 49,900 | 0 | 1.001 | 0.6 s; 0.6 s |
 
 70,000 was beyond capacity there: with no fault, p99 was 40 ms, and the generator's four threads were four fifths busy. They limit how fast the backlog drains. At 50,000 the old client did not storm in its one run.
-The Go, Java and Python forms have unit tests, and were not run under load. The TypeScript library has no pacer.
+
+The other four libraries were later run on a busy machine with debug nodes. Each had 200 callers with timeouts of 100 ms, which repeated every failed batch at once while a node was frozen for 3 s. Every batch was applied once, and no storm lasted.
+These are the commits a second before the freeze, and from 2 to 5 s after it:
+
+| library | before | after |
+|---|--:|--:|
+| Go | 11,200 | 12,800 |
+| Python | 1,200 | 3,700 |
+| Java | 9,200 | 8,700 |
+| TypeScript, three runs | 5,800; 6,500; 15,100 | 2,900; 10,000; 11,500 |
 
 ## Refusals
 

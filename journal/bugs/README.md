@@ -437,7 +437,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1428-revision-repeats-after-restore](bug-1428-revision-repeats-after-restore.md) | Two changes that each required the same revision could both pass. | A revision always rises. | Fixed. |
 | [bug-1429-final-point-before-changes](bug-1429-final-point-before-changes.md) | A change event could get another offset on the standby than at the first site. | It waits for every write. | Fixed. |
 | [bug-1430-stuck-replica-fails-backup](bug-1430-stuck-replica-fails-backup.md) | With `--stall-timeout` under ten seconds, one hung or full disk failed every backup. | It goes on at the deadline. | Fixed. |
-| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time runs again. | In Rust and over HTTP, it can say when it was first sent, and then cancels the ID. | Open in the other libraries, the command and plain gRPC. |
+| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time ran again. | One that says when it was first sent cancels the ID, on every interface. Libraries say so by themselves. | Open only for a retry with no time, which cannot be fixed. |
 | [bug-1112-export-copies-an-early-expiry](bug-1112-export-copies-an-early-expiry.md) | A key that is put between an unnoticed pause and a reboot is exported with an early expiry. | | Open. |
 | [bug-1113-rolling-restart-ends-scans](bug-1113-rolling-restart-ends-scans.md) | A scan ends once every replica of a partition has restarted. | | Open. |
 | [bug-1512-restart-forgets-revoked-keys](bug-1512-restart-forgets-revoked-keys.md) | A starting node believed a removed seed, even if it had known of the removal. | The identity file keeps the revocations. | Fixed. |
@@ -499,7 +499,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1322-first-sent-in-future](bug-1322-first-sent-in-future.md) | A first send in the future made a cancellation look final. | A time of the first send that is over 10 seconds ahead gives `too_old`. | Fixed. |
 | [bug-1350-raced-poll-then-awaited](bug-1350-raced-poll-then-awaited.md) | A TypeScript tail's raced poll still skipped events. | Each poll knows whether it was raced. | Fixed. |
 | [bug-1351-polling-ahead-starves](bug-1351-polling-ahead-starves.md) | A TypeScript program that polled ahead got no events. | The first result to be read has them. | Fixed. |
-| [bug-1352-slow-members-fence-each-other](bug-1352-slow-members-fence-each-other.md) | Members with slow handlers fence each other. | None yet. | Open. |
+| [bug-1352-slow-members-fence-each-other](bug-1352-slow-members-fence-each-other.md) | Members with slow handlers fenced each other. | A member that joins again asks for the release timeout that its polls have needed. | Fixed. |
 | [bug-1700-failed-read-deletes-checkpoint](bug-1700-failed-read-deletes-checkpoint.md) | One failed read at a start deleted a sound checkpoint. | A failed read is repeated, and a node with the only copy stops rather than discard what it cannot read. | Fixed. |
 | [bug-1701-full-disk-at-unlink](bug-1701-full-disk-at-unlink.md) | A deletion that found the disk full stopped a node, or spoiled its backups. | An unused checkpoint file that cannot be deleted is left for later. | Fixed. |
 | [bug-1702-healthy-while-tier-reads-fail](bug-1702-healthy-while-tier-reads-fail.md) | The status was healthy while every read of the tier failed. | A request to the store reports its own failure, whether or not its reader still waits. | Fixed. |
@@ -540,3 +540,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2309-lease-outlasts-the-records](bug-2309-lease-outlasts-the-records.md) | A transaction committed without records that had expired during a stop of its ID's partition. | One that is half an hour overdue can neither stage nor commit on a partition with no head. | Fixed. |
 | [bug-2206-live-keys-were-compressed-anew](bug-2206-live-keys-were-compressed-anew.md) | A compacted stream lost live keys, because its count compressed them anew. | Live events count no more than their share of their range's logged size. | Fixed. |
 | [bug-2215-restart-forgets-a-pass](bug-2215-restart-forgets-a-pass.md) | Live keys can still count more than they first took. | None. | Open. |
+| [bug-2400-waiting-retry-outlives-its-id](bug-2400-waiting-retry-outlives-its-id.md) | A retry that waited outlived its ID, and ran twice. | A retry's copies are dated no later than its first send allows. | Fixed. |
+| [bug-2401-future-first-send-runs](bug-2401-future-first-send-runs.md) | A first send in the future made a late retry look fresh. | Such a retry counts as late, by the rule of bug 1322. | Fixed. |
+| [bug-2402-inspect-says-too-old](bug-2402-inspect-says-too-old.md) | HTTP's inspection said `too_old`, and the batch then committed. | An ID with no outcome is reported as that, whatever its age. | Fixed. |
+| [bug-2403-one-clock-cancels-retries](bug-2403-one-clock-cancels-retries.md) | One node's wrong clock cancelled fresh batches. | A node takes the age from cluster time or the vote of the wall clocks, whichever is later. | Fixed. |
+| [bug-2404-libraries-hide-doubtful-expiries](bug-2404-libraries-hide-doubtful-expiries.md) | Four libraries hid that a scan's expiry times were in doubt. | Each entry says whether its expiry is in doubt. | Fixed. |
+| [bug-2405-python-poll-during-commit](bug-2405-python-poll-during-commit.md) | A Python poll during a commit doubled an event. | A commit's answer marks only the offsets that it sent, and only if nothing has superseded it. | Fixed. |
+| [bug-2406-python-blames-an-old-outage](bug-2406-python-blames-an-old-outage.md) | A Python processor took every failure for an old outage. | The error that its caller was handling excuses no event. | Fixed. |
+| [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |
+| [bug-2408-import-floods-a-slow-link](bug-2408-import-floods-a-slow-link.md) | An import failed on a link of 10 Mbit/s. | An import starts with one batch in flight, and sends more only while they are quick. | Fixed. |
+| [bug-2409-cursor-of-another-stream](bug-2409-cursor-of-another-stream.md) | A search by key took another stream's cursor. | The cursor's checksum covers the stream's ID. | Fixed. |
+| [bug-2410-listed-member-gets-added-partition](bug-2410-listed-member-gets-added-partition.md) | A member that listed its partitions was given an added one. | Such a member is removed when its group grows, and its next join gets `incompatible`. | Fixed. |
+| [bug-2411-deposed-coordinator-stops-a-member](bug-2411-deposed-coordinator-stops-a-member.md) | A cut-off coordinator could call a sound member replaced. | That answer waits for a save, which needs a quorum. | Fixed. |
+| [bug-2412-import-ignores-text-after-an-offset](bug-2412-import-ignores-text-after-an-offset.md) | An import ignored any text after a time's offset. | Only the zone's name may follow an offset. | Fixed. |

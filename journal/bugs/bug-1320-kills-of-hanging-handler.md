@@ -8,7 +8,7 @@
 
 **Cause.** The coordinator hears the same of a kill as of an event that exhausts memory: a call that never returned.
 
-**Fix.** None. A rule that spares these calls also spares those that an event ends slowly, and that event would then stop its partition for ever. The letter can be replayed.
+**Fix.** None is possible while an event that crashes its process must become a dead letter. Take two histories of one partition. In the first, an event makes its handler allocate until the kernel kills the process, a minute into each call. In the second, the event is sound, its handler waits for a bank that is down, and a supervisor kills the process a minute into each call. Both signals are SIGKILL, so the library and the coordinator see the same messages at the same times. Any rule gives up on both events or on neither, and on neither means that the first stops its partition for ever. A limit on a call's length only moves the minute. The success of other events proves nothing, since only this one may need the bank. Only the handler knows, and it can say so, by a timeout and `Unavailable`. The letter can be replayed.
 
 **Cost.** None.
 

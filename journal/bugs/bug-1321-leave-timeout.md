@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** None in the repository, since it would have to assert a duration. The calls were timed with all nodes paused.
+**Test.** The conformance case "a leave ends within its timeout", and `a_join_and_the_opening_of_a_tail_end_within_their_timeout`. Both check which of two timers ends first, and so assert no speed.

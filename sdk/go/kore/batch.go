@@ -3,6 +3,7 @@ package kore
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
@@ -68,6 +69,11 @@ type Batch struct {
 	events     []appended
 	offsets    *korepb.OffsetCommit
 	trace      string
+	// unsettled is when the first call under a chosen ID began whose outcome is still unknown, in
+	// Unix milliseconds, or 0.
+	unsettled *atomic.Int64
+	// onlyReplays gives every copy a date that is too old to run.
+	onlyReplays bool
 }
 
 type conditionKind uint8
@@ -121,6 +127,9 @@ func NewBatch() *Batch { return new(Batch) }
 
 // WithID sets the request ID. A batch without one gets a new ID each time that it is committed.
 func (b *Batch) WithID(id RequestID) *Batch {
+	if id.isChosen && (!b.id.isChosen || id.name != b.id.name || id.routing != b.id.routing) {
+		b.unsettled = new(atomic.Int64)
+	}
 	b.id = id
 	return b
 }

@@ -39,6 +39,7 @@ type request struct {
 	// an earlier copy may have run, and needs to know why the last was invalid.
 	isRepeatable bool
 	isGet        bool
+	onlyReplays  bool
 }
 
 // call is one request across all its copies. It runs on its caller's goroutine.
@@ -104,8 +105,15 @@ func (c *call) run() (result, error) {
 			continue
 		}
 		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup}
-		if c.id.isChosen && !c.isRepeatable {
+		if c.onlyReplays {
+			options.dateMs = noDateMs
+		} else if c.id.isChosen && !c.isRepeatable {
 			nowMs := router.clock.dateMs()
+			// No copy of a retry may outlive the ID, however long it waits.
+			if c.id.firstSentMs != 0 {
+				overdue := time.Since(time.UnixMilli(c.id.firstSentMs)) - max(c.id.keep-copyDelay, 0)
+				nowMs -= min(uint64(max(overdue.Milliseconds(), 0)), nowMs-noDateMs)
+			}
 			if c.unknown == "" || c.dateMs == noDateMs {
 				c.dateMs = nowMs
 			}
@@ -197,7 +205,7 @@ const dateRefused = "the copy's date was refused"
 func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo group, options callOptions) (Reason, *NotAttemptedError) {
 	refusal, groupError := response.GetNotAttempted(), response.GetGroup().GetError()
 	if unknown, ok := response.GetResponse().(*korepb.CallResponse_Unknown); ok {
-		if options.dateMs != 0 && unknownReason(unknown.Unknown) == TooOld {
+		if options.dateMs != 0 && !c.onlyReplays && unknownReason(unknown.Unknown) == TooOld {
 			// Only this copy was refused, for its date. The next may have a better one.
 			c.client.router.refreshFor(sentTo)
 			return "", &NotAttemptedError{Reason: Unavailable, Detail: dateRefused}

@@ -3,6 +3,7 @@ package kore
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -41,8 +42,14 @@ func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
 	if firstSent.IsZero() {
 		return id.isChosen && errors.Is(err, Cancelled)
 	}
-	age := time.Since(firstSent)
-	return id.isChosen && errors.Is(err, ErrAborted) && (age >= id.keep || age < -clockSkewMax)
+	return id.isChosen && errors.Is(err, ErrAborted) && ageOf(firstSent) >= id.keep
+}
+
+func ageOf(firstSent time.Time) time.Duration {
+	if age := time.Since(firstSent); age >= -clockSkewMax {
+		return age
+	}
+	return math.MaxInt64
 }
 
 // lookUp never fails as not attempted, which a caller could take for the fate of the batch.

@@ -16,10 +16,12 @@ type RequestID struct {
 	name      string
 	routing   string
 	keep      time.Duration
+	// firstSentMs is in Unix milliseconds, or 0 if it is not known.
+	firstSentMs int64
 }
 
 // ChosenID returns an ID that the application picks, like an idempotency key. The cluster remembers
-// it for the given time, after which the same batch would be applied again.
+// it for the given time. For a later retry, see [RequestID.WithFirstSent].
 func ChosenID(name string, keep time.Duration) RequestID {
 	return RequestID{isChosen: true, name: name, keep: keep}
 }
@@ -27,6 +29,15 @@ func ChosenID(name string, keep time.Duration) RequestID {
 // RoutedBy stores a chosen ID on the partition of a routing key, which becomes part of the ID.
 func (id RequestID) RoutedBy(routingKey string) RequestID {
 	id.routing = routingKey
+	return id
+}
+
+// WithFirstSent says when a chosen ID's batch was first sent, so that a retry after its time to keep is
+// not applied again. A [Batch] that has itself had an unknown outcome knows that already.
+func (id RequestID) WithFirstSent(firstSent time.Time) RequestID {
+	if !firstSent.IsZero() {
+		id.firstSentMs = max(firstSent.UnixMilli(), 1)
+	}
 	return id
 }
 

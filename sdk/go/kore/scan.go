@@ -37,6 +37,8 @@ type Entry struct {
 	Row
 	// ValueBytes is the size of the value, even if that is left out.
 	ValueBytes int
+	// ExpiryInDoubt is set if Expires may be far from the true time. Do not copy such a row.
+	ExpiryInDoubt bool
 }
 
 // TableSize is how many rows a scan selects, and what they take on one replica.
@@ -55,7 +57,7 @@ func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
 				return
 			}
 			for _, it := range page.Rows {
-				if !yield(scan.entry(it), nil) {
+				if !yield(scan.entry(page, it), nil) {
 					return
 				}
 			}
@@ -78,7 +80,7 @@ func (c *Client) ScanPage(ctx context.Context, scan Scan, limit int, cursor stri
 			return nil, "", err
 		}
 		for _, it := range page.Rows {
-			entries = append(entries, scan.entry(it))
+			entries = append(entries, scan.entry(page, it))
 		}
 		if cursor, message.Limit = page.Continuation, uint32(limit-len(entries)); len(entries) >= limit {
 			break
@@ -122,10 +124,10 @@ func (s Scan) message() *korepb.Scan {
 	return message
 }
 
-func (s Scan) entry(scanned *korepb.ScannedRow) Entry {
+func (s Scan) entry(page *korepb.ScanPage, scanned *korepb.ScannedRow) Entry {
 	entry := Entry{Key: Key{s.Table, string(scanned.Key), string(scanned.RoutingKey)}, ValueBytes: int(scanned.ValueBytes)}
 	if row := rowFrom(scanned.Row); row != nil {
-		entry.Row = *row
+		entry.Row, entry.ExpiryInDoubt = *row, page.ExpiriesInDoubt && !row.Expires.IsZero()
 	}
 	return entry
 }

@@ -48,7 +48,11 @@ type Batch struct {
 	// A W3C `traceparent`. Each event gets it as a header of that name, unless it has one. It never
 	// changes an outcome: a retry may have another, and it is left out if it is not valid or would take
 	// the batch over a limit.
-	Traceparent   string `protobuf:"bytes,8,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent string `protobuf:"bytes,8,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// For a retry under a chosen ID: when the batch was first sent, in milliseconds since the Unix
+	// epoch. Near the end of the ID's `keep_ms` or past it, the node cancels the ID and does not run
+	// the batch. It then gets its first outcome, `cancelled` or `UNKNOWN_OUTCOME_TOO_OLD`.
+	FirstSentMs   *uint64 `protobuf:"varint,9,opt,name=first_sent_ms,json=firstSentMs,proto3,oneof" json:"first_sent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +141,13 @@ func (x *Batch) GetTraceparent() string {
 		return x.Traceparent
 	}
 	return ""
+}
+
+func (x *Batch) GetFirstSentMs() uint64 {
+	if x != nil && x.FirstSentMs != nil {
+		return *x.FirstSentMs
+	}
+	return 0
 }
 
 // A batch is applied at most once, however often it is sent with the same ID. Every retry gets the
@@ -288,7 +299,7 @@ type ChosenId struct {
 	// Must not be empty. With the routing key it may have 256 bytes.
 	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long the cluster remembers the ID, from 1 ms to 100 years. After that the ID is new again,
-	// and a retry would be applied a second time.
+	// and a retry with no `Batch.first_sent_ms` would be applied a second time.
 	KeepMs uint64 `protobuf:"varint,2,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	// If set, it is hashed in place of `name` to choose the partition that remembers the ID. It is
 	// part of the ID: the same name with another routing key, or with none, is another ID. It must
@@ -1296,7 +1307,7 @@ var File_kore_v1_batch_proto protoreflect.FileDescriptor
 
 const file_kore_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x13kore/v1/batch.proto\x12\akore.v1\"\xd6\x02\n" +
+	"\x13kore/v1/batch.proto\x12\akore.v1\"\x91\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.kore.v1.RequestIdR\x02id\x12\x17\n" +
 	"\x04home\x18\x02 \x01(\rH\x00R\x04home\x88\x01\x01\x122\n" +
@@ -1307,8 +1318,10 @@ const file_kore_v1_batch_proto_rawDesc = "" +
 	"\x06writes\x18\x05 \x03(\v2\x0e.kore.v1.WriteR\x06writes\x12'\n" +
 	"\x06events\x18\x06 \x03(\v2\x0f.kore.v1.AppendR\x06events\x12<\n" +
 	"\x0eoffset_commits\x18\a \x03(\v2\x15.kore.v1.OffsetCommitR\roffsetCommits\x12 \n" +
-	"\vtraceparent\x18\b \x01(\tR\vtraceparentB\a\n" +
-	"\x05_home\"v\n" +
+	"\vtraceparent\x18\b \x01(\tR\vtraceparent\x12'\n" +
+	"\rfirst_sent_ms\x18\t \x01(\x04H\x01R\vfirstSentMs\x88\x01\x01B\a\n" +
+	"\x05_homeB\x10\n" +
+	"\x0e_first_sent_ms\"v\n" +
 	"\tRequestId\x124\n" +
 	"\tgenerated\x18\x01 \x01(\v2\x14.kore.v1.GeneratedIdH\x00R\tgenerated\x12+\n" +
 	"\x06chosen\x18\x02 \x01(\v2\x11.kore.v1.ChosenIdH\x00R\x06chosenB\x06\n" +

@@ -6,6 +6,7 @@ import sys
 import threading
 from asyncio import CancelledError
 from contextlib import suppress
+from dataclasses import replace
 from datetime import UTC, datetime
 from typing import Any
 
@@ -16,11 +17,17 @@ from orders import Job
 import kore
 
 
+def first_sent(it: Json) -> datetime | None:
+    sent_ms = it.get("first_sent_ms")
+    return None if sent_ms is None else datetime.fromtimestamp(sent_ms / 1000, UTC)
+
+
 class Driver:
     def __init__(self, mode: Mode) -> None:
         self.mode = mode
         self.client: Any = None
         self.readers: dict[str, Any] = {}
+        self.kept: dict[kore.RequestId, kore.RequestId] = {}
         self.output = threading.Lock()
 
     async def serve(self, request: Json) -> None:
@@ -48,6 +55,11 @@ class Driver:
                 through = readers[it["reader"]] if it.get("reader") else client
                 batch, id = batch_from(it["batch"]), id_from(it["batch"].get("id"))
                 return receipt_json(await result(through.commit(batch, id=id)))
+            case "retry":
+                id = id_from(it["batch"]["id"])
+                assert isinstance(id, kore.ChosenId)
+                id = replace(id, first_sent=first_sent(it)) if first_sent(it) else self.kept.setdefault(id, id)
+                return receipt_json(await result(client.commit(batch_from(it["batch"]), id=id)))
             case "tail":
                 readers[it["reader"]] = await result(client.tail(it["stream"]))
             case "join":
@@ -105,9 +117,7 @@ class Driver:
             case "inspect":
                 return receipt_json(await result(client.inspect(id_from(it["id"]))))
             case "cancel":
-                sent_ms = it.get("first_sent_ms")
-                first_sent = None if sent_ms is None else datetime.fromtimestamp(sent_ms / 1000, UTC)
-                return receipt_json(await result(client.cancel(id_from(it["id"]), first_sent=first_sent)))
+                return receipt_json(await result(client.cancel(id_from(it["id"]), first_sent=first_sent(it))))
             case "scan":
                 entries = await result(client.scan(it["table"], it["prefix"]))
                 return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}

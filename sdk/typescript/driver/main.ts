@@ -9,6 +9,7 @@ import {
   type GroupConfig,
   type Handler,
   Key,
+  type RequestId,
   type Tail,
   TemporaryFailure,
 } from "kore-client";
@@ -27,10 +28,12 @@ import {
 import { Job } from "./orders.js";
 
 const readers = new Map<string, Tail | Consumer>();
+const kept = new Map<string, RequestId>();
 
 async function handle(client: Client, it: Json): Promise<Json> {
   const reader = readers.get(it.reader) as Tail | Consumer;
   const consumer = reader as Consumer;
+  const firstSent = it.first_sent_ms === undefined ? undefined : new Date(it.first_sent_ms);
   switch (it.op) {
     case "get":
       return { row: rowJson(await client.get(keyFrom(it.key))) };
@@ -42,6 +45,11 @@ async function handle(client: Client, it: Json): Promise<Json> {
       return receiptJson(
         await (consumer ?? client).commit(batchFrom(it.batch), { id: it.batch.id && idFrom(it.batch.id) }),
       );
+    case "retry": {
+      const id = (!firstSent && kept.get(it.batch.id.chosen)) || idFrom(it.batch.id);
+      kept.set(it.batch.id.chosen, id);
+      return receiptJson(await client.commit(batchFrom(it.batch), { id, firstSent }));
+    }
     case "tail":
       readers.set(it.reader, await client.tail(it.stream));
       return;
@@ -75,11 +83,7 @@ async function handle(client: Client, it: Json): Promise<Json> {
     case "inspect":
       return receiptJson(await client.inspect(idFrom(it.id)));
     case "cancel":
-      return receiptJson(
-        await client.cancel(idFrom(it.id), {
-          firstSent: it.first_sent_ms === undefined ? undefined : new Date(it.first_sent_ms),
-        }),
-      );
+      return receiptJson(await client.cancel(idFrom(it.id), { firstSent }));
     case "scan": {
       const rows = [];
       for await (const { key, row } of client.scan(it.table, { prefix: it.prefix }))

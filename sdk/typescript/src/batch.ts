@@ -51,6 +51,7 @@ export class Batch {
     events: [],
     offsetCommits: [],
     traceparent: "",
+    checksOffsets: false,
   };
 
   /** A batch with the same parts, to which more can be added. */

@@ -28,7 +28,7 @@ import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
 /** How many retries after a leader change have no backoff. A batch can meet its home's and another partition's. */
 const IMMEDIATE_RETRIES = 2;
 /** How late a copy may arrive. It is TCP's maximum segment lifetime. */
-const COPY_DELAY = 120_000;
+export const COPY_DELAY = 120_000;
 const DATE_REFUSED = "the copy's date was refused";
 
 type Route = (map: ClusterMap) => number;
@@ -37,6 +37,8 @@ type Failure = UnknownReason | NotAttemptedError;
 
 export interface CallOptions {
   id?: RequestId;
+  /** When an earlier call may first have run this batch under its chosen ID. */
+  firstSentMs?: number;
   /** How long the node may delay the response on purpose. */
   holdMs?: number;
   timeoutMs?: number;
@@ -222,9 +224,11 @@ class Call {
   }
 
   #nextDate(): number | undefined {
-    const { id } = this.options;
+    const { id, firstSentMs = Infinity } = this.options;
     if (!(id instanceof ChosenId)) return undefined;
-    const now = this.#router.clock.dateMs();
+    // No copy of a retry may outlive the ID, however long it waits.
+    const overdue = Math.max(Date.now() - firstSentMs - Math.max(Math.floor(id.keepMs) - COPY_DELAY, 0), 0);
+    const now = Math.max(this.#router.clock.dateMs() - overdue, 0);
     // A copy that had no date cannot have run.
     if (!this.#unknown || !this.#dateMs) this.#dateMs = now;
     return laterDateMs(this.#dateMs, now, id.keepMs);
@@ -247,7 +251,9 @@ class Call {
     }
     if (isFinal(response)) return undefined;
     const reason = unknownReason(response.unknown);
-    if (reason !== "too_old" || !(this.options.id instanceof ChosenId)) return reason;
+    // A request that has a date of its own only asks for a replay.
+    const isDated = this.options.id instanceof ChosenId && this.request.options?.dateMs === undefined;
+    if (reason !== "too_old" || !isDated) return reason;
     // Only this copy was refused, for its date. The next may have a better one.
     this.#router.request(sender);
     return unavailable(DATE_REFUSED);

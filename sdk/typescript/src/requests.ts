@@ -1,7 +1,15 @@
 import type { Batch } from "./batch.js";
-import { Caller, type CallOptions } from "./caller.js";
+import { Caller, type CallOptions, COPY_DELAY } from "./caller.js";
 import { idMessage, receiptOf } from "./codec.js";
-import { expected, hasReason, isOutage, KoreError, NotAttemptedError, UnknownOutcomeError } from "./errors.js";
+import {
+  AbortedError,
+  expected,
+  hasReason,
+  isOutage,
+  KoreError,
+  NotAttemptedError,
+  UnknownOutcomeError,
+} from "./errors.js";
 import * as pb from "./messages.js";
 import { ChosenId, GeneratedId, ifGiven, type Receipt, type RequestId, toPartition } from "./values.js";
 import { monotonic, SILENCE_TIMEOUT } from "./waiting.js";
@@ -11,12 +19,24 @@ const ELEMENTS_MAX = 270_336;
 /** A first send that is further in the future is from a wrong clock, so the batch may have any age. */
 const CLOCK_SKEW_MAX = 10_000;
 
+/** When the first call began whose outcome is still unknown. */
+const unsettled = new WeakMap<ChosenId, number>();
+
+function ageMs(sentMs: number): number {
+  const age = Date.now() - sentMs;
+  return age >= -CLOCK_SKEW_MAX ? age : Infinity;
+}
+
 export interface CommitOptions {
   /** Without one, each call generates its own. */
   id?: RequestId;
+  /** When a batch with a chosen ID was first sent, so that a retry after its `keepMs` is not applied again. */
+  firstSent?: Date;
   /** Ends the wait. If the batch may have been sent, the error is then an `UnknownOutcomeError`, with its ID. */
   signal?: AbortSignal;
 }
+
+type ChosenOptions = CallOptions & { id: ChosenId; timeoutMs: number };
 
 /** The requests that the client, its tails and its consumers share. */
 export class Requests extends Caller {
@@ -32,7 +52,7 @@ export class Requests extends Caller {
 
   async commit(
     given: Batch,
-    { id, signal }: CommitOptions = {},
+    { id, firstSent, signal }: CommitOptions = {},
     offsets?: pb.OffsetCommit,
     timeoutMs = this.router.config.timeoutMs,
   ): Promise<Receipt> {
@@ -43,6 +63,7 @@ export class Requests extends Caller {
     if (offsets) elements += batch.offsetCommits.push(offsets) + offsets.partitions.length;
     if (elements > ELEMENTS_MAX)
       throw new NotAttemptedError("too_large", `the batch has ${elements} parts and headers`);
+    if (id instanceof ChosenId) return this.#commitChosen(batch, { id, signal, timeoutMs }, firstSent);
     if (id || !(batch.writes.length || batch.events.length || offsets))
       return this.#commit(batch, { id, signal, timeoutMs });
     const deadline = monotonic() + timeoutMs;
@@ -57,24 +78,54 @@ export class Requests extends Caller {
     return this.#commit(batch, { id: this.generateId(batch), signal, timeoutMs: deadline - monotonic() });
   }
 
-  async #commit(batch: pb.Batch, options: CallOptions): Promise<Receipt> {
+  async #commit(batch: pb.Batch, options: CallOptions, call: Partial<pb.Call> = { batch }): Promise<Receipt> {
     batch.id = ifGiven(options.id, idMessage);
-    return receiptOf(await this.call({ batch }, (map) => map.route(batch, options.id), options), options.id, batch);
+    return receiptOf(await this.call(call, (map) => map.route(batch, options.id), options), options.id, batch);
+  }
+
+  async #commitChosen(batch: pb.Batch, options: ChosenOptions, firstSent?: Date): Promise<Receipt> {
+    const { id, timeoutMs } = options;
+    const [began, earlier] = [Date.now(), firstSent?.getTime() ?? unsettled.get(id)];
+    const safeMs = id.keepMs - Math.min(timeoutMs + COPY_DELAY, id.keepMs / 2);
+    try {
+      const receipt = await (earlier !== undefined && ageMs(earlier) >= safeMs
+        ? this.#answerLateRetry(batch, options, new Date(earlier))
+        : this.#commit(batch, { ...options, firstSentMs: earlier }));
+      unsettled.delete(id);
+      return receipt;
+    } catch (error) {
+      if (error instanceof AbortedError) unsettled.delete(id);
+      if (error instanceof UnknownOutcomeError)
+        unsettled.set(id, Math.min(unsettled.get(id) ?? began, earlier ?? began));
+      throw error;
+    }
+  }
+
+  /** Cancels the ID in place of running the batch. It gives the first outcome if that is still known. */
+  async #answerLateRetry(batch: pb.Batch, options: ChosenOptions, firstSent: Date): Promise<Receipt> {
+    const deadline = monotonic() + options.timeoutMs;
+    await this.lookUp("cancel", options.id, firstSent, options.signal).catch((error) => {
+      if (!(error instanceof AbortedError) || error.reason === "cancelled") throw error;
+    });
+    // The outcome may be another batch's. A copy with this date checks that, and cannot run.
+    const replay = { batch, options: pb.CallOptions.create({ dateMs: 0n }) };
+    return this.#commit(batch, { ...options, timeoutMs: deadline - monotonic() }, replay).catch((error) => {
+      throw hasReason(error, "cancelled") ? new UnknownOutcomeError("too_old", "", options.id) : error;
+    });
   }
 
   /** Never fails as not attempted, which a caller could take for the fate of the batch. */
-  async lookUp(kind: "inspect" | "cancel", id: RequestId, firstSent?: Date): Promise<Receipt> {
+  async lookUp(kind: "inspect" | "cancel", id: RequestId, firstSent?: Date, signal?: AbortSignal): Promise<Receipt> {
     // Protobuf merges these options with those of each copy.
     const call = { [kind]: idMessage(id), options: pb.CallOptions.create({ checksIdAge: true }) };
     const sentMs = firstSent?.getTime();
-    const response = await this.call(call, (map) => map.groupOfId(id)).catch((error) => {
+    const response = await this.call(call, (map) => map.groupOfId(id), { signal }).catch((error) => {
       if (!(error instanceof KoreError)) throw error;
       const reason = error instanceof NotAttemptedError && error.retryable ? "timed_out" : error.reason;
       throw new UnknownOutcomeError(reason, `the lookup failed as ${error.reason}`, id);
     });
     if (response.aborted && id instanceof ChosenId) {
-      const age = ifGiven(sentMs, (it) => Date.now() - it);
-      const isRemembered = age === undefined ? !response.aborted.cancelled : -CLOCK_SKEW_MAX <= age && age < id.keepMs;
+      const isRemembered = sentMs === undefined ? !response.aborted.cancelled : ageMs(sentMs) < id.keepMs;
       if (!isRemembered) throw new UnknownOutcomeError("too_old", "", id);
     }
     return receiptOf(response, id);

@@ -55,7 +55,9 @@ export function scanMessage(table: string, options: RowOptions): pb.Scan {
 
 export function entriesOf(table: string, page: pb.ScanPage): Entry[] {
   return page.rows.map(({ key, routingKey, row, valueBytes }) => {
-    return { key: new Key(table, key, routingKey), row: rowOf(expected(row)), valueBytes };
+    const entry: Entry = { key: new Key(table, key, routingKey), row: rowOf(expected(row)), valueBytes };
+    if (page.expiriesInDoubt && entry.row.expiresMs) entry.expiryInDoubt = true;
+    return entry;
   });
 }
 

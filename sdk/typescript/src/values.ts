@@ -116,7 +116,10 @@ export class GeneratedId {
   }
 }
 
-/** An ID like an idempotency key. After `keepMs`, the same batch would be applied again. */
+/**
+ * An ID like an idempotency key, which the cluster forgets after `keepMs`. A later retry is not applied again if it has
+ * this very object, after an unknown outcome, or has the commit's option `firstSent`.
+ */
 export class ChosenId {
   constructor(
     readonly name: Data,
@@ -183,6 +186,8 @@ export interface Entry {
   key: Key;
   row: Row;
   valueBytes: number;
+  /** Set if `row.expiresMs` may be far from the true time. Do not copy such a row. */
+  expiryInDoubt?: true;
 }
 
 export interface TableSize {

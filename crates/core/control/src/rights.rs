@@ -123,6 +123,8 @@ impl<'a> Permission<'a> {
             traceparent: _,
             first_sent: _,
             only_replays: _,
+            date_max: _,
+            checks_offsets: _,
             bundle,
         } = batch;
         // A chosen ID stores the batch's reads for as long as the caller likes, so it needs the

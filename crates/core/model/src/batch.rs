@@ -31,7 +31,7 @@ pub struct Batch {
     pub traceparent: Option<Box<str>>,
     /// When a batch with a chosen ID was first sent, by this machine's clock. The Rust client's `commit` sets
     /// it in the batch of an unknown outcome. Once the ID may be forgotten, it cancels the ID and does not
-    /// run the batch. It has no form on the wire.
+    /// run the batch. A node does the same for a caller that has no library.
     #[serde(skip)]
     pub first_sent: Option<crate::Timestamp>,
     /// Every copy gets [`crate::CopyDate::UNKNOWN`], so none runs. The response is the chosen ID's outcome,
@@ -39,6 +39,14 @@ pub struct Batch {
     #[doc(hidden)]
     #[serde(skip)]
     pub only_replays: bool,
+    /// No copy gets a later date than this. See [`Self::last_safe_date`].
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub date_max: Option<crate::CopyDate>,
+    /// A program has built some of `offset_commits` itself, so the node checks them against their partitions' ends.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub checks_offsets: bool,
     /// Takes the place of `events`, in a batch that a node runs for a Kafka producer. It has no form on
     /// the wire.
     #[doc(hidden)]
@@ -195,6 +203,24 @@ impl Batch {
         }
         self.id = Some(id);
         self
+    }
+
+    /// Whether a call with this timeout could run the batch a second time, because its ID may be forgotten first.
+    pub fn is_late_retry(&self, now: crate::Timestamp, timeout: Duration) -> bool {
+        let dated = self.id.as_ref().zip(self.first_sent);
+        dated.is_some_and(|(id, sent)| id.is_too_old_to_send(RequestId::age(sent, now), timeout))
+    }
+
+    /// For a retry, the last date with which a copy cannot outlive the ID, however long it waits. `date`
+    /// and `now` are the present, by the cluster's clock and by that of the first send.
+    pub fn last_safe_date(
+        &self,
+        date: crate::CopyDate,
+        now: crate::Timestamp,
+    ) -> Option<crate::CopyDate> {
+        let Some(RequestId::Chosen { keep, .. }) = self.id else { return None };
+        let latest = date + keep.saturating_sub(crate::limits::COPY_DELAY);
+        Some(crate::CopyDate(latest.0.saturating_sub(now.0.saturating_sub(self.first_sent?.0))))
     }
 
     pub fn expect(mut self, key: Key, expect: Expect) -> Self {

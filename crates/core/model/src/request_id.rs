@@ -46,6 +46,9 @@ pub fn place_digest(digest: u128, partition: PartitionId) -> u128 {
     digest & !PARTITION_BITS | u128::from(partition.0) << 64 & PARTITION_BITS
 }
 
+/// How far the clock that gave a time of the first send may be ahead of the one that judges it.
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(10);
+
 impl GeneratedId {
     pub fn new(created: Timestamp, partition: PartitionId, random: u64) -> Self {
         let partition = u128::from(partition.0 & 0xffff);
@@ -65,6 +68,12 @@ impl RequestId {
     /// Returns a chosen ID with no routing key.
     pub fn chosen(name: Bytes, keep: Duration) -> Self {
         Self::Chosen { name, routing_key: None, keep }
+    }
+
+    /// How long ago a batch was first sent. A time in the future is from a wrong clock, so the batch may
+    /// then have any age.
+    pub fn age(first_sent: Timestamp, now: Timestamp) -> Duration {
+        if first_sent - now > CLOCK_SKEW_MAX { Duration::MAX } else { now - first_sent }
     }
 
     /// Whether a batch that was first sent `age` ago may have committed and been forgotten, although a

@@ -128,6 +128,7 @@ impl Job {
         let (partition, body) = match request {
             Request::Batch(batch) => {
                 ForgetOrder::of(request)?;
+                let date = date.into_iter().chain(batch.date_max).min();
                 let date = if batch.only_replays { Some(CopyDate::UNKNOWN) } else { date };
                 let plan = BatchPlan::with_options(catalog, batch, AddLocking::Shared, date)?;
                 (plan.home_partition(), JobBody::Batch(plan))

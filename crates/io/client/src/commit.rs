@@ -3,19 +3,22 @@
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use kore_model::{
-    AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, Outcome, Receipt, Request,
-    RequestId, Response, Timestamp, UnknownOutcome,
+    AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, OffsetCommit, Outcome, Receipt,
+    Request, RequestId, Response, Timestamp, UnknownOutcome,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::driver::wall_time;
 use crate::outcomes::outcome;
 use crate::policy::ClientTask;
 use crate::{Client, Error};
+
+/// How long to wait before asking again a cluster that has yet to learn the date.
+const DATE_DELAY: Duration = Duration::from_millis(50);
 
 /// A batch that has committed. It dereferences to its [`Receipt`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,6 +54,17 @@ impl Client {
     /// Commits the batch atomically. `Ok` means that it was applied exactly once. A batch that
     /// writes is given a generated ID if it has none.
     pub async fn commit(&self, batch: Batch) -> Result<Committed, CommitError> {
+        self.commit_with(batch, None).await
+    }
+
+    /// Commits the batch with offsets that a consumer has read, which therefore need no check.
+    pub(crate) async fn commit_with(
+        &self,
+        mut batch: Batch,
+        read: Option<OffsetCommit>,
+    ) -> Result<Committed, CommitError> {
+        batch.checks_offsets = !batch.offset_commits.is_empty();
+        batch.offset_commits.extend(read);
         if batch.id.is_some() || batch.is_read_only() {
             return self.commit_as_is(batch).await;
         }
@@ -70,10 +84,10 @@ impl Client {
     async fn commit_as_is(&self, batch: Batch) -> Result<Committed, CommitError> {
         let is_chosen = matches!(batch.id, Some(RequestId::Chosen { .. }));
         let (earlier, now) = (batch.first_sent, is_chosen.then(wall_time));
-        let late = self.is_late_retry(&batch).then(|| Box::new(batch.clone()));
+        let retry = earlier.map(|_| Box::new(batch.clone()));
         let (id, mut request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
-        let response = match late {
-            Some(batch) => Box::pin(self.answer_late_retry(*batch)).await,
+        let response = match retry {
+            Some(batch) => Box::pin(self.send_retry(*batch)).await,
             None => self.driver.run(ClientTask::Request(request.clone()), self.timeout).await,
         };
         let is_replay = response.is_replayed();
@@ -93,17 +107,34 @@ impl Client {
     }
 
     /// Sends the batch, unless it is a late retry.
-    pub(crate) fn send_batch(&self, batch: Batch) -> impl Future<Output = Response> {
-        match self.is_late_retry(&batch) {
-            true => Box::pin(self.answer_late_retry(batch)).left_future(),
+    pub(crate) fn send_batch(&self, mut batch: Batch) -> impl Future<Output = Response> {
+        batch.checks_offsets = !batch.offset_commits.is_empty();
+        match batch.first_sent.is_some() {
+            true => Box::pin(self.send_retry(batch)).left_future(),
             false => self.forward(Request::Batch(batch), self.timeout).right_future(),
         }
     }
 
-    /// Whether the batch could run a second time, because its ID may be forgotten first.
-    fn is_late_retry(&self, batch: &Batch) -> bool {
-        let dated = batch.id.as_ref().zip(batch.first_sent);
-        dated.is_some_and(|(id, sent)| id.is_too_old_to_send(wall_time() - sent, self.timeout))
+    /// Sends a batch that says when it was first sent, so that no copy can outlive its ID.
+    async fn send_retry(&self, batch: Batch) -> Response {
+        if batch.is_late_retry(wall_time(), self.timeout) {
+            return self.answer_late_retry(batch).await;
+        }
+        let deadline = Instant::now() + self.timeout;
+        let date = self.in_time(async {
+            loop {
+                if let Some(date) = self.driver.with(|it| it.date(self.driver.now())) {
+                    return Ok(date);
+                }
+                sleep(DATE_DELAY).await;
+                _ = self.describe().await;
+            }
+        });
+        let Ok(date) = date.await else {
+            return Response::NotAttempted(NotAttempted::Unavailable { partition: None });
+        };
+        let date_max = batch.last_safe_date(date, wall_time());
+        self.forward(Request::Batch(Batch { date_max, ..batch }), deadline - Instant::now()).await
     }
 
     /// Cancels the ID in place of running the batch. It gives the first outcome if that is still known.

@@ -1,12 +1,13 @@
 //! Finding out what became of a batch: by its request ID, or from a replayed response.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kore_model::{
-    AbortReason, Batch, FinalOutcome, Outcome, Receipt, Request, RequestId, Response,
+    AbortReason, Batch, FinalOutcome, Outcome, Receipt, Request, RequestId, Response, Timestamp,
     UnknownOutcome,
 };
 
+use crate::driver::wall_time;
 use crate::{Client, Error};
 
 /// What the cluster knows of a request ID.
@@ -36,9 +37,6 @@ pub struct CommitReport {
     /// call's own attempts, whose response was lost.
     pub is_replay: bool,
 }
-
-/// How far the clock that gave a time of the first send may be ahead of this machine's.
-const CLOCK_SKEW_MAX: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Like [`Self::commit_outcome`], but also returns the request ID, and whether the outcome is a replay.
@@ -84,12 +82,8 @@ impl Client {
         id: RequestId,
         first_sent: SystemTime,
     ) -> Result<FinalOutcome, Error> {
-        // A time in the future is from a clock that is wrong, so the batch may have any age.
-        let age = || match first_sent.elapsed() {
-            Err(ahead) if ahead.duration() > CLOCK_SKEW_MAX => Duration::MAX,
-            age => age.unwrap_or_default(),
-        };
-        self.cancel_aged(id, || Some(age())).await
+        let sent = Timestamp(0) + first_sent.duration_since(UNIX_EPOCH).unwrap_or_default();
+        self.cancel_aged(id, || Some(RequestId::age(sent, wall_time()))).await
     }
 
     /// The ID may be forgotten while the call is on its way, so its age is taken afterwards.

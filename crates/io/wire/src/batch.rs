@@ -22,6 +22,8 @@ impl From<Batch> for pb::Batch {
             events: each(batch.events),
             offset_commits: each(batch.offset_commits),
             traceparent: batch.traceparent.unwrap_or_default().into(),
+            first_sent_ms: batch.first_sent.map(|it| it.0),
+            checks_offsets: batch.checks_offsets,
         }
     }
 }
@@ -39,8 +41,10 @@ impl TryFrom<pb::Batch> for Batch {
             events: try_each(batch.events)?,
             offset_commits: each(batch.offset_commits),
             traceparent: None,
-            first_sent: None,
+            first_sent: batch.first_sent_ms.map(Timestamp),
             only_replays: false,
+            date_max: None,
+            checks_offsets: batch.checks_offsets,
             bundle: None,
         }
         .with_traceparent(&batch.traceparent))

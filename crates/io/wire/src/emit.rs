@@ -112,8 +112,11 @@ impl FieldWriter<'_> {
             events,
             offset_commits,
             traceparent,
+            // The client has judged it, by the clock that gave it.
             first_sent: _,
             only_replays: _,
+            date_max: _,
+            checks_offsets,
             bundle: _,
         }: &Batch,
     ) -> &mut Self {
@@ -127,6 +130,7 @@ impl FieldWriter<'_> {
                 it.bytes(7, &pb::OffsetCommit::from(commit.clone()).encode_to_vec())
             })
             .each(traceparent, |it, trace| it.bytes(8, trace.as_bytes()))
+            .each(checks_offsets.then_some(true), |it, checks| it.varint(10, checks))
     }
 
     fn id(&mut self, id: &RequestId) -> &mut Self {

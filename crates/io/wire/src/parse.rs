@@ -59,6 +59,8 @@ impl FieldReader<'_> {
             traceparent: None,
             first_sent: None,
             only_replays: false,
+            date_max: None,
+            checks_offsets: false,
             bundle: None,
         };
         Some(match self.delimited(8, |text| str::from_utf8(text).ok()) {

@@ -27,6 +27,11 @@ pub enum Op {
         batch: Batch,
         reader: Option<String>,
     },
+    Retry {
+        batch: Batch,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first_sent_ms: Option<u64>,
+    },
     Tail {
         reader: String,
         stream: String,

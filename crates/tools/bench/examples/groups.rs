@@ -13,12 +13,13 @@ use futures::future::{join_all, try_join_all};
 use kore_client::{Client, Consumer, Error, outcome_of};
 use kore_local::{Cluster, Options};
 use kore_model::{
-    Add, Batch, Event, Generation, Key, Offset, OffsetCommit, Outcome, PartitionCommit, Retention,
-    StreamPartition,
+    Add, Batch, Event, Generation, Key, Offset, OffsetCommit, Outcome, PartitionCommit, Request,
+    Response, Retention, StreamPartition,
 };
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
+const TIMEOUT: Duration = Duration::from_secs(20);
 const STREAM: &str = "payments";
 const PARTITIONS: u32 = 512;
 const GROUPS: u32 = 300;
@@ -37,8 +38,7 @@ enum Layout {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let binary = std::env::args().nth(1).ok_or("name the `kore` binary")?;
     let cluster = Cluster::start(Options::new(binary))?;
-    let client =
-        Client::builder().timeout(Duration::from_secs(20)).connect(cluster.addresses()).await?;
+    let client = Client::builder().timeout(TIMEOUT).connect(cluster.addresses()).await?;
     client.create_table("balances").await?;
     client.create_stream(STREAM, None, Retention::default()).await?;
     sleep(Duration::from_secs(2)).await;
@@ -104,7 +104,13 @@ async fn save_each_second(client: &Client, layout: Layout, positions: u32) -> Re
             let due = began + Duration::from_secs(1) * (second * GROUPS + number) / GROUPS;
             sleep_until(due).await;
             let batch = layout.batch(group, member, positions, Offset(second.into()));
-            if positions > 0 && !matches!(client.commit_outcome(batch).await, Outcome::Committed(_))
+            // Like a consumer's own commit, it is not checked against the ends.
+            let request = Request::Batch(Batch { id: Some(client.generate_id(&batch)), ..batch });
+            if positions > 0
+                && !matches!(
+                    client.forward(request, TIMEOUT).await.ignoring_replay(),
+                    Response::Final(Ok(_))
+                )
             {
                 break;
             }

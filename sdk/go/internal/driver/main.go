@@ -58,6 +58,7 @@ type reader interface {
 type driver struct {
 	client  *kore.Client
 	readers sync.Map
+	kept    sync.Map
 }
 
 var outputMu sync.Mutex
@@ -114,6 +115,13 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 			return contract.ReceiptObject(open.(*kore.Consumer).Commit(ctx, r.Batch.Build()))
 		}
 		return contract.ReceiptObject(d.client.Commit(ctx, r.Batch.Build()))
+	case "retry":
+		if r.FirstSentMs != nil {
+			id := r.Batch.ID.Build().WithFirstSent(time.UnixMilli(*r.FirstSentMs))
+			return contract.ReceiptObject(d.client.Commit(ctx, r.Batch.Build().WithID(id)))
+		}
+		batch, _ := d.kept.LoadOrStore(r.Batch.ID.Chosen, r.Batch.Build())
+		return contract.ReceiptObject(d.client.Commit(ctx, batch.(*kore.Batch)))
 	case "inspect":
 		return contract.ReceiptObject(d.client.Inspect(ctx, r.ID.Build()))
 	case "cancel":

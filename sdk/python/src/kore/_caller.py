@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import secrets
 from collections.abc import Callable
-from time import monotonic
+from time import monotonic, time
 
 from ._cluster_map import CONTROL, ClusterMap
 from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
@@ -29,7 +29,7 @@ Route = Callable[[ClusterMap], int]
 # row: its home's and another partition's.
 _IMMEDIATE_RETRIES = 2
 # How late a copy may arrive, in seconds. It is TCP's maximum segment lifetime.
-_COPY_DELAY = 120
+COPY_DELAY = 120
 _MISSING_NAMES = (Reason.UNKNOWN_TABLE, Reason.UNKNOWN_STREAM)
 _DATE_REFUSED = "the copy's date was refused"
 
@@ -41,7 +41,7 @@ def later_date_ms(first: int, now: int, keep: float) -> int:
     It is odd if it has moved on from `first`, and even otherwise.
     """
     first &= ~1
-    date = min(now - _COPY_DELAY * 1000 // 2, first + int(max(keep - _COPY_DELAY, 0) * 1000))
+    date = min(now - COPY_DELAY * 1000 // 2, first + int(max(keep - COPY_DELAY, 0) * 1000))
     return (date - 1) | 1 if date > first else first
 
 
@@ -86,7 +86,8 @@ class _Call:
         self.caller, self.router = caller, caller.router
         self.request, self.route, self.id, self.hold = request, route, id, hold
         self.kind = request.WhichOneof("request")
-        self.is_dated = self.kind == "batch" and isinstance(id, ChosenId)
+        # A request that has a date of its own only asks for a replay.
+        self.is_dated = self.kind == "batch" and isinstance(id, ChosenId) and not request.options.HasField("date_ms")
         # The date of the first copy that may have run, or else of the last.
         self.date_ms = 0
         self.began = monotonic()
@@ -166,6 +167,10 @@ class _Call:
         date_ms = None
         if self.is_dated and isinstance(self.id, ChosenId):
             now_ms = self.router.clock.date_ms()
+            # No copy of a retry may outlive the ID, however long it waits.
+            if sent := self.id._sent():
+                overdue = time() - sent.timestamp() - max(to_seconds(self.id.keep) - COPY_DELAY, 0)
+                now_ms = max(now_ms - max(int(overdue * 1000), 0), 0)
             # A copy that had no date cannot have run.
             if not self.unknown or not self.date_ms:
                 self.date_ms = now_ms
@@ -220,8 +225,8 @@ class _Call:
         if isinstance(failure, Reason):
             self.unknown, is_free = failure, failure is Reason.INTERRUPTED
             # That copy may have started the ID's lifetime, and no other may outlive it.
-            if self.kind == "batch" and isinstance(self.id, ChosenId):
-                self.deadline = min(self.deadline, self.began + to_seconds(self.id.keep) - _COPY_DELAY)
+            if self.is_dated and isinstance(self.id, ChosenId):
+                self.deadline = min(self.deadline, self.began + to_seconds(self.id.keep) - COPY_DELAY)
             if failure is Reason.TOO_OLD:
                 self.router.request_refresh(CONTROL)
                 raise self._give_up()

@@ -24,6 +24,7 @@ from ._tail import AsyncTail, resolve_ends
 from ._update import Update
 from ._values import (
     Data,
+    DoubtfulEntry,
     Duration,
     Entry,
     EventOffset,
@@ -360,7 +361,12 @@ class AsyncClient:
 
 
 def entries_of(table: str, page: ScanPage) -> list[Entry]:
-    return [Entry(Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes) for it in page.rows]
+    return [
+        (DoubtfulEntry if page.expiries_in_doubt and it.row.expires_ms else Entry)(
+            Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes
+        )
+        for it in page.rows
+    ]
 
 
 def scan_message(

@@ -3,15 +3,24 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import secrets
 from collections.abc import Iterable
-from datetime import datetime
+from datetime import UTC, datetime
 from time import monotonic, time
 
 from ._batch import Batch
-from ._caller import Caller
+from ._caller import COPY_DELAY, Caller
 from ._codec import batch_call, receipt_of, set_id
-from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
+from ._errors import (
+    AbortedError,
+    KoreError,
+    NotAttemptedError,
+    Reason,
+    UnknownOutcomeError,
+    is_outage,
+    unexpected_response,
+)
 from ._values import ChosenId, GeneratedId, Receipt, RequestId, to_seconds
 from ._waiting import SILENCE_TIMEOUT
 from .v1 import batch_pb2
@@ -24,6 +33,11 @@ from .v1.stream_pb2 import StreamPartitionRef
 _ELEMENTS_MAX = 270_336
 # A first send that is further in the future is from a wrong clock, so the batch may have any age.
 _CLOCK_SKEW_MAX = 10.0
+
+
+def _age(first_sent: datetime) -> float:
+    age = time() - first_sent.timestamp()
+    return math.inf if age < -_CLOCK_SKEW_MAX else age
 
 
 class Requests(Caller):
@@ -52,6 +66,8 @@ class Requests(Caller):
         changes = len(message.writes) + len(message.events)
         if elements + changes > _ELEMENTS_MAX:
             raise NotAttemptedError(Reason.TOO_LARGE, f"the batch has {elements + changes} parts and headers")
+        if isinstance(id, ChosenId):
+            return await self._commit_chosen(call, id, timeout or self.timeout)
         if id is not None or not changes and offsets is None:
             return await self._commit(call, id, timeout)
         began = monotonic()
@@ -80,6 +96,39 @@ class Requests(Caller):
             raise
         return receipt_of(response, id, batch)
 
+    async def _commit_chosen(self, call: Call, id: ChosenId, timeout: float) -> Receipt:
+        began, earlier, keep = datetime.now(UTC), id._sent(), to_seconds(id.keep)
+        try:
+            if earlier and _age(earlier) >= keep - min(timeout + COPY_DELAY, keep / 2):
+                receipt = await self._answer_late_retry(call, id, earlier, timeout)
+            else:
+                receipt = await self._commit(call, id, timeout)
+        except (UnknownOutcomeError, asyncio.CancelledError):
+            id._unsettled[:] = [min([*id._unsettled, began])]
+            raise
+        except AbortedError:
+            id._unsettled.clear()
+            raise
+        id._unsettled.clear()
+        return receipt
+
+    async def _answer_late_retry(self, call: Call, id: ChosenId, first_sent: datetime, timeout: float) -> Receipt:
+        """Cancels the ID in place of running the batch. It gives the first outcome if that is still known."""
+        deadline = monotonic() + timeout
+        try:
+            await self.look_up(id, cancel=True, first_sent=first_sent)
+        except AbortedError as abort:
+            if abort.reason is Reason.CANCELLED:
+                raise
+        # The outcome may be another batch's. A copy with this date checks that, and cannot run.
+        call.options.date_ms = 0
+        try:
+            return await self._commit(call, id, deadline - monotonic())
+        except AbortedError as abort:
+            if abort.reason is Reason.CANCELLED:
+                raise UnknownOutcomeError(Reason.TOO_OLD, id=id) from None
+            raise
+
     async def look_up(self, id: RequestId, *, cancel: bool, first_sent: datetime | None = None) -> Receipt:
         """Never fails as not attempted, which a caller could take for the fate of the batch."""
         call = Call()
@@ -97,7 +146,7 @@ class Requests(Caller):
             if first_sent is None:
                 may_be_forgotten = response.aborted.HasField("cancelled")
             else:
-                may_be_forgotten = not -_CLOCK_SKEW_MAX <= time() - first_sent.timestamp() < to_seconds(id.keep)
+                may_be_forgotten = _age(first_sent) >= to_seconds(id.keep)
             if may_be_forgotten:
                 raise UnknownOutcomeError(Reason.TOO_OLD, id=id)
         return receipt_of(response, id, None)

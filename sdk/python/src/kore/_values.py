@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import ClassVar, Literal, NamedTuple, TypeAlias
 
@@ -79,11 +79,21 @@ class GeneratedId:
 
 @dataclass(frozen=True, slots=True)
 class ChosenId:
-    """An ID like an idempotency key. After `keep`, the same batch would be applied again."""
+    """An ID like an idempotency key, which the cluster forgets after `keep`.
+
+    A later retry is not applied again if it has this very object, after an unknown outcome, or has `first_sent`.
+    """
 
     name: Data
     keep: Duration
     routing_key: Data | None = None
+    first_sent: datetime | None = field(default=None, compare=False, kw_only=True)
+    # When the first call began whose outcome is still unknown, if there is one.
+    _unsettled: list[datetime] = field(default_factory=list, init=False, compare=False, repr=False)
+
+    def _sent(self) -> datetime | None:
+        """When an earlier call may first have run the batch."""
+        return self.first_sent or min(self._unsettled, default=None)
 
     def __str__(self) -> str:
         return to_bytes(self.name).decode(errors="backslashreplace")
@@ -163,6 +173,17 @@ class Entry(NamedTuple):
     key: Key
     row: Row
     value_bytes: int
+
+    @property
+    def expiry_in_doubt(self) -> bool:
+        """Whether `row.expires_ms` may be far from the true time. Do not copy such a row."""
+        return isinstance(self, DoubtfulEntry)
+
+
+class DoubtfulEntry(Entry):
+    """An entry whose expiry is in doubt. A fourth field would break the programs that unpack entries."""
+
+    __slots__ = ()
 
 
 class Page(NamedTuple):

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use kore_model::group::GroupError;
 use kore_model::group::GroupSubscription;
-use kore_model::{Name, OffsetCommit, PartitionCommit, StreamPartition};
+use kore_model::{Batch, Name, OffsetCommit, PartitionCommit, StreamPartition};
 use kore_wire::Start;
 
 use super::Consumer;
-use crate::{Client, Error};
+use crate::{Client, CommitError, Committed, Error};
 
 /// The settings of a [`Consumer`]. [`Client::consumer`] returns one.
 #[derive(Clone, Debug)]
@@ -86,7 +86,8 @@ impl ConsumerBuilder {
     }
 
     /// Sets how long a rebalance waits for the member's next poll before removing it. The default
-    /// is 30 seconds. Without a rebalance, the other members wait ten times as long.
+    /// is 30 seconds. Without a rebalance, the other members wait ten times as long. A member that has been
+    /// removed asks for as long as its polls have needed.
     pub fn release_timeout(self, release_timeout: Duration) -> Self {
         Self { release_timeout, ..self }
     }
@@ -112,7 +113,8 @@ impl ConsumerBuilder {
         self.client.clone().in_time(self.join_latest_stream()).await
     }
 
-    async fn join_latest_stream(self) -> Result<Consumer, Error> {
+    /// Each of its steps has the client's timeout.
+    pub(super) async fn join_latest_stream(self) -> Result<Consumer, Error> {
         self.client.latest_or_any_map().await?;
         let name = self.subscription.stream.clone();
         let config = Arc::new(self);
@@ -125,6 +127,15 @@ impl ConsumerBuilder {
             }
             joined => joined,
         }
+    }
+
+    pub(super) async fn commit(
+        &self,
+        batch: Batch,
+        member: &Name,
+        partitions: &[PartitionCommit],
+    ) -> Result<Committed, CommitError> {
+        self.client.commit_with(batch, Some(self.offset_commit(member, partitions.to_vec()))).await
     }
 
     pub(super) fn offset_commit(

@@ -82,9 +82,8 @@ impl OffsetCommitter {
         let PendingCommits { member, mut commits } = self.pending.lock().clone();
         commits.extend(more.into_iter().map(unconditional));
         for chunk in Vec::from_iter(commits.into_values()).chunks(limits::BATCH_PARTS) {
-            let batch =
-                Batch::new().commit_offsets(self.config.offset_commit(&member, chunk.to_vec()));
-            let outcome = self.config.client.commit_for_receipt(batch).await;
+            let outcome =
+                self.config.commit(Batch::new(), &member, chunk).await.map_err(Error::from);
             // Only a member that has been removed is fenced here, and it owns no partitions.
             if matches!(outcome, Ok(_) | Err(Error::Aborted(AbortReason::Fenced { .. }))) {
                 let pending = &mut self.pending.lock().commits;

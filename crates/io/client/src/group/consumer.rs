@@ -171,14 +171,11 @@ impl Consumer {
     /// polls back off for up to a second.
     ///
     /// A commit that is dropped counts as an error, even if it was never polled.
-    pub fn commit(
-        &mut self,
-        mut batch: Batch,
-    ) -> impl Future<Output = Result<Committed, CommitError>> {
+    pub fn commit(&mut self, batch: Batch) -> impl Future<Output = Result<Committed, CommitError>> {
         // This comes before the future's first poll, because it may be dropped first. The next commit
         // would then have these events' offsets without their effects.
-        batch.offset_commits.extend(self.offset_commit());
-        let is_empty = batch.parts() == 0;
+        let offsets = self.offset_commit();
+        let is_empty = batch.parts() == 0 && offsets.is_none();
         if !is_empty {
             self.owned.begin_commit();
         }
@@ -186,7 +183,7 @@ impl Consumer {
             if is_empty {
                 return Ok(Committed::default());
             }
-            let result = self.config.client.commit(batch).await;
+            let result = self.config.client.commit_with(batch, offsets).await;
             match &result {
                 Ok(_) => {
                     self.owned.mark_committed();

@@ -99,7 +99,8 @@ impl ConsumerBuilder {
         let join = || async {
             self.client.describe().await?;
             self.client.stream_with(&policy.dead_letters, StreamPartition(0)).await?;
-            Self { auto_commit_interval: None, ..self.clone() }.join().await
+            // Under one timeout for all its steps, every join could fail, and leave a member behind.
+            Self { auto_commit_interval: None, ..self.clone() }.join_latest_stream().await
         };
         let consumer = loop {
             match join().await {
@@ -343,8 +344,7 @@ impl Consumer {
     ) -> Result<(), CommitError> {
         let ends = events.iter().map(|it| (it.partition, Offset(it.record.offset.0 + 1))).collect();
         let commits = self.owned.uncommitted_before(&ends);
-        let batch = batch.commit_offsets(self.config.offset_commit(&self.member, commits.clone()));
-        self.config.client.commit(batch).await?;
+        self.config.commit(batch, &self.member, &commits).await?;
         self.owned.mark_partly_committed(&commits);
         self.failures = 0;
         Ok(())

@@ -72,11 +72,7 @@ impl ConsumerBuilder {
         };
         let commits: Vec<_> = offsets.into_iter().map(commit).collect();
         for chunk in commits.chunks(kore_model::limits::BATCH_PARTS) {
-            self.client
-                .commit_for_receipt(
-                    Batch::new().commit_offsets(self.offset_commit(member, chunk.to_vec())),
-                )
-                .await?;
+            self.commit(Batch::new(), member, chunk).await?;
         }
         start_offsets.extend(commits.iter().map(|it| (it.partition, Some(it.offset))));
         Ok(start_offsets)

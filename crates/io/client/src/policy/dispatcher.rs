@@ -252,6 +252,11 @@ impl<W> Dispatcher<W> {
         self.date = Some((date, now));
     }
 
+    /// The date of a copy that is sent now, once a node has told it.
+    pub fn date(&self, now: Instant) -> Option<CopyDate> {
+        self.date.map(|(date, at)| date + (now - at))
+    }
+
     /// Whether a description that comes from the node now was asked for only a moment ago. A late one
     /// has a stale time, which would make a correct wall clock look fast.
     pub fn is_refresh_prompt(&self, now: Instant, node: NodeId) -> bool {

@@ -247,6 +247,8 @@ impl PendingCall {
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
         let date = date.filter(|_| !self.only_replays());
+        let date_max = self.batch().and_then(|batch| batch.date_max);
+        let date = date.map(|date| date.min(date_max.unwrap_or(date)));
         self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
         let dated = |keep| match self.date.zip(date) {
             Some((first, now)) => first.for_later_copy(now, keep),

@@ -68,8 +68,16 @@ impl Api {
                 return Box::pin(self.scan(principal, *scan, options, permit.cost)).await;
             }
             let action = self.action_to_audit(&request)?;
-            let run =
-                self.respond(principal, &mut request, options, &mut generated_id, permit.cost);
+            let run = async {
+                if let Request::Batch(batch @ Batch { first_sent: Some(_), .. }) = &mut request
+                    && let Some(RequestId::Chosen { .. }) = batch.id
+                {
+                    let batch = std::mem::take(batch);
+                    return Box::pin(self.respond_to_retry(principal, batch, options, permit.cost))
+                        .await;
+                }
+                self.respond(principal, &mut request, options, &mut generated_id, permit.cost).await
+            };
             let Some(action) = action else { return run.await };
             let outcome = |response: &Result<_, _>| match response {
                 Ok(Response::Final(Ok(_)) | Response::Replayed(Ok(_))) => "done".into(),
@@ -146,7 +154,7 @@ impl Api {
             }
         };
         let planned = match planned {
-            Ok(job) if !direct => {
+            Ok(job) if !direct || matches!(request, Request::Batch(it) if it.checks_offsets) => {
                 self.check_ends(HighestOffsets::of(request), look_up_timeout()).await.map(|()| job)
             }
             planned => planned,

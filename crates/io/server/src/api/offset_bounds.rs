@@ -1,8 +1,8 @@
 //! Refuses a committed offset that is past its partition's end. The group would skip the events that
 //! later get the offsets below it.
 //!
-//! The group's partition does not know the ends, so each takes a round trip to its leader. A library's
-//! batches are `direct` and are spared that, because a library commits only offsets that it has read.
+//! The group's partition does not know the ends, so each takes a round trip to its leader. A `direct`
+//! batch is spared that unless it asks, because a library's consumer commits only offsets that it has read.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -174,6 +174,7 @@ impl Api {
             && !is_audited
             && !has_snapshot
             && unaged_id(&call).is_none()
+            && !matches!(&call.request, Request::Batch(it) if it.first_sent.is_some() || it.checks_offsets)
             && !principal.may_reroute(&call.request)
         {
             self.node.auth.authorize_request(principal, &call.request)?;

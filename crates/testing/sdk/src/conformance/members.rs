@@ -143,6 +143,51 @@ pub async fn hung_in_stable_group(lab: &Relayed<'_>) -> Result<()> {
     .await
 }
 
+/// Each poll's events take longer than ten release timeouts to handle.
+pub async fn slow(lab: &Relayed<'_>) -> Result<()> {
+    let it = &Members::new(lab, "plodding", 2).await?;
+    for reader in ["a", "b"] {
+        it.join(reader, quick_release()).await?;
+    }
+    it.share(["a", "b"]).await?;
+    it.append(0, 1).await?;
+    let work = async |reader| {
+        let mut calls = 0;
+        while it.committed(0).await? == 0 {
+            if !it.poll(reader, 100).await?.is_empty() {
+                calls += 1;
+                ensure!(calls <= 4, "the members keep fencing each other");
+                sleep(Duration::from_secs(5)).await;
+                _ = it.commit(reader, json!({})).await?;
+            }
+        }
+        Ok(())
+    };
+    tokio::try_join!(work("a"), work("b")).map(drop)
+}
+
+/// A leave has two steps, and must still end before a call that began half a timeout later.
+pub async fn leave_in_outage(lab: &Relayed<'_>) -> Result<()> {
+    let it = Members::new(lab, "stranded", 1).await?;
+    it.append(0, 1).await?;
+    it.join("a", MemberOptions { auto_commit_ms: Some(60_000), ..MemberOptions::default() })
+        .await?;
+    it.expect("a", 0..1).await?;
+    it.poll("a", 1).await?;
+    let _outage = lab.relay.cut(&it.group);
+    let later = async {
+        sleep(Duration::from_millis(2500)).await;
+        let key = from_value(json!({"table": it.stream, "key": it.group}))?;
+        it.driver.ask::<Done>(Op::Get { key }).await
+    };
+    tokio::select! {
+        biased;
+        left = it.driver.ask::<Done>(Op::Close { reader: "a".into() }) => drop(left?),
+        reply = later => anyhow::bail!("it outlasted a later call, which got {reply:?}"),
+    }
+    Ok(())
+}
+
 /// The join of a process that has died arrives after that of its successor.
 pub async fn late_join(lab: &Relayed<'_>) -> Result<()> {
     let it = Members::new(lab, "overtaken", 1).await?;

@@ -6,6 +6,7 @@ mod cases;
 mod fast_clock;
 mod faults;
 mod late_copy;
+mod late_retries;
 mod members;
 mod moved_nodes;
 mod processors;
@@ -71,6 +72,9 @@ pub struct Args {
     /// Chooses the random steps of each library's consumers
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Run only the random steps, with this many seeds from --seed on
+    #[arg(long)]
+    seeds: Option<u64>,
     /// Where to write the history and the nodes' logs
     #[arg(long, default_value = "target/sdk/conformance")]
     out: PathBuf,
@@ -86,7 +90,13 @@ struct Drivers {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        relayed::run(&self.kore, &self.libraries, self.seed).await?;
+        if let Some(seeds) = self.seeds {
+            for seed in self.seed..self.seed + seeds {
+                relayed::run(&self.kore, &self.libraries, seed, false).await?;
+            }
+            return Ok(());
+        }
+        relayed::run(&self.kore, &self.libraries, self.seed, true).await?;
         moved_nodes::run(&self.kore, &self.libraries).await?;
         stale_tail::run(&self.kore, &self.libraries).await?;
         fast_clock::run(&self.kore, &self.libraries).await?;

@@ -16,7 +16,7 @@ use serde_json::{from_value, json};
 use super::cases::until;
 use super::processors::{Processors, counter};
 use super::relay::Relay;
-use super::{members, random_members};
+use super::{late_retries, members, random_members};
 use crate::driver::{Access, Driver, Library};
 
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,7 +30,12 @@ pub struct Relayed<'a> {
     pub relay: &'a Relay,
 }
 
-pub async fn run(kore: &Path, libraries: &[Library], seed: u64) -> Result<()> {
+pub async fn run(
+    kore: &Path,
+    libraries: &[Library],
+    seed: u64,
+    has_fixed_cases: bool,
+) -> Result<()> {
     let mut nodes = Vec::new();
     for library in libraries {
         let relay = Relay::start().await?;
@@ -41,14 +46,21 @@ pub async fn run(kore: &Path, libraries: &[Library], seed: u64) -> Result<()> {
         *relay.node.lock() = cluster.address(0).into();
         nodes.push((library, relay, cluster));
     }
-    let failures = join_all(nodes.iter().map(|(library, relay, _)| failures(library, relay, seed)));
+    let failures = join_all(
+        nodes.iter().map(|(library, relay, _)| failures(library, relay, seed, has_fixed_cases)),
+    );
     let failures = failures.await.into_iter().collect::<Result<Vec<_>>>()?.concat();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     println!("every library commits exactly the events that its program has handled");
     Ok(nodes.iter_mut().try_for_each(|(.., cluster)| cluster.check())?)
 }
 
-async fn failures(library: &Library, relay: &Relay, seed: u64) -> Result<Vec<String>> {
+async fn failures(
+    library: &Library,
+    relay: &Relay,
+    seed: u64,
+    has_fixed_cases: bool,
+) -> Result<Vec<String>> {
     let access = &Access { servers: vec![relay.address.clone()], login: None };
     let admin = &Client::builder().timeout(ADMIN_TIMEOUT).connect(&access.servers).await?;
     let it = &Relayed { processors: Processors { library, access, admin }, admin, relay };
@@ -77,6 +89,15 @@ async fn failures(library: &Library, relay: &Relay, seed: u64) -> Result<Vec<Str
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
     ];
+    let late = vec![
+        ("a late retry is not run", late_retries::after_unknown_outcome(it).boxed_local()),
+        ("a retry goes by its first send", late_retries::with_first_send(it).boxed_local()),
+        ("a leave ends within its timeout", members::leave_in_outage(it).boxed_local()),
+    ];
+    let plodding = vec![
+        ("slow members do not fence each other", members::slow(it).boxed_local()),
+        ("a held retry does not outlive its ID", late_retries::held_retry(it).boxed_local()),
+    ];
     let random =
         vec![("random steps count each event once", random_members::run(it, seed).boxed_local())];
     let in_turn = async |cases: Vec<(&str, futures::future::LocalBoxFuture<'_, Result<()>>)>| {
@@ -87,7 +108,8 @@ async fn failures(library: &Library, relay: &Relay, seed: u64) -> Result<Vec<Str
         }
         failures
     };
-    let fixed = join_all([slow, of_members, others].map(&in_turn)).await.concat();
+    let fixed = [slow, of_members, others, late, plodding].into_iter().filter(|_| has_fixed_cases);
+    let fixed = join_all(fixed.map(&in_turn)).await.concat();
     // It delays every answer of the node, so it runs alone.
     Ok([fixed, in_turn(random).await].concat())
 }

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use kore_client::{
     Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Inspection, Start, Tail,
 };
-use kore_model::{Batch, Offset, Scan, StreamPartition, UnknownOutcome};
+use kore_model::{Batch, Offset, RequestId, Scan, StreamPartition, Timestamp, UnknownOutcome};
 use kore_sdk_tests::messages::{
     Done, End, Failure, FailureKind, Found, Generated, Op, Paged, Polled, Receipt, Request,
     Response, Scanned,
@@ -33,6 +33,8 @@ struct RustDriver {
     client: Client,
     /// A reader is taken out while a request uses it.
     readers: Mutex<HashMap<String, Reader>>,
+    /// The batch that each failed [`Op::Retry`] has handed back.
+    kept: Mutex<HashMap<Option<RequestId>, Batch>>,
 }
 
 pub async fn run() -> Result<()> {
@@ -42,7 +44,7 @@ pub async fn run() -> Result<()> {
         Err(error) => return respond(0, Err(error.into())),
     };
     respond(0, Ok(json!(Done {})))?;
-    let driver = Arc::new(RustDriver { client, readers: Mutex::default() });
+    let driver = Arc::new(RustDriver { client, readers: Mutex::default(), kept: Mutex::default() });
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         let (Request { tag, op }, driver) = (serde_json::from_str(&line)?, driver.clone());
@@ -85,6 +87,14 @@ impl RustDriver {
                 let committed = reader.commit(batch).await;
                 self.put(name, reader);
                 json!(Receipt::from(committed?))
+            }
+            Op::Retry { batch, first_sent_ms } => {
+                let given = Batch { first_sent: first_sent_ms.map(Timestamp), ..batch.try_into()? };
+                let kept = self.kept.lock().remove(&given.id).filter(|_| first_sent_ms.is_none());
+                let keep = |error: &CommitError| {
+                    self.kept.lock().insert(error.id().cloned(), error.batch().clone());
+                };
+                json!(Receipt::from(client.commit(kept.unwrap_or(given)).await.inspect_err(keep)?))
             }
             Op::Tail { reader, stream } => {
                 self.put(reader, Reader::Tail(client.tail(stream, Start::OLDEST).await?))

@@ -8,7 +8,9 @@ use crate::failure::{Failure, Kind};
 
 /// Explains the abort of a batch that has just been sent.
 pub fn explain(batch: &Batch, abort_reason: AbortReason) -> Failure {
-    if batch.id.as_ref().is_some_and(|id| id.may_hide_a_commit(&abort_reason, None)) {
+    if batch.first_sent.is_none()
+        && batch.id.as_ref().is_some_and(|id| id.may_hide_a_commit(&abort_reason, None))
+    {
         return failure(batch, abort_reason)
             .advise("The batch will not run from now on.")
             .advise("If it was first sent longer ago than its --keep, it may have committed then.")

@@ -3,16 +3,18 @@
 //! A batch that writes gets its ID before it is sent, so that whatever cuts the wait short, even
 //! Ctrl-C, the user is told how to find out what happened.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use humantime::format_duration;
+use humantime::{format_duration, format_rfc3339_seconds};
 use kore_client::Client;
-use kore_model::{Batch, Invalid, NotAttempted, Outcome, PartitionId, RequestId, UnknownOutcome};
+use kore_model::{
+    Batch, Invalid, NotAttempted, Outcome, PartitionId, RequestId, Timestamp, UnknownOutcome,
+};
 use tokio::signal::ctrl_c;
 
-use super::abort;
 use super::receipt::Committed;
+use super::{abort, parse_date};
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind, is_denied};
 use crate::output::{Output, note};
@@ -31,6 +33,10 @@ pub struct Retry {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[arg(requires = "request_id", help_heading = "Retries")]
     keep: Option<Duration>,
+    /// When a name of your own was first sent, so that a retry after its --keep is not applied again
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    #[arg(requires = "keep", help_heading = "Retries")]
+    first_sent: Option<Timestamp>,
 }
 
 impl Retry {
@@ -40,7 +46,8 @@ impl Retry {
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
-        let given = self.id()?;
+        let (given, began) = (self.id()?, SystemTime::now());
+        batch.first_sent = self.first_sent;
         let client = connection.open().await?;
         let mut may_redate = given.is_none();
         let (outcome, is_replay) = loop {
@@ -72,7 +79,9 @@ impl Retry {
                 .with_fact("replayed", true),
             Outcome::Aborted(why) => abort::explain(&batch, why).with_fact("replayed", false),
             Outcome::NotAttempted(refusal) => self.not_attempted(&client, refusal).await,
-            Outcome::Unknown(unknown_outcome) => unknown(&client, &batch, unknown_outcome).await,
+            Outcome::Unknown(unknown_outcome) => {
+                unknown(&client, &batch, began, unknown_outcome).await
+            }
         };
         Err(failure.with_fact("request_id", batch.id.map(|id| id.to_string())))
     }
@@ -104,7 +113,12 @@ impl Retry {
     }
 }
 
-async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome) -> Failure {
+async fn unknown(
+    client: &Client,
+    batch: &Batch,
+    began: SystemTime,
+    unknown_outcome: UnknownOutcome,
+) -> Failure {
     let Some(id) = &batch.id else { return kore_client::Error::Unknown(unknown_outcome).into() };
     let failure = Failure::new(Kind::Unknown, unknown_outcome);
     if unknown_outcome == UnknownOutcome::TooOld {
@@ -120,9 +134,13 @@ async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome
                 format_duration(map.settings.id_window)
             )
         }
-        RequestId::Chosen { .. } => {
-            "Rerun with the same --request-id, while 2 minutes of its --keep are left".into()
+        RequestId::Chosen { .. } if batch.first_sent.is_some() => {
+            "Rerun with the same --request-id and --first-sent".into()
         }
+        RequestId::Chosen { .. } => format!(
+            "Rerun with the same --request-id and, if this was the first attempt, `--first-sent {}`",
+            format_rfc3339_seconds(began)
+        ),
     };
     let failure = failure
         .advise("The batch may or may not have committed.")

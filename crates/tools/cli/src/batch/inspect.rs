@@ -2,16 +2,17 @@
 //! been sent again: 0 only if it committed.
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use humantime::format_duration;
 use kore_client::{Error, Inspection};
 use kore_model::{
-    Batch, EventOffset, FinalOutcome, Receipt, RequestId, UnknownOutcome, Version, WriteResult,
+    Batch, EventOffset, FinalOutcome, Receipt, RequestId, Timestamp, UnknownOutcome, Version,
+    WriteResult,
 };
 use serde::Serialize;
 
-use super::abort;
+use super::{abort, parse_date};
 use crate::connection::Connection;
 use crate::data::JsonBytes;
 use crate::failure::{CHECK_NODES, Failure, Kind};
@@ -49,13 +50,8 @@ to get 3.")]
         keep: Option<Duration>,
         /// When the batch was first sent, in UTC or with its offset. Give the same --keep as the batch had
         #[arg(long, value_name = "DATE", value_parser = parse_date)]
-        first_sent: Option<SystemTime>,
+        first_sent: Option<Timestamp>,
     },
-}
-
-fn parse_date(text: &str) -> Result<SystemTime, &'static str> {
-    let time = kore_wire::parse_time(text).ok_or("write a time, as 2027-01-31T09:00:00Z")?;
-    Ok(SystemTime::UNIX_EPOCH + Duration::from_millis(time.0))
 }
 
 #[derive(clap::Args)]
@@ -113,7 +109,10 @@ impl Verb {
         let found = match (is_cancel, first_sent) {
             (false, _) => client.inspect(id.clone()).await,
             (true, None) => client.cancel(id.clone()).await.map(settled),
-            (true, Some(time)) => client.cancel_since(id.clone(), time).await.map(settled),
+            (true, Some(time)) => client
+                .cancel_since(id.clone(), UNIX_EPOCH + (time - Timestamp(0)))
+                .await
+                .map(settled),
         };
         let failure = match found {
             Ok(Inspection::Committed(receipt)) => {

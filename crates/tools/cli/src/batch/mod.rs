@@ -8,7 +8,7 @@ mod receipt;
 
 use std::path::{Path, PathBuf};
 
-use kore_model::Batch;
+use kore_model::{Batch, Timestamp};
 
 pub use self::commit::Retry;
 use self::flags::Flags;
@@ -68,6 +68,10 @@ impl Args {
         }
         self.retry.commit(batch, &self.connection, output).await
     }
+}
+
+fn parse_date(text: &str) -> Result<Timestamp, &'static str> {
+    kore_wire::parse_time(text).ok_or("write a time, as 2027-01-31T09:00:00Z")
 }
 
 fn read(path: &Path) -> Result<Batch, Failure> {

@@ -1,7 +1,7 @@
 //! The bounds of a group's offsets, its lag, and replays of unusual dead letters.
 
 use kore_client::DeadLetter;
-use kore_model::{Batch, Event, Header, Offset, StreamPartition};
+use kore_model::{Batch, Event, Header, Offset, Outcome, StreamPartition};
 use kore_wire::{CallOptions, pb};
 
 use crate::groups::{GROUP, take};
@@ -30,6 +30,25 @@ async fn an_offset_past_the_end_is_refused() {
     };
     assert!(commit_by_grpc(2).await.unwrap_err().message().contains("past the end"));
     commit_by_grpc(1).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_offset_past_the_end_is_refused_in_a_commit_that_a_program_has_built() {
+    let kore = Kore::start(3).await;
+    kore.append_to_each(1).await;
+    let mut member = kore.member().join().await.unwrap();
+    take(&mut member, 1).await;
+    let batch = |offset| {
+        let mut commit = member.offset_commit().unwrap();
+        commit.partitions[0].offset = Offset(offset);
+        Batch::new().commit_offsets(commit)
+    };
+    let (past, sound) = (batch(2), batch(1));
+    assert!(
+        kore.client.commit(past.clone()).await.unwrap_err().to_string().contains("past the end")
+    );
+    assert!(matches!(kore.client.commit_outcome(past).await, Outcome::NotAttempted(_)));
+    kore.client.commit(sound).await.unwrap();
 }
 
 #[tokio::test]

@@ -3,10 +3,14 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kore_client::{CommitFailure, Inspection};
+use kore_local::{Options, network};
 use kore_model::{AbortReason, Add, Batch, Invalid, Outcome, RequestId, Timestamp, UnknownOutcome};
+use kore_wire::{CallOptions, pb};
 use serde_json::json;
 
-use crate::support::{Kore, TABLE, key, until};
+use crate::clocks::{HOUR, WallClock};
+use crate::support::http::Http;
+use crate::support::{Kore, TABLE, TEST_TIMEOUT, key, until};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -106,6 +110,111 @@ async fn no_call_runs_a_late_retry_until_it_has_a_new_id() {
     let error = kore.client.commit(late("c", DAY - Duration::from_secs(120))).await.unwrap_err();
     assert_eq!(error.failure, CommitFailure::Aborted(AbortReason::Cancelled));
     kore.client.commit(error.batch().clone().with_id(id("d"))).await.unwrap();
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn a_first_send_in_the_future_does_not_make_a_retry_fresh() {
+    let kore = Kore::start_with_http(1).await;
+    let sent = humantime::format_rfc3339(SystemTime::now() + DAY).to_string();
+    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-first-sent", &sent);
+    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
+    assert_eq!(http.batch(&json!({ "parts": [add] })).await.json(504)["reason"], "too_old");
+    let batch = Batch { first_sent: kore_wire::parse_time(&sent), ..payment() };
+    assert_eq!(kore.client.commit_outcome(batch).await, Outcome::Unknown(UnknownOutcome::TooOld));
+    assert_eq!(kore.value(&key("paid")).await, None);
+}
+
+#[tokio::test]
+async fn an_inspection_over_http_does_not_call_an_id_too_old_that_can_still_commit() {
+    let kore = Kore::start_with_http(1).await;
+    let sent = humantime::format_rfc3339(SystemTime::now() + DAY).to_string();
+    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-first-sent", &sent);
+    assert_eq!(http.get("/v1/batch/outcome").await.json(404)["reason"], "no_outcome");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id() {
+    if !network::is_enclosed() {
+        return network::run_test_enclosed(
+            "late_retries::a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id",
+        );
+    }
+    let hosts = network::build(3).unwrap();
+    let flags = vec!["--http-listen=0.0.0.0:8421".into()];
+    let kore = Kore::start_with(Options { hosts, flags, ..Kore::options(3) }).await;
+    let sent = humantime::format_rfc3339(SystemTime::now()).to_string();
+    let address = format!("{}:8421", kore.nodes.address(0).split_once(':').unwrap().0);
+    let http =
+        || Http::new(&address).with("idempotency-key", "pay").with("idempotency-keep", "10s");
+    let batch = json!({ "parts": [{ "add": { "table": TABLE, "key": "paid", "delta": 1 } }] });
+    http().batch(&batch).await.json(200);
+    network::isolate(0, 3).unwrap();
+    let heal = async {
+        let is_forgotten = async || kore.client.inspect(id()).await == Ok(Inspection::NoOutcome);
+        until("the ID is forgotten", is_forgotten).await;
+        network::heal(0).unwrap();
+    };
+    let retry = async {
+        until("it knows no leader", async || {
+            let status = kore.client.node_status(kore.nodes.address(0)).await.unwrap();
+            status.replicas.iter().all(|it| it.leader.is_none())
+        })
+        .await;
+        http().with("idempotency-first-sent", &sent).batch(&batch).await
+    };
+    tokio::join!(retry, heal);
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn one_nodes_wrong_clock_makes_no_retry_late() {
+    let Some(clock) = WallClock::new(0) else { return };
+    let mut kore = Kore::start_with_http(3).await;
+    kore.nodes.kill(0);
+    kore.nodes.options_mut().env = clock.env();
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    clock.set(HOUR);
+    until("its clock is ahead", async || {
+        let status = kore.client.node_status(kore.nodes.address(0)).await;
+        status.is_ok_and(|it| it.clocks.own_ahead_ms > 1000 * HOUR / 2)
+    })
+    .await;
+    let sent = humantime::format_rfc3339(SystemTime::now()).to_string();
+    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-keep", "10m");
+    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
+    http.with("idempotency-first-sent", &sent).batch(&json!({ "parts": [add] })).await.json(200);
+}
+
+#[tokio::test]
+async fn plain_grpc_does_not_run_a_late_retry() {
+    let kore = Kore::start(3).await;
+    let send = async |node: usize, name: &'static str, age: Duration| {
+        let batch = sent_ago(payment().with_id(RequestId::chosen(name.into(), DAY)), age);
+        let options = Some(CallOptions::new(TEST_TIMEOUT).into());
+        let request = pb::BatchRequest { batch: Some(batch.into()), options };
+        kore.plain(node).await.batch(request).await.map(|it| it.into_inner().response)
+    };
+    let first = send(0, "in time", DAY / 2).await.unwrap();
+    for node in 0..3 {
+        assert_eq!(send(node, "in time", DAY).await.unwrap(), first);
+        assert!(send(node, "late", DAY).await.unwrap_err().message().contains("too old"));
+    }
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn the_command_does_not_run_a_late_retry() {
+    let kore = Kore::start(1).await;
+    let pay = |name: &str, age: Duration| {
+        let sent = humantime::format_rfc3339(SystemTime::now() - age);
+        let retry = format!("--request-id {name} --keep 24h --first-sent {sent}");
+        kore.run(&format!("batch --add {TABLE} paid 1 {retry}"))
+    };
+    pay("in-time", DAY / 2).text();
+    pay("in-time", DAY).text();
+    pay("late", DAY).failed(5, &["may have committed, and will not now"]);
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 

@@ -18,6 +18,7 @@ mod bad_input;
 mod batches;
 mod bench;
 mod broken_links;
+mod call_timeouts;
 mod changes;
 mod client_errors;
 mod clocks;

@@ -15,8 +15,8 @@ use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{
-    AbortReason, Batch, ClockState, Key, Receipt, Request, RequestId, Response, Row, Timestamp,
-    UnknownOutcome, WriteResult, limits,
+    Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, UnknownOutcome, WriteResult,
+    limits,
 };
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
@@ -32,9 +32,6 @@ use super::{GatewayState, HttpGateway, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
-
-/// A first send that is further in the future shows that the caller's clock and ours disagree.
-const CALLER_AHEAD_MAX: Duration = Duration::from_secs(10);
 
 /// How long an `Idempotency-Key` is remembered by default: a day, as is usual for payment APIs.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
@@ -69,29 +66,8 @@ pub async fn batch(
     let id = request_id(&headers)?;
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
     let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
-    let batch = Batch { id: id.clone(), ..batch.with_traceparent(trace) };
-    if let Some((id, sent)) = id.as_ref().zip(first_sent(&headers)?) {
-        let timeout = time.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
-        let deadline = tokio::time::Instant::now() + timeout;
-        // Cluster time is behind while a stop is in doubt.
-        let age = api.node.view.now().max(crate::os::clock::wall()) - sent;
-        if id.is_too_old_to_send(age, timeout) {
-            let cancel = response_to(api, &principal, id, Some(sent), time, Request::Cancel);
-            let response = match cancel.await.map_err(HttpError::unanswered)?.ignoring_replay() {
-                Response::Final(cancelled @ Err(AbortReason::Cancelled)) => {
-                    Response::Replayed(cancelled)
-                }
-                // The outcome may be another batch's.
-                Response::Final(_) => {
-                    let replay = Request::Batch(Batch { only_replays: true, ..batch });
-                    let left = Some(deadline - tokio::time::Instant::now());
-                    call(api, &principal, replay, size, left).await?.response.after_vain_cancel()
-                }
-                other => return respond(Some(id.clone()), other).map_err(HttpError::unanswered),
-            };
-            return respond(Some(id.clone()), response);
-        }
-    }
+    let first_sent = first_sent(&headers)?;
+    let batch = Batch { id: id.clone(), first_sent, ..batch.with_traceparent(trace) };
     let request = Request::Batch(batch);
     let CallResponse { generated_id, response, .. } =
         call(api, &principal, request, size, time).await?;
@@ -145,14 +121,13 @@ async fn response_to(
     question: fn(RequestId) -> Request,
 ) -> Result<Response, HttpError> {
     let called = call(api, principal, question(id.clone()), 0, timeout).await?;
-    let age = first_sent.map(|sent| age_of(sent, api));
-    let is_forgotten = |abort| id.may_hide_a_commit(abort, age);
-    let too_old = Response::Unknown(UnknownOutcome::TooOld);
+    let age = first_sent.map(|sent| api.age_of(sent));
     Ok(match &called.response {
-        Response::Final(Err(abort)) | Response::Replayed(Err(abort)) if is_forgotten(abort) => {
-            too_old
+        Response::Final(Err(abort)) | Response::Replayed(Err(abort))
+            if id.may_hide_a_commit(abort, age) =>
+        {
+            Response::Unknown(UnknownOutcome::TooOld)
         }
-        Response::NoOutcome if age.is_some() && is_forgotten(&AbortReason::Cancelled) => too_old,
         _ => called.response,
     })
 }
@@ -162,17 +137,6 @@ fn first_sent(headers: &HeaderMap) -> Result<Option<Timestamp>, HttpError> {
     let refusal = || malformed("Idempotency-First-Sent is no time, such as 2027-01-31T09:00:00Z");
     let text = header(headers, "idempotency-first-sent")?;
     text.map(|it| kore_wire::parse_time(it).ok_or_else(refusal)).transpose()
-}
-
-/// The most time that can have passed since the caller's clock showed `sent`.
-fn age_of(sent: Timestamp, api: &Api) -> Duration {
-    let view = &api.node.view;
-    let now = view.now().max(crate::os::clock::wall());
-    match view.clocks().state {
-        ClockState::Unconfirmed | ClockState::Behind => Duration::MAX,
-        _ if sent > now + CALLER_AHEAD_MAX => Duration::MAX,
-        ClockState::Unknown | ClockState::Following | ClockState::Holding => now - sent,
-    }
 }
 
 fn required_id(headers: &HeaderMap) -> Result<RequestId, HttpError> {

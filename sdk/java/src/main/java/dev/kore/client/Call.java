@@ -34,7 +34,7 @@ abstract class Call<T> {
   private static final long NODE_TIMEOUT_MS_MAX = 60_000;
 
   /** How late a copy may arrive. It is TCP's maximum segment lifetime. */
-  private static final long COPY_DELAY_MS = 120_000;
+  static final long COPY_DELAY_MS = 120_000;
 
   final Router router;
 
@@ -46,7 +46,30 @@ abstract class Call<T> {
 
   long deadline;
 
-  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private final CompletableFuture<T> result =
+      new CompletableFuture<>() {
+        @Override
+        public boolean cancel(boolean mayInterrupt) {
+          noteIfUnanswered();
+          return super.cancel(mayInterrupt);
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+          // Any other failure is the application's own, as from `orTimeout`.
+          if (!(failure instanceof KoreException)) {
+            noteIfUnanswered();
+          }
+          return super.completeExceptionally(failure);
+        }
+
+        private void noteIfUnanswered() {
+          if (!isDone()) {
+            noteUnsettled();
+          }
+        }
+      };
+
   private Executor executor;
   private long began;
 
@@ -139,6 +162,19 @@ abstract class Call<T> {
     return failure;
   }
 
+  /** Returns whether the call goes on with another request after this response, or throws. */
+  boolean hasNextStep(CallResponse response) {
+    return false;
+  }
+
+  /** Returns how far back a copy must be dated, so that it cannot outlive its ID. */
+  long overdueMs() {
+    return 0;
+  }
+
+  /** The caller stops waiting, although the request may have run. */
+  void noteUnsettled() {}
+
   /** Starts the call. Cancelling the future stops its retries. */
   final CompletableFuture<T> start(long timeout, Executor executor) {
     this.executor = executor;
@@ -207,7 +243,7 @@ abstract class Call<T> {
                     Math.min(
                         Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
     if (isDated()) {
-      long nowMs = router.clock.dateMs();
+      long nowMs = Math.max(router.clock.dateMs() - overdueMs(), 0);
       // A copy that had no date cannot have run.
       dateMs = unknown == null || dateMs == 0 ? nowMs : dateMs;
       long keepMs = id.message.getChosen().getKeepMs();
@@ -270,8 +306,8 @@ abstract class Call<T> {
     return date == even ? even : (date - 1) | 1;
   }
 
-  /** Returns whether this is a batch with a chosen ID. */
-  private boolean isDated() {
+  /** Returns whether this is a batch that may run under a chosen ID. */
+  boolean isDated() {
     return id != null && id.message.hasChosen() && !isRepeatable();
   }
 
@@ -300,6 +336,10 @@ abstract class Call<T> {
       router.repeats.noteServed(isRepeat, lastSent, deadline - began);
       T value;
       try {
+        if (hasNextStep(response)) {
+          router.after(0, this::attempt);
+          return;
+        }
         value = decode(response);
       } catch (RuntimeException failure) {
         fail(failure);

@@ -157,7 +157,7 @@ public final class GroupConsumer implements AutoCloseable {
    */
   public List<StreamRecord> poll(Duration timeout) throws InterruptedException {
     Threads.checkInterrupt();
-    session.idleSince = 0;
+    session.beginPoll();
     try {
       return pollUntil(Time.now() + Time.nanos(timeout));
     } finally {
@@ -212,7 +212,7 @@ public final class GroupConsumer implements AutoCloseable {
     if (!commits.isEmpty()) {
       whole.addOffsetCommits(config.offsetCommit(member(), commits));
     }
-    return new BatchCall(router, whole.build()).await(timeout);
+    return BatchCall.of(router, whole.build(), batch.id, timeout).await(timeout);
   }
 
   /**

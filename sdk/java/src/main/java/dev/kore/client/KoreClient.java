@@ -103,12 +103,12 @@ public final class KoreClient implements AutoCloseable {
    * @throws UnknownOutcomeException if it may have committed, or may still commit
    */
   public Receipt commit(Batch batch) {
-    return new BatchCall(router, batch.message()).await(timeout);
+    return BatchCall.of(router, batch.message(), batch.id, timeout).await(timeout);
   }
 
   /** Like {@link #commit}. Concurrent calls may commit in any order. */
   public CompletableFuture<Receipt> commitAsync(Batch batch) {
-    return new BatchCall(router, batch.message()).start(timeout, executor);
+    return BatchCall.of(router, batch.message(), batch.id, timeout).start(timeout, executor);
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.kore.client;
 
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 
@@ -12,9 +11,6 @@ import java.util.Objects;
  */
 final class OutcomeCall extends Call<Receipt> {
   private final boolean cancels;
-
-  /** A first send that is further in the future is from a wrong clock, and proves no age. */
-  private static final Duration CLOCK_SKEW_MAX = Duration.ofSeconds(10);
 
   /** When the batch was first sent, or null. */
   private final Instant firstSent;
@@ -49,9 +45,7 @@ final class OutcomeCall extends Call<Receipt> {
       boolean mayBeForgotten =
           firstSent == null
               ? response.getAborted().hasCancelled()
-              : Duration.between(firstSent, Instant.now()).toMillis()
-                      >= id.message.getChosen().getKeepMs()
-                  || firstSent.isAfter(Instant.now().plus(CLOCK_SKEW_MAX));
+              : RequestId.ageMs(firstSent) >= id.message.getChosen().getKeepMs();
       if (mayBeForgotten) {
         throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
       }

@@ -5,7 +5,10 @@ import dev.kore.proto.v1.ChosenId;
 import dev.kore.proto.v1.GeneratedId;
 import java.io.Serializable;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Identifies a batch across its retries. A batch is applied at most once under one ID, and every
@@ -14,15 +17,29 @@ import java.util.HexFormat;
 public final class RequestId implements Serializable {
   private static final long serialVersionUID = 1;
 
+  /** A first send that is further in the future is from a wrong clock, and proves no age. */
+  private static final long CLOCK_SKEW_MS_MAX = 10_000;
+
   final dev.kore.proto.v1.RequestId message;
 
+  /** When the first call under a chosen ID began whose outcome is still unknown, or null. */
+  final AtomicReference<Instant> unsettled = new AtomicReference<>();
+
+  private final Instant firstSent;
+
   RequestId(dev.kore.proto.v1.RequestId message) {
+    this(message, null);
+  }
+
+  private RequestId(dev.kore.proto.v1.RequestId message, Instant firstSent) {
     this.message = message;
+    this.firstSent = firstSent;
   }
 
   /**
    * Returns an ID that the application picks, like an idempotency key. The cluster remembers it for
-   * {@code keep}, after which the same batch would be applied again.
+   * {@code keep}. A later retry is not applied again if it has this very object, after an unknown
+   * outcome, or an ID from {@link #withFirstSent}.
    */
   public static RequestId chosen(String name, Duration keep) {
     return of(named(name, keep));
@@ -40,6 +57,21 @@ public final class RequestId implements Serializable {
     }
     return of(
         HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+  }
+
+  /** Returns this chosen ID with the time at which its batch was first sent, for a retry. */
+  public RequestId withFirstSent(Instant firstSent) {
+    return new RequestId(message, Objects.requireNonNull(firstSent));
+  }
+
+  /** Returns when an earlier call may first have run the batch, or null. */
+  Instant firstSent() {
+    return firstSent == null ? unsettled.get() : firstSent;
+  }
+
+  static long ageMs(Instant firstSent) {
+    long age = Duration.between(firstSent, Instant.now()).toMillis();
+    return age < -CLOCK_SKEW_MS_MAX ? Long.MAX_VALUE : age;
   }
 
   static RequestId generated(long timeMs, int home, long random) {

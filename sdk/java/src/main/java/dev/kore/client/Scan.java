@@ -21,8 +21,10 @@ public final class Scan {
    * A row with its key.
    *
    * @param valueBytes the size of the value, even if that is left out
+   * @param expiryInDoubt whether the row's expiry may be far from the true time. Do not copy
+   *     such a row.
    */
-  public record Entry(Key key, Row row, int valueBytes) {}
+  public record Entry(Key key, Row row, int valueBytes, boolean expiryInDoubt) {}
 
   /**
    * Some rows, in key order.
@@ -114,8 +116,7 @@ public final class Scan {
 
   Stream<Entry> entries(Router router, long timeout) {
     return pages(router, message.toBuilder(), timeout)
-        .flatMap(page -> page.getRowsList().stream())
-        .map(this::entry);
+        .flatMap(page -> page.getRowsList().stream().map(it -> entry(page, it)));
   }
 
   Page page(Router router, int limit, String cursor, long timeout) {
@@ -127,18 +128,19 @@ public final class Scan {
     do {
       next.setLimit(limit - entries.size()).setContinuation(cursor);
       ScanPage page = pages(router, next, timeout).findFirst().orElseThrow();
-      page.getRowsList().forEach(it -> entries.add(entry(it)));
+      page.getRowsList().forEach(it -> entries.add(entry(page, it)));
       cursor = page.getContinuation();
     } while (entries.size() < limit && !cursor.isEmpty());
     return new Page(List.copyOf(entries), cursor);
   }
 
-  private Entry entry(ScannedRow it) {
+  Entry entry(ScanPage page, ScannedRow it) {
     var key = dev.kore.proto.v1.Key.newBuilder().setTable(message.getTable()).setBytes(it.getKey());
     if (it.hasRoutingKey()) {
       key.setRoutingKey(it.getRoutingKey());
     }
-    return new Entry(new Key(key.build()), new Row(it.getRow()), it.getValueBytes());
+    boolean isInDoubt = page.getExpiriesInDoubt() && it.getRow().hasExpiresMs();
+    return new Entry(new Key(key.build()), new Row(it.getRow()), it.getValueBytes(), isInDoubt);
   }
 
   Size size(Router router, long timeout) {

@@ -40,6 +40,7 @@ public final class Driver {
 
   private final KoreClient client;
   private final Map<String, AutoCloseable> readers = new ConcurrentHashMap<>();
+  private final Map<String, Batch> kept = new ConcurrentHashMap<>();
 
   private Driver(KoreClient client) {
     this.client = client;
@@ -99,6 +100,15 @@ public final class Driver {
               reader instanceof GroupConsumer it
                   ? it.commit(batch)
                   : isAsync ? client.commitAsync(batch).join() : client.commit(batch));
+      case "retry" -> {
+        var id = Values.id(request.getAsJsonObject("batch").getAsJsonObject("id"));
+        var sentMs = request.get("first_sent_ms");
+        Batch retry =
+            sentMs == null
+                ? kept.computeIfAbsent(id.toString(), it -> batch)
+                : batch.withId(id.withFirstSent(Instant.ofEpochMilli(sentMs.getAsLong())));
+        yield Values.of(isAsync ? client.commitAsync(retry).join() : client.commit(retry));
+      }
       case "inspect" -> Values.of(client.inspect(Values.id(request.getAsJsonObject("id"))));
       case "cancel" -> {
         var id = Values.id(request.getAsJsonObject("id"));

@@ -1,0 +1,105 @@
+//! A program sends a batch again when its chosen ID has been forgotten, or is about to be.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use kore_client::Inspection;
+use kore_model::RequestId;
+use kore_sdk_tests::messages::{Op, Receipt};
+use serde_json::{from_value, json};
+use tokio::time::sleep;
+
+use super::cases::until;
+use super::processors::counter;
+use super::relayed::Relayed;
+use crate::driver::Driver;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// The first copy arrives only once its call has ended as unknown, and commits.
+pub async fn after_unknown_outcome(lab: &Relayed<'_>) -> Result<()> {
+    let (name, keep) = ("held-payment", Duration::from_secs(8));
+    let it = Payments::new(lab, "resent", keep).await?;
+    let held = lab.relay.hold(name);
+    let first = it.pay(name, 1, None).await?;
+    ensure!(["timed_out", "interrupted"].contains(&&*first), "it first got {first}");
+    drop(held);
+    sleep(keep).await;
+    it.until_forgotten(name).await?;
+    let paid = it.paid().await?;
+    for _ in 0..2 {
+        let late = it.pay(name, 1, None).await?;
+        ensure!(late == "too_old" && it.paid().await? == paid, "the late retry got {late}");
+    }
+    Ok(())
+}
+
+/// The retry is sent in time, and arrives once the ID has been forgotten.
+pub async fn held_retry(lab: &Relayed<'_>) -> Result<()> {
+    let (name, keep) = ("held-retry", Duration::from_secs(15));
+    let (it, sent) = (Payments::new(lab, "delayed", keep).await?, UNIX_EPOCH.elapsed()?);
+    ensure!(it.pay(name, 1, None).await? == "committed", "the first send failed");
+    sleep(keep / 3).await;
+    let held = lab.relay.hold(name);
+    it.pay(name, 1, Some(sent)).await?;
+    it.until_forgotten(name).await?;
+    drop(held);
+    sleep(Duration::from_secs(1)).await;
+    ensure!(it.paid().await? == 1, "it was applied twice");
+    Ok(())
+}
+
+pub async fn with_first_send(lab: &Relayed<'_>) -> Result<()> {
+    let (it, now) = (Payments::new(lab, "dated", DAY).await?, UNIX_EPOCH.elapsed()?);
+    for (name, delta, sent, expected) in [
+        ("in time", 1, now - DAY / 2, "committed"),
+        ("in time", 1, now - DAY, "committed"),
+        ("in time", 2, now - DAY, "id_reused"),
+        ("nearly late", 1, now - DAY + Duration::from_secs(120), "cancelled"),
+        ("late", 1, now - DAY, "too_old"),
+        ("by a fast clock", 1, now + DAY, "too_old"),
+    ] {
+        let got = it.pay(name, delta, Some(sent)).await?;
+        ensure!(got == expected, "a retry that was {name} got {got}, and not {expected}");
+    }
+    ensure!(it.paid().await? == 1, "a late retry was applied");
+    Ok(())
+}
+
+struct Payments<'a> {
+    lab: &'a Relayed<'a>,
+    driver: Driver,
+    table: &'a str,
+    keep: Duration,
+}
+
+impl<'a> Payments<'a> {
+    async fn new(lab: &'a Relayed<'a>, table: &'a str, keep: Duration) -> Result<Self> {
+        lab.admin.create_table(table).await?;
+        Ok(Self { lab, driver: lab.driver().await?, table, keep })
+    }
+
+    /// Returns "committed", or the error's reason.
+    async fn pay(&self, name: &str, delta: i64, sent: Option<Duration>) -> Result<String> {
+        let key = json!({"table": self.table, "key": "paid"});
+        let id = json!({"chosen": name, "keep_ms": self.keep.as_millis()});
+        let batch = json!({"id": id, "writes": [{"kind": "add", "key": key, "delta": delta}]});
+        let first_sent_ms = sent.map(|it| it.as_millis() as u64);
+        let retry = Op::Retry { batch: from_value(batch)?, first_sent_ms };
+        Ok(self
+            .driver
+            .ask::<Receipt>(retry)
+            .await?
+            .map_or_else(|it| it.reason, |_| "committed".into()))
+    }
+
+    async fn until_forgotten(&self, name: &'static str) -> Result<()> {
+        let (admin, id) = (self.lab.admin, RequestId::chosen(name.into(), self.keep));
+        let is_forgotten = async || Ok(admin.inspect(id.clone()).await? == Inspection::NoOutcome);
+        until("the ID is forgotten", is_forgotten).await
+    }
+
+    async fn paid(&self) -> Result<i64> {
+        counter(self.lab.admin, self.table, "paid").await
+    }
+}

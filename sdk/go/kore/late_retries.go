@@ -1,0 +1,47 @@
+package kore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+)
+
+// commitChosen commits a batch that has a chosen ID, unless it could run after the ID has been forgotten.
+func (c *Client) commitChosen(ctx context.Context, batch *Batch) (receipt *Receipt, err error) {
+	began, id := time.Now().UnixMilli(), batch.id
+	id.firstSentMs = cmp.Or(id.firstSentMs, batch.unsettled.Load())
+	safeAge := id.keep - min(min(c.config.Timeout, id.keep)+copyDelay, id.keep/2)
+	if earlier := time.UnixMilli(id.firstSentMs); id.firstSentMs != 0 && ageOf(earlier) >= safeAge {
+		receipt, err = c.answerLateRetry(ctx, batch, earlier)
+	} else {
+		receipt, err = c.commitAs(ctx, batch, id)
+	}
+	switch it := err.(type) {
+	case *UnknownOutcomeError:
+		id.firstSentMs = cmp.Or(id.firstSentMs, began)
+		batch.unsettled.CompareAndSwap(0, id.firstSentMs)
+		it.ID = id
+	case nil, *AbortedError:
+		batch.unsettled.Store(0)
+	}
+	return receipt, err
+}
+
+// answerLateRetry cancels the ID in place of running the batch. It gives the first outcome if that is still known.
+func (c *Client) answerLateRetry(ctx context.Context, batch *Batch, firstSent time.Time) (*Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	_, err := c.CancelSince(ctx, batch.id, firstSent)
+	if errors.Is(err, ErrUnknownOutcome) || errors.Is(err, Cancelled) {
+		return nil, err
+	}
+	// The outcome may be another batch's.
+	replay := *batch
+	replay.onlyReplays = true
+	receipt, err := c.commitAs(ctx, &replay, batch.id)
+	if errors.Is(err, Cancelled) {
+		return nil, &UnknownOutcomeError{Reason: TooOld, ID: batch.id}
+	}
+	return receipt, err
+}

@@ -1,0 +1,100 @@
+package dev.kore.client;
+
+import dev.kore.proto.v1.CallOptions;
+import dev.kore.proto.v1.CallResponse;
+import java.time.Instant;
+
+/**
+ * Commits a batch that has a chosen ID. A retry that could run after the ID has been forgotten
+ * cancels the ID instead. If that finds an outcome, a copy that cannot run checks that it is this
+ * batch's.
+ */
+final class ChosenIdCall extends BatchCall {
+  private final Instant began = Instant.now();
+  private final Instant earlier;
+  private final long keepMs;
+  private final boolean isLate;
+
+  /** A late retry's first step, until it has found an outcome. */
+  private OutcomeCall cancel;
+
+  ChosenIdCall(Router router, dev.kore.proto.v1.Batch batch, RequestId id, long timeout) {
+    super(router, batch);
+    this.id = id;
+    earlier = id.firstSent();
+    keepMs = id.message.getChosen().getKeepMs();
+    long safeMs = keepMs - Math.min(timeout / Time.MS + COPY_DELAY_MS, keepMs / 2);
+    isLate = earlier != null && RequestId.ageMs(earlier) >= safeMs;
+    cancel = isLate ? new OutcomeCall(router, id, true, earlier) : null;
+  }
+
+  @Override
+  boolean isDated() {
+    return !isLate;
+  }
+
+  @Override
+  long overdueMs() {
+    long spareMs = Math.max(keepMs - COPY_DELAY_MS, 0);
+    return earlier == null ? 0 : Math.max(RequestId.ageMs(earlier) - spareMs, 0);
+  }
+
+  @Override
+  int route(ClusterMap map) {
+    return cancel == null ? super.route(map) : cancel.route(map);
+  }
+
+  @Override
+  int coordinator(ClusterMap map, int home, long now) {
+    return isLate ? ClusterMap.NO_GROUP : super.coordinator(map, home, now);
+  }
+
+  @Override
+  dev.kore.proto.v1.Call.Builder request(CallOptions options) {
+    if (cancel != null) {
+      return cancel.request(options);
+    }
+    return super.request(isLate ? options.toBuilder().setDateMs(0).build() : options);
+  }
+
+  @Override
+  boolean hasNextStep(CallResponse response) {
+    if (cancel == null) {
+      return false;
+    }
+    try {
+      cancel.decode(response);
+    } catch (AbortedException abort) {
+      if (abort.reason() == Reason.CANCELLED) {
+        throw abort;
+      }
+    }
+    cancel = null;
+    return true;
+  }
+
+  @Override
+  Receipt decode(CallResponse response) {
+    if (isLate && response.getAborted().hasCancelled()) {
+      throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
+    }
+    Receipt receipt = super.decode(response);
+    id.unsettled.set(null);
+    return receipt;
+  }
+
+  @Override
+  RuntimeException report(RuntimeException failure) {
+    if (failure instanceof AbortedException) {
+      id.unsettled.set(null);
+    } else if (failure instanceof UnknownOutcomeException) {
+      noteUnsettled();
+    }
+    return cancel == null ? failure : cancel.report(failure);
+  }
+
+  @Override
+  void noteUnsettled() {
+    id.unsettled.compareAndSet(null, began);
+  }
+}
