@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    CutRequest, CutResponse, CutState, EndOffsets, EventLogId, NodeId, Offset, RaftGroupId,
+    Catalog, CutRequest, CutResponse, CutState, EndOffsets, EventLogId, NodeId, Offset, RaftGroupId,
 };
 use kore_records::RecordBatch;
 
@@ -164,22 +164,27 @@ impl<S: Source> Copier<'_, S> {
         Ok(contents.is_some_and(|it| last_batch(&it) == base.last_batch))
     }
 
-    /// Whether compaction has removed events that an earlier backup has. Reusing that would bring them
-    /// back, and a chain of backups would grow for ever. `retained` are the offsets at the cut.
-    pub async fn is_compacted_since(
+    /// Whether compaction has removed other events than it had from an earlier backup. If it has removed more,
+    /// a chain of backups would grow for ever. If fewer, a recovery may have undone it. `retained` are the
+    /// offsets at the cut.
+    pub async fn is_compacted_otherwise(
         &self,
         group: RaftGroupId,
         first_term: u64,
         base: &StreamBackup,
         retained: Range<Offset>,
     ) -> Result<bool, Error> {
-        let catalog = &self.session.map().catalog;
-        let stream = catalog.streams.values().find(|it| it.id == base.stream);
-        if !stream.is_some_and(|it| catalog.was_ever_compacted(it)) {
-            return Ok(false);
+        let was_compacted = |catalog: &Catalog| {
+            catalog
+                .streams
+                .values()
+                .any(|it| it.id == base.stream && catalog.was_ever_compacted(it))
+        };
+        if !was_compacted(&self.session.map().catalog) {
+            return Ok(self.session.options.base.iter().any(|it| was_compacted(&it.catalog)));
         }
         let contents = self.first_batch(base.log(group), first_term, retained).await?;
-        Ok(contents.is_some_and(|it| compacted_to(&it) > base.clean_to))
+        Ok(contents.is_none_or(|it| compacted_to(&it) != base.clean_to))
     }
 
     /// The first record batch of `offsets`, as the first replica that answers has it.

@@ -221,7 +221,8 @@ impl<S: Source> Copier<'_, S> {
         Ok(groups)
     }
 
-    /// What the base has of a stream partition, if that is a prefix of what the cluster has.
+    /// What the base has of a stream partition, if that is a prefix of what the cluster has. A recovery
+    /// can bring back events that had been deleted when the base was taken.
     async fn reusable_events(
         &self,
         group: RaftGroupId,
@@ -232,9 +233,9 @@ impl<S: Source> Copier<'_, S> {
         let base = self.session.options.base.as_ref();
         let base = base.map(|base| &base.groups[group.0 as usize]);
         let old = base.and_then(|base| base.streams.iter().find(|it| it.log(group) == log));
-        if let Some(old) = old.filter(|old| old.end <= end)
+        if let Some(old) = old.filter(|old| old.start <= start && old.end <= end)
             && self.is_same_history(group, first_term, old).await?
-            && !self.is_compacted_since(group, first_term, old, start..end).await?
+            && !self.is_compacted_otherwise(group, first_term, old, start..end).await?
         {
             return Ok(StreamBackup { end, ..old.clone() });
         }
