@@ -21,7 +21,7 @@ use s3s_fs::FileSystem;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
+use tokio::sync::{Barrier, watch};
 
 use self::bucket::Bucket;
 pub use self::bucket::Quirks;
@@ -40,7 +40,11 @@ pub struct S3Server {
     service: SharedS3Service,
     quirks: watch::Sender<Quirks>,
     next_answer: Arc<Mutex<Option<hyper::Response<Body>>>>,
+    next_hold: Arc<Mutex<Option<Hold>>>,
 }
+
+/// A part of a request's path, and where its answer waits.
+type Hold = (&'static str, Arc<Barrier>);
 
 /// How the server treats requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +112,7 @@ impl S3Server {
             service,
             quirks,
             next_answer: Arc::default(),
+            next_hold: Arc::default(),
         };
         server.serve(listener).map(|()| server)
     }
@@ -116,22 +121,28 @@ impl S3Server {
     pub fn serve(&self, listener: std::net::TcpListener) -> io::Result<()> {
         listener.set_nonblocking(true)?;
         let (service, watched) = (self.service.clone(), self.condition.subscribe());
-        let next_answer = self.next_answer.clone();
+        let (next_answer, next_hold) = (self.next_answer.clone(), self.next_hold.clone());
         self.runtime.as_ref().expect("it is not being dropped").spawn(async move {
             let listener = TcpListener::from_std(listener).expect("the runtime has an IO driver");
             while let Ok((socket, _)) = listener.accept().await {
                 _ = socket.set_nodelay(true);
                 let (service, watched) = (service.clone(), watched.clone());
-                let next_answer = next_answer.clone();
-                let service = service_fn(move |request| {
+                let (next_answer, next_hold) = (next_answer.clone(), next_hold.clone());
+                let service = service_fn(move |request: hyper::Request<_>| {
                     let (service, watched) = (service.clone(), watched.clone());
                     let given = next_answer.lock().expect("none panics").take();
+                    let is_held = |(part, _): &mut Hold| request.uri().path().contains(*part);
+                    let hold = next_hold.lock().expect("none panics").take_if(is_held);
                     under_condition(watched, async move {
-                        if let Some(answer) = given {
-                            Ok(answer)
-                        } else {
-                            service.call(request).await
+                        let answer = match given {
+                            Some(answer) => Ok(answer),
+                            None => service.call(request).await,
+                        };
+                        if let Some((_, barrier)) = hold {
+                            barrier.wait().await;
+                            barrier.wait().await;
                         }
+                        answer
                     })
                 });
                 let http = Builder::new(TokioExecutor::new());
@@ -171,6 +182,14 @@ impl S3Server {
     pub fn answer_next(&self, status: u16, body: &str) {
         let answer = hyper::Response::builder().status(status).body(body.to_owned().into());
         *self.next_answer.lock().expect("none panics") = Some(answer.expect("it is a status"));
+    }
+
+    /// Holds the answer to the next request whose path has this part. The caller's first wait at the
+    /// barrier ends once the answer is ready, and its second lets that go.
+    pub fn hold_answer(&self, part: &'static str) -> Arc<Barrier> {
+        let barrier = Arc::new(Barrier::new(2));
+        *self.next_hold.lock().expect("none panics") = Some((part, barrier.clone()));
+        barrier
     }
 
     /// The environment variables that hold the credentials.
