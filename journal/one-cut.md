@@ -23,7 +23,7 @@ The decision names a date and a position in the first group's log, and no base. 
 ## Damage at a lost site
 
 Falling back by itself would discard batches that a standby may hold. Going on by itself could leave a cut that nobody can reach. Only the operator sees the
-standbys' lags, so the default refuses and names both ways. A lost site's promotion reads no base, because no site serves meanwhile.
+standbys' lags, so the default refuses and names both ways. No site serves meanwhile, so it reads a base [only if a machine may need it](bugs/bug-2507-promotion-needs-damaged-base.md).
 
 ## Dates
 
@@ -34,3 +34,11 @@ believed is replaced by the nodes' time. Nodes that are in doubt, or behind the 
 
 `kore backup list` cannot read a week's 300,000 points. It reads the newest hundred of each series, and each that follows an interval half as long again as a neighbouring one.
 So it finds missing points, and not a flipped bit in an old one. `verify` finds that.
+
+## Suspicions that were no bugs
+
+- **`/readyz` succeeds on a fenced cluster.** It must. That cluster still owes its clients reads and the receipts of their retries, and a `follow` that connects through a load balancer
+  must reach it to lift the fence after a `cancel`. `a_fenced_cluster_stays_ready` holds that.
+- **`backup export` succeeds while cluster time is ahead of the wall clocks.** Its check guards against an import that ends rows early. By argument, such a cut's times can only be late, and are right if the wall clocks were wrong.
+- **A restart of all replicas can still leave a gap,** if `follow` is further behind than their write-ahead logs reach ([bug 1424](bugs/bug-1424-gap-after-restart.md)). That log has a fixed size, so to keep more in it would make
+  writes wait for the store. The gap is reported, and no time in it is offered.

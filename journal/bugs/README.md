@@ -467,9 +467,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1450-promote-outlives-cancel](bug-1450-promote-outlives-cancel.md) | A `promote` that was checking the base went on after a `cancel`. | It ends if a cancellation takes its step. | Fixed. |
 | [bug-1451-damaged-point-defeats-fall-back](bug-1451-damaged-point-defeats-fall-back.md) | A damaged newest point blocked a lost site's promotion. | `fall-back` covers the point itself. | Fixed. |
 | [bug-1452-export-of-a-cut-in-doubt](bug-1452-export-of-a-cut-in-doubt.md) | `backup export` of a cut in a doubt gave early expiry times, and exited with 0. | It prints every row, and fails. | Fixed. |
-| [bug-1453-cut-off-site-takes-writes](bug-1453-cut-off-site-takes-writes.md) | A site that is only cut off takes writes after the promotion. | None yet. | Open. |
-| [bug-1454-backup-on-a-bare-mount-point](bug-1454-backup-on-a-bare-mount-point.md) | A backup that starts on a bare mount point writes there. | None yet. | Open. |
-| [bug-1455-standby-empties-itself-at-a-gap](bug-1455-standby-empties-itself-at-a-gap.md) | At a gap, a standby empties itself before it has read the new base. | None yet. | Open. |
+| [bug-1453-cut-off-site-takes-writes](bug-1453-cut-off-site-takes-writes.md) | A site that is only cut off takes writes after the promotion. | None keeps the other promises. | Open. |
+| [bug-1454-backup-on-a-bare-mount-point](bug-1454-backup-on-a-bare-mount-point.md) | A backup that starts on a bare mount point writes there. | Refused for the volumes of `/etc/fstab`. | Open. |
+| [bug-1455-standby-empties-itself-at-a-gap](bug-1455-standby-empties-itself-at-a-gap.md) | At a gap, a standby emptied itself before it had read the new base. | It checks the base first. | Fixed. |
 | [bug-1650-read-from-a-time-after-late-ntp](bug-1650-read-from-a-time-after-late-ntp.md) | After a reboot with late NTP, a read from a time began too early. | The believed stop bounds the doubt's dates. | Fixed. |
 | [bug-1651-healthy-while-every-key-waits](bug-1651-healthy-while-every-key-waits.md) | The status was healthy while every older key with a TTL waited for NTP. | Such clocks count as behind. | Fixed. |
 | [bug-1652-kafka-search-misses-events-of-a-doubt](bug-1652-kafka-search-misses-events-of-a-doubt.md) | Kafka's search by time missed events that were dated in a doubt. | The search also takes the first event with no creation time that a native read from that time gives. | Fixed. |
@@ -553,3 +553,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2410-listed-member-gets-added-partition](bug-2410-listed-member-gets-added-partition.md) | A member that listed its partitions was given an added one. | Such a member is removed when its group grows, and its next join gets `incompatible`. | Fixed. |
 | [bug-2411-deposed-coordinator-stops-a-member](bug-2411-deposed-coordinator-stops-a-member.md) | A cut-off coordinator could call a sound member replaced. | That answer waits for a save, which needs a quorum. | Fixed. |
 | [bug-2412-import-ignores-text-after-an-offset](bug-2412-import-ignores-text-after-an-offset.md) | An import ignored any text after a time's offset. | Only the zone's name may follow an offset. | Fixed. |
+| [bug-2500-backup-lacks-undeleted-events](bug-2500-backup-lacks-undeleted-events.md) | Backups lacked the events that a recovery had brought back. | Reuse checks the start and the compaction too. | Fixed. |
+| [bug-2501-slow-promote-outlives-cancel](bug-2501-slow-promote-outlives-cancel.md) | A slow `promote` still outlived a `cancel`. | One try for one step, and a dated cancellation. | Fixed. |
+| [bug-2502-latest-is-of-lost-history](bug-2502-latest-is-of-lost-history.md) | `--at latest` gave a backup of a lost history, for good. | Two of three orders must agree. | Fixed. |
+| [bug-2503-follow-undoes-forget](bug-2503-follow-undoes-forget.md) | A running `follow` undid `standby forget`. | The mark is read after the tickets. | Fixed. |
+| [bug-2504-damage-passes-for-another-error](bug-2504-damage-passes-for-another-error.md) | Two kinds of damage defeated `--on-damage fall-back`. | Both count as damage. | Fixed. |
+| [bug-2505-damaged-promotion-step](bug-2505-damaged-promotion-step.md) | A damaged last step of a promotion blocked everything. | Each step has a copy. | Fixed. |
+| [bug-2506-bases-named-out-of-order](bug-2506-bases-named-out-of-order.md) | An older base passed for the newest. | Names rise with every cut. | Fixed. |
+| [bug-2507-promotion-needs-damaged-base](bug-2507-promotion-needs-damaged-base.md) | A lost site's promotion chose a cut whose base was damaged. | It reads a base that any machine may need. | Fixed. |
+| [bug-2508-slow-record-grants-no-lease](bug-2508-slow-record-grants-no-lease.md) | A record that was slow to read granted no site lease. | Only three requests follow the ticket. | Fixed. |
+| [bug-2510-regroup-in-a-doubt](bug-2510-regroup-in-a-doubt.md) | A backup that was taken in a doubt cannot be restored to other Raft groups. | None yet. | Open. |
+| [bug-2509-old-standby-exits-at-upgrade](bug-2509-old-standby-exits-at-upgrade.md) | The upgrade's steps left a standby unable to follow. | The standby is upgraded first. | Fixed. |

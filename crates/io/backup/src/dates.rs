@@ -17,11 +17,20 @@ use kore_model::{Instant, TimeOrigin, Timestamp};
 use crate::{Progress, Source};
 
 /// Clocks that differ by no more than this agree.
-const SKEW_MAX: Duration = Duration::from_secs(10);
+pub const SKEW_MAX: Duration = Duration::from_secs(10);
 
 /// Whether cluster time may have been well behind the nodes' wall clocks.
 pub fn may_be_behind(TimeOrigin { behind, .. }: TimeOrigin) -> bool {
     behind > SKEW_MAX && behind != TimeOrigin::UNSYNCHRONISED
+}
+
+/// What the nodes' wall clocks showed, unless they were in doubt.
+pub fn wall_time(TimeOrigin { reached, behind, .. }: TimeOrigin) -> Option<Timestamp> {
+    match behind {
+        TimeOrigin::IN_DOUBT => None,
+        TimeOrigin::UNSYNCHRONISED => Some(reached),
+        _ => Some(reached + behind),
+    }
 }
 
 /// The last date, and what the nodes have said of the time.
@@ -47,12 +56,8 @@ impl CutDates {
         self.nodes.get().is_some()
     }
 
-    pub fn note(&self, TimeOrigin { reached, behind, .. }: TimeOrigin, now: Instant) {
-        self.nodes.set(match behind {
-            TimeOrigin::IN_DOUBT => None,
-            TimeOrigin::UNSYNCHRONISED => Some((reached, now)),
-            _ => Some((reached + behind, now)),
-        });
+    pub fn note(&self, time: TimeOrigin, now: Instant) {
+        self.nodes.set(wall_time(time).map(|it| (it, now)));
     }
 
     /// Returns the date of a cut that has not begun. Hold the guard through both its rounds.

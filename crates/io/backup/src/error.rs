@@ -41,6 +41,10 @@ pub enum Error {
     UnfitStore(String),
     #[error("another command has ended this promotion")]
     PromotionEnded,
+    #[error(
+        "{0} is damaged and has no sound copy, so nothing says whether the standby was promoted"
+    )]
+    RecordDamaged(String),
     #[error("no promotion has been asked for at that location")]
     NoPromotion,
     #[error("the standby has been promoted, and may be serving")]

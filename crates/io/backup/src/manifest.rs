@@ -179,7 +179,16 @@ impl Manifest {
 /// Encodes a manifest or a restore point: a line with the format and the checksum, and then JSON.
 pub(crate) fn seal(value: &impl Serialize) -> Bytes {
     let json = serde_json::to_string(value).expect("every map in it has names for keys");
-    format!("{MAGIC} {FORMAT} {}\n{json}", blake3::hash(json.as_bytes())).into()
+    format!("{MAGIC} {FORMAT} {}\n{json}", checksum(FORMAT, &json)).into()
+}
+
+/// Every format but the first two hashes its number too, so that a damaged number does not pass for a newer one.
+fn checksum(format: u32, json: &str) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    if !matches!(format, 1 | 2) {
+        hasher.update(&format.to_le_bytes());
+    }
+    hasher.update(json.as_bytes()).finalize()
 }
 
 pub(crate) fn unseal<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, Error> {
@@ -187,8 +196,7 @@ pub(crate) fn unseal<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T,
     let parse = || {
         let (header, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
         let (format, hash) = header.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;
-        let is_intact = *blake3::hash(json.as_bytes()).to_hex() == *hash;
-        Some((format.parse::<u32>().ok().filter(|_| is_intact)?, json))
+        Some((format.parse().ok().filter(|&it| *checksum(it, json).to_hex() == *hash)?, json))
     };
     let (found, json) = parse().ok_or_else(|| damaged("does not match its checksum"))?;
     if found != FORMAT {

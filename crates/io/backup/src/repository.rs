@@ -156,8 +156,10 @@ impl Repository {
         path: &Path,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Error> {
-        match self.store.get_range(path, range).await {
+        match self.store.get_range(path, range.clone()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
+            // Each store has its own error for a range that begins past the end.
+            Err(_) if self.store.head(path).await?.size <= range.start => Ok(Some(Bytes::new())),
             found => Ok(Some(found?)),
         }
     }

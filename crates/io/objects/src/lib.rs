@@ -99,16 +99,23 @@ pub fn open_with(
     stall_timeout: Duration,
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
-    // `s3:/bucket` is a mistyped URL, and must not become a local directory.
-    if !location.contains("://") && !location.to_ascii_lowercase().starts_with("s3:") {
-        return open_directory(Path::new(location), if_missing);
+    if let Some(path) = directory(location) {
+        return open_directory(&path, if_missing);
     }
     let url = Url::parse(location).map_err(|_| OpenError::BadUrl)?;
     match url.scheme() {
-        "file" => open_directory(&url.to_file_path().map_err(|()| OpenError::BadUrl)?, if_missing),
         "s3" => open_s3(&url, stall_timeout, variables),
         _ => Err(OpenError::BadUrl),
     }
+}
+
+/// The directory that a location names, if it names one.
+pub fn directory(location: &str) -> Option<PathBuf> {
+    // `s3:/bucket` is a mistyped URL, and must not become a local directory.
+    if !location.contains("://") && !location.to_ascii_lowercase().starts_with("s3:") {
+        return Some(location.into());
+    }
+    Url::parse(location).ok().filter(|it| it.scheme() == "file")?.to_file_path().ok()
 }
 
 fn open_directory(path: &Path, if_missing: IfMissing) -> Result<Arc<dyn ObjectStore>, OpenError> {

@@ -3,10 +3,12 @@
 //! - A machine is promoted only with every group at exactly the decided cut.
 //! - It looks for a request *after* it has listed the points that it is about to apply, so it does not
 //!   pass the newest cut that a promotion then finds.
-//! - It gives up its copy only for a base that leads further.
+//! - It gives up its copy only for a base that leads further, and that it has found sound or must load.
 
-use kore_model::{LogEnd, Name, Timestamp};
+use kore_control::ClusterMap;
+use kore_model::{LogEnd, Name, NodeId, PromotionId, Timestamp};
 
+use super::hashes::CheckedObjects;
 use crate::{ChosenCut, Error, Manifest, Promotion, Repository};
 
 /// How far one machine's copy has got.
@@ -16,6 +18,9 @@ pub struct StandbyCursor {
     at: Manifest,
     /// A step that failed may have taken some groups as far as this.
     furthest: LogEnd,
+    checked: CheckedObjects,
+    /// The last request that we have told how far we are.
+    answered: Option<PromotionId>,
 }
 
 /// What became of one step.
@@ -31,25 +36,31 @@ impl StandbyCursor {
     /// The cut to restore first: the promotion's if there is one, and otherwise the latest. `unfit` are
     /// bases in which a restore has met damage.
     pub async fn begin(repository: &Repository, unfit: &[Name]) -> Result<Self, Error> {
-        let latest = repository.followed_at(Repository::LATEST).await;
-        let latest = latest.transpose().ok_or(Error::NotFollowed)?;
-        let at = match repository.promotion().await? {
-            Some(Promotion::Decided(_, cut)) => repository.find_cut(cut, unfit).await?,
-            Some(Promotion::Requested(_) | Promotion::Cancelled(_)) | None => {
-                repository.find_cut(ChosenCut::of(&latest?), unfit).await?
-            }
+        let latest = latest_cut(repository).await.transpose().ok_or(Error::NotFollowed)?;
+        let cut = match repository.promotion().await? {
+            Some(Promotion::Decided(_, cut)) => cut,
+            Some(Promotion::Requested(_) | Promotion::Cancelled(_)) | None => latest?,
         };
-        Ok(Self { furthest: at.position(), at })
+        let mut checked = CheckedObjects::default();
+        let is_fit = async |base: &Manifest| match unfit {
+            [] => Ok(true),
+            _ if unfit.contains(&base.name) => Ok(false),
+            // Bases share most of their objects, so many may have that damage.
+            _ => checked.add_base(repository, base).await.map(|()| true),
+        };
+        let at = repository.find_cut_from(cut, is_fit).await?;
+        Ok(Self { furthest: at.position(), at, checked: CheckedObjects::default(), answered: None })
     }
 
     pub fn at(&self) -> &Manifest {
         &self.at
     }
 
-    /// `apply` takes every group to a cut. A step that fails may be tried again.
+    /// `apply` takes every group of these nodes to a cut. A step that fails may be tried again.
     pub async fn step(
         &mut self,
         repository: &Repository,
+        (map, nodes): (&ClusterMap, &[NodeId]),
         mut apply: impl AsyncFnMut(&Manifest) -> Result<(), Error>,
     ) -> Result<StandbyStep, Error> {
         let newest = repository.newest_time_after(self.at.taken).await?;
@@ -60,7 +71,15 @@ impl StandbyCursor {
                 return Ok(StandbyStep::Promoted(cut));
             }
             Some(Promotion::Decided(_, cut)) => (Some(cut.taken), Some(cut)),
-            Some(Promotion::Requested(_)) => (None, None),
+            Some(Promotion::Requested(id)) => {
+                // After a step that failed, we may need a base for any cut.
+                let is_due = self.answered != Some(id) && self.furthest == self.at.position();
+                for &node in nodes.iter().filter(|_| is_due) {
+                    repository.report_copy(id, map, node, &self.at).await?;
+                }
+                self.answered = Some(id);
+                (None, None)
+            }
             Some(Promotion::Cancelled(_)) | None => (newest, None),
         };
         let Some(until) = until else { return Ok(StandbyStep::Idle) };
@@ -73,11 +92,29 @@ impl StandbyCursor {
             }
         }
         let has_base = match decided {
-            Some(cut) => repository.find_cut(cut, &[]).await.map(|_| true)?,
-            None => (repository.newest_base().await?)
-                .is_some_and(|it| it.replaces(&self.at, stuck.is_err())),
+            Some(cut) => repository.find_cut(cut).await.map(|_| true)?,
+            None => self.has_sound_replacement(repository, stuck.is_err()).await?,
         };
         if has_base { Ok(StandbyStep::NeedsBase) } else { stuck }
+    }
+
+    /// Our copy may be the only sound one, so this reads all that a new one would need.
+    async fn has_sound_replacement(
+        &mut self,
+        repository: &Repository,
+        is_log_damaged: bool,
+    ) -> Result<bool, Error> {
+        let Self { at, checked, .. } = self;
+        if !repository.newest_base().await?.is_some_and(|it| it.replaces(at, is_log_damaged)) {
+            return Ok(false);
+        }
+        let Some(cut) = latest_cut(repository).await? else { return Ok(false) };
+        let is_fit = async |base: &Manifest| match base.replaces(at, is_log_damaged) {
+            true => checked.add_base(repository, base).await.map(|()| true),
+            false => Ok(false),
+        };
+        let found = repository.find_cut_from(cut, is_fit).await?;
+        checked.add_log(repository, &found).await.map(|()| true)
     }
 
     /// It is idle if our series has no further point by that time.
@@ -95,4 +132,8 @@ impl StandbyCursor {
         self.at = next;
         Ok(StandbyStep::Advanced)
     }
+}
+
+async fn latest_cut(repository: &Repository) -> Result<Option<ChosenCut>, Error> {
+    Ok(repository.followed_at(Repository::LATEST).await?.as_ref().map(ChosenCut::of))
 }

@@ -14,7 +14,7 @@ use kore_model::{CutRequest, CutResponse, FenceChange};
 
 use crate::protocol::{NodeRequest, NodeResponse};
 use crate::session::{STEP_TIMEOUT, Session};
-use crate::{Error, Options, Progress, Promotion, Repository, Source};
+use crate::{Error, Options, Progress, Repository, Source};
 
 /// The store is read at least this often, however rare the points are.
 const PERIOD_MAX: Duration = Duration::from_secs(2);
@@ -44,19 +44,12 @@ impl<S: Source> Session<'_, S> {
     pub(super) async fn keep_fence(&self, repository: &Repository, period: Duration) -> Infallible {
         let mut reported = None;
         loop {
-            let (map, has_standby) = (self.map(), repository.has_standby().await.unwrap_or(false));
-            let ask =
-                async |(node, _)| (node, self.ask(node, NodeRequest::Ticket, LEASE_TIMEOUT).await);
-            let tickets = join_all(map.nodes().filter(|_| has_standby).map(ask)).await;
-            let change = repository.promotion().await.map(|it| it.map(Promotion::fence));
-            if let Ok(None | Some(FenceChange::Lift(_))) = change {
-                let grants = tickets.into_iter().filter_map(|(node, answer)| {
-                    let Ok(NodeResponse::Ticket(ticket)) = answer else { return None };
-                    Some(self.ask(node, NodeRequest::NotPromoted(ticket), LEASE_TIMEOUT))
-                });
-                join_all(grants).await;
+            let last = repository.last_step().await;
+            let last = last.map(|(number, step)| (number, step.map(|it| it.promotion.fence())));
+            if let Ok((number, None | Some(FenceChange::Lift(_)))) = last {
+                _ = self.grant_leases(repository, number).await;
             }
-            if let Ok(Some(change)) = change {
+            if let Ok((_, Some(change))) = last {
                 let is_done = self.send_fence(change).await;
                 if is_done != Some(false)
                     && reported.replace((change, is_done)) != reported
@@ -69,6 +62,27 @@ impl<S: Source> Session<'_, S> {
         }
     }
 
+    /// Grants each node its site lease, if there is a standby and `last_step` is still the last.
+    async fn grant_leases(&self, repository: &Repository, last_step: u32) -> Result<(), Error> {
+        if !repository.has_standby().await? {
+            return Ok(());
+        }
+        let ask =
+            async |(node, _)| (node, self.ask(node, NodeRequest::Ticket, LEASE_TIMEOUT).await);
+        let tickets = join_all(self.map().nodes().map(ask)).await;
+        // All that a grant says must be read after its ticket, and in few requests, because the lease counts from that.
+        // The step is looked for on both sides of the mark, in case the volume is unmounted for a moment.
+        let is_last = async || repository.has_step(last_step + 1).await.map(|has| !has);
+        if is_last().await? && repository.has_standby().await? && is_last().await? {
+            let grants = tickets.into_iter().filter_map(|(node, answer)| {
+                let Ok(NodeResponse::Ticket(ticket)) = answer else { return None };
+                Some(self.ask(node, NodeRequest::NotPromoted(ticket), LEASE_TIMEOUT))
+            });
+            join_all(grants).await;
+        }
+        Ok(())
+    }
+
     /// It fails only if we lack the right. The map shows whether it had any effect.
     async fn change_standby(&self, change: StandbyChange) -> Result<(), Error> {
         let ask = |node| self.ask(node, NodeRequest::Standby(change), STEP_TIMEOUT);
@@ -77,13 +91,19 @@ impl<S: Source> Session<'_, S> {
         answers.await.into_iter().try_for_each(|it| it.map(drop))
     }
 
-    /// What the next point does to the fence. Without the right to change that, the backup still goes on.
+    /// What the next point does to the fence. Without the right to change that, or a sound record, the backup still goes on.
     pub(super) async fn fence_for_point(
         &self,
         repository: &Repository,
     ) -> Result<Option<FenceChange>, Error> {
-        let Some(wanted) = repository.promotion().await?.map(Promotion::fence) else {
-            return Ok(None);
+        let wanted = match repository.promotion().await {
+            Ok(Some(promotion)) => promotion.fence(),
+            Ok(None) => return Ok(None),
+            Err(damage @ Error::RecordDamaged(_)) => {
+                (repository.warn)(&damage);
+                return Ok(None);
+            }
+            Err(error) => return Err(error),
         };
         Ok(self.send_fence(wanted).await.map(|_| wanted))
     }

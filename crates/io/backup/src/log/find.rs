@@ -9,6 +9,7 @@ use kore_model::{LogEnd, LogIndex, Name, RaftGroupId, SeriesId, Timestamp};
 use super::point::{
     GroupLog, LogSinceBase, Metadata, Point, PointName, damaged, point_path, start_of_hour,
 };
+use crate::dates::wall_time;
 use crate::manifest::{FileBackup, GroupBackup};
 use crate::{Error, Manifest, Repository};
 
@@ -63,8 +64,8 @@ impl Repository {
     /// The newest cut by `time` in the series of `from`, if that is a later one. Its manifest has only
     /// the entries between the two.
     pub async fn step(&self, from: &Manifest, time: Timestamp) -> Result<Option<Manifest>, Error> {
-        let series = from.log_start.map(|it| it.series);
-        let names = self.newest_points(from.taken.moved(1)..=time, series, usize::MAX).await?;
+        let names =
+            self.newest_points(from.taken.moved(1)..=time, from.series(), usize::MAX).await?;
         Ok(Some(self.extended(from.without_objects(), names).await?).filter(|it| it.log.is_some()))
     }
 
@@ -225,18 +226,23 @@ impl Manifest {
 
     /// Whether a standby that cannot go on from the cut `at` must begin again from this base.
     pub(super) fn replaces(&self, at: &Self, is_log_damaged: bool) -> bool {
-        let series = |it: &Self| it.log_start.map(|start| start.series);
-        self.taken > at.taken && (is_log_damaged || series(self) != series(at))
+        self.taken > at.taken && (is_log_damaged || self.series() != at.series())
     }
 
-    /// Two machines may have dated these, so one cluster's own time is the better guide.
+    pub(super) fn series(&self) -> Option<SeriesId> {
+        self.log_start.map(|it| it.series)
+    }
+
+    /// Each of three orders can be wrong, so two must agree. Two machines may have dated the cuts, the
+    /// nodes' clocks may have been set back, and old disks take the logs back.
     fn is_later_than(&self, other: &Self) -> bool {
+        let by_dates = self.taken > other.taken;
+        let by_logs = self.position() > other.position();
         match self.time.zip(other.time).filter(|_| self.cluster == other.cluster) {
-            Some((ours, theirs)) => {
-                (ours.epoch, ours.reached, self.position())
-                    > (theirs.epoch, theirs.reached, other.position())
-            }
-            None => self.taken > other.taken,
+            Some((ours, theirs)) if by_dates != by_logs => (wall_time(ours).zip(wall_time(theirs)))
+                .filter(|(ours, theirs)| ours != theirs)
+                .map_or(by_logs, |(ours, theirs)| ours > theirs),
+            _ => by_dates,
         }
     }
 

@@ -196,7 +196,8 @@ impl<S: Source> Follower<'_, S> {
             let kept = self.schedule.keep.div_duration_f64(self.schedule.base_every);
             self.repository.check_share(base, turn as u64, kept as u64).await?;
         }
-        let time = UNIX_EPOCH + (self.newest.get().0 - Timestamp(0));
+        // Bases are ordered by their names, so this must rise even while no point is stored.
+        let time = UNIX_EPOCH + (self.session.dates.last() - Timestamp(0));
         let time = humantime::format_rfc3339_millis(time).to_string().replace(['-', ':'], "");
         let name = format!("{time}-{:04x}{BASE_SUFFIX}", source.random() as u16).into();
         let options = Options { name, base, log_start: Some(start), ..options.clone() };

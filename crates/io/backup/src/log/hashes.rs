@@ -24,9 +24,25 @@ impl CheckedObjects {
         repository: &Repository,
         base: &Manifest,
     ) -> Result<(), Error> {
+        self.add_base_while(repository, base, async || Ok(true)).await
+    }
+
+    /// Checks the base's objects, and asks now and then whether to go on.
+    pub async fn add_base_while(
+        &mut self,
+        repository: &Repository,
+        base: &Manifest,
+        is_needed: impl AsyncFn() -> Result<bool, Error>,
+    ) -> Result<(), Error> {
         let new = Vec::from_iter(base.objects().filter(|it| !self.0.contains(&it.path())));
         let check = async |it: &Object| repository.get(base, it).await.map(|_| it.path());
-        self.add(new.into_iter().map(check)).await
+        for some in new.chunks(16 * READS_MAX) {
+            if !is_needed().await? {
+                break;
+            }
+            self.add(some.iter().copied().map(check)).await?;
+        }
+        Ok(())
     }
 
     /// Checks the entries between the base and the cut.

@@ -9,9 +9,11 @@
 //! - `point` has the stored form, `find` chooses a base and points for a time, and `replay` applies them.
 //! - `windows` says which times can be restored, and `hashes` checks what a cut needs.
 //! - `promotion` is the record by which a standby takes over. `promoter` writes it, and `cursor` obeys it.
+//!   `steps` stores it, and `copies` has the standby's answers.
 //!
 //! See `journal/continuous-backup.md`.
 
+mod copies;
 mod cursor;
 mod fence;
 mod find;
@@ -23,6 +25,7 @@ mod promotion;
 mod prune;
 mod replay;
 mod ship;
+mod steps;
 mod windows;
 
 pub use cursor::{StandbyCursor, StandbyStep};

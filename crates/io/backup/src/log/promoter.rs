@@ -5,7 +5,9 @@
 
 use kore_model::{PromotionId, Timestamp};
 
+use super::follow::Claim;
 use super::hashes::CheckedObjects;
+use crate::dates::SKEW_MAX;
 use crate::{ChosenCut, Error, Manifest, Promotion, Repository};
 
 /// What a promotion does if the way to the newest cut is damaged.
@@ -25,6 +27,8 @@ pub struct Promoter {
     is_site_lost: bool,
     on_damage: OnDamage,
     id: PromotionId,
+    /// The number of the last step when we first read the record. Any later cancellation ends this run.
+    first_read: Option<u32>,
     checked: CheckedObjects,
 }
 
@@ -36,40 +40,85 @@ impl Promoter {
         is_site_lost: bool,
         on_damage: OnDamage,
     ) -> Self {
-        Self { repository, is_site_lost, on_damage, id, checked: CheckedObjects::default() }
+        Self {
+            repository,
+            is_site_lost,
+            on_damage,
+            id,
+            first_read: None,
+            checked: CheckedObjects::default(),
+        }
+    }
+
+    /// Reads the record for the first time, in a command that `began` at that time. Only a cancellation's
+    /// date can show that it came between the two. One that is far ahead must not stop every promotion until then.
+    pub async fn begin(
+        &mut self,
+        began: Timestamp,
+        now: impl Fn() -> Timestamp,
+    ) -> Result<(), Error> {
+        if !self.repository.exists(&Claim::path()).await? {
+            return Err(Error::NotFollowed);
+        }
+        let (number, _) = self.repository.last_step().await?;
+        self.first_read = Some(number);
+        match self.repository.last_cancellation(number).await? {
+            Some(date) if began < date && date < now() + SKEW_MAX => Err(Error::PromotionEnded),
+            _ => Ok(()),
+        }
     }
 
     /// Stores a request, unless there is one.
     pub async fn request(&mut self) -> Result<(), Error> {
+        let (number, last) = self.repository.last_step().await?;
+        let (first_read, last) =
+            (*self.first_read.get_or_insert(number), last.map(|it| it.promotion));
         self.repository.check_conditional_writes().await?;
-        loop {
-            let (number, last) = self.repository.last_step().await?;
-            match last {
-                Some(last @ (Promotion::Requested(id) | Promotion::Decided(id, _))) => {
-                    self.id = id;
-                    // The run that took this step may have ended before it made the copy.
-                    return self.repository.take_step(number.max(1), last).await.map(drop);
-                }
-                // The old cluster may not have heard of that cancellation.
-                Some(Promotion::Cancelled(earlier)) => self.id = earlier.next(),
-                None => {}
-            }
-            if !self.is_site_lost {
-                // The second pass reads what was stored during the first, which may have been long.
-                for _ in 0..2 {
-                    self.check(self.repository.newest_cut(self.id).await?).await?;
-                }
-            }
-            let step = self.repository.take_step(number + 1, Promotion::Requested(self.id)).await?;
-            if let Promotion::Cancelled(_) = step {
+        let (number, wanted) = match last {
+            Some(Promotion::Cancelled(_)) if number > first_read => {
                 return Err(Error::PromotionEnded);
             }
-        }
+            // The step before a request is a cancellation.
+            Some(Promotion::Requested(_)) if number > first_read + 1 => {
+                return Err(Error::PromotionEnded);
+            }
+            // The run that took this step may have ended before it made the copies.
+            Some(last @ (Promotion::Requested(_) | Promotion::Decided(..))) => {
+                (number.max(1), last)
+            }
+            Some(Promotion::Cancelled(_)) | None => {
+                // The old cluster may not have heard of that cancellation.
+                if let Some(Promotion::Cancelled(earlier)) = last {
+                    self.id = earlier.next();
+                }
+                if !self.is_site_lost {
+                    // The second pass reads what was stored during the first, which may have been long.
+                    for _ in 0..2 {
+                        self.check(self.repository.newest_cut(self.id).await?).await?;
+                    }
+                }
+                (number + 1, Promotion::Requested(self.id))
+            }
+        };
+        self.id = match self.repository.take_step(number, wanted.into()).await?.promotion {
+            Promotion::Requested(id) | Promotion::Decided(id, _) => id,
+            Promotion::Cancelled(_) => return Err(Error::PromotionEnded),
+        };
+        Ok(())
+    }
+
+    /// Whether a standby's machines have yet to answer the request, and their answers may spare us a base.
+    pub async fn awaits_standby(&self) -> Result<bool, Error> {
+        Ok(self.is_site_lost
+            && self.on_damage != OnDamage::Ignore
+            && self.repository.has_standby().await?
+            && !self.repository.copies(self.id).await?.are_all())
     }
 
     /// Returns the cut that has been decided, or else the newest one, at which the old cluster had not stopped.
     pub async fn try_to_decide(&mut self) -> Result<Result<ChosenCut, ChosenCut>, Error> {
-        let (number, mut last) = self.repository.last_step().await?;
+        let (number, last) = self.repository.last_step().await?;
+        let mut last = last.map(|it| it.promotion);
         if last == Some(Promotion::Requested(self.id)) {
             let (taken, checked) = match self.repository.newest_cut(self.id).await {
                 Ok(newest) if !newest.is_final && !self.is_site_lost => return Ok(Err(newest)),
@@ -91,7 +140,7 @@ impl Promoter {
                 checked => checked?,
             };
             let decided = Promotion::Decided(self.id, cut);
-            last = Some(self.repository.take_step(number + 1, decided).await?);
+            last = Some(self.repository.take_step(number + 1, decided.into()).await?.promotion);
         }
         match last {
             Some(Promotion::Decided(_, cut)) => Ok(Ok(cut)),
@@ -105,24 +154,47 @@ impl Promoter {
         if self.on_damage == OnDamage::Ignore {
             return Ok(());
         }
-        let found = self.repository.find_cut(cut, &[]).await?;
-        // No site serves once one is lost. The standby has checked a base, and earlier cuts need the same objects.
-        if !self.is_site_lost {
-            self.checked.add_base(&self.repository, &found).await?;
+        let repository = &self.repository.clone();
+        let is_fit = async |base: &Manifest| self.check_base(base, cut.taken).await.map(|()| true);
+        let found = repository.find_cut_from(cut, is_fit).await?;
+        self.checked.add_log(repository, &found).await
+    }
+
+    /// No site serves once one is lost, so it then reads a base only if a machine may need it.
+    async fn check_base(&mut self, base: &Manifest, cut: Timestamp) -> Result<(), Error> {
+        let Self { repository, checked, is_site_lost, id, .. } = self;
+        let is_needed =
+            async || Ok(!*is_site_lost || repository.copies(*id).await?.need(base, cut));
+        checked.add_base_while(repository, base, is_needed).await
+    }
+
+    async fn last_sound_cut(&mut self, damaged: Timestamp) -> Result<Option<ChosenCut>, Error> {
+        let repository = &self.repository.clone();
+        let names = &mut repository.base_names().await?;
+        while let Some(base) = repository.pop_sound(names, damaged).await? {
+            // The first check only spares the search.
+            if repository.unless_damaged(self.check_base(&base, damaged).await)?.is_some() {
+                let cut = self.last_sound_cut_of(&base, damaged).await?;
+                if repository.unless_damaged(self.check_base(&base, cut.taken).await)?.is_some() {
+                    return Ok(Some(cut));
+                }
+            }
         }
-        self.checked.add_log(&self.repository, &found).await
+        Ok(None)
     }
 
     /// Damage spoils every later point of its base, so this is a binary search.
-    async fn last_sound_cut(&mut self, mut damaged: Timestamp) -> Result<Option<ChosenCut>, Error> {
+    async fn last_sound_cut_of(
+        &mut self,
+        base: &Manifest,
+        mut damaged: Timestamp,
+    ) -> Result<ChosenCut, Error> {
         let Self { repository, checked, .. } = self;
-        let names = &mut repository.base_names().await?;
-        let Some(base) = repository.pop_sound(names, damaged).await? else { return Ok(None) };
         let mut check = async |time| {
             let cut: Manifest = repository.extend(base.clone(), time).await?;
             checked.add_log(repository, &cut).await.map(|()| ChosenCut::of(&cut))
         };
-        let (mut best, mut sound) = (ChosenCut::of(&base), base.taken);
+        let (mut best, mut sound) = (ChosenCut::of(base), base.taken);
         while sound.moved(1) < damaged {
             let middle = Timestamp(sound.0.midpoint(damaged.0));
             match check(middle).await {
@@ -131,6 +203,6 @@ impl Promoter {
                 Err(error) => return Err(error),
             }
         }
-        Ok(Some(best))
+        Ok(best)
     }
 }

@@ -5,25 +5,23 @@
 //! 3. Each machine of the standby goes to exactly that cut, and records that its nodes have.
 //!
 //! ```text
-//! log/promotion-N              step N, from 1 on
-//! log/promotion                a copy of the last step, which counts only while there is no step 1
 //! log/standby/follows          says that there is a standby
 //! log/standby/CLUSTER-NODE     names the one directory in which that node was promoted
+//! log/standby/copies-ID/       how far each node's copy had got at that request
 //! ```
 //!
-//! The record only grows: a step is written only if it is absent, and is found with no listing. So a
-//! decision and a cancellation compete for one key, and no late or repeated request undoes either.
+//! Requests, cancellations and the decision are [steps](super::steps).
 //! See `journal/one-cut.md`.
 
 use bytes::Bytes;
 use kore_control::ClusterId;
-use kore_model::{FenceChange, LogEnd, Name, NodeId, PromotionId, Timestamp};
+use kore_model::{FenceChange, LogEnd, NodeId, PromotionId, Timestamp};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::follow::Claim;
 use super::point::ROOT;
-use crate::manifest::{seal, unseal};
+use super::steps::Step;
 use crate::{Error, Manifest, Repository};
 
 /// How far a location's promotion has got.
@@ -64,7 +62,7 @@ impl ChosenCut {
 
 impl Repository {
     pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
-        Ok(self.last_step().await?.1)
+        Ok(self.last_step().await?.1.map(|it| it.promotion))
     }
 
     /// Records whether a standby follows this location. The continuous backup tells the cluster of one.
@@ -81,7 +79,7 @@ impl Repository {
 
     /// Gives up a promotion that has no cut yet. Once this has succeeded, no earlier `promote` has any effect.
     /// `unused` must be drawn at random.
-    pub async fn cancel_promotion(&self, unused: PromotionId) -> Result<(), Error> {
+    pub async fn cancel_promotion(&self, unused: PromotionId, now: Timestamp) -> Result<(), Error> {
         if !self.exists(&Claim::path()).await? {
             return Err(Error::NotFollowed);
         }
@@ -89,50 +87,16 @@ impl Repository {
         loop {
             let (number, last) = self.last_step().await?;
             // It takes a step even if there is nothing to cancel, since a request may be on its way.
-            let cancelled = Promotion::Cancelled(match last {
+            let promotion = Promotion::Cancelled(match last.map(|it| it.promotion) {
                 Some(Promotion::Decided(..)) => return Err(Error::Promoted),
                 Some(Promotion::Requested(id) | Promotion::Cancelled(id)) => id,
                 None => unused,
             });
+            let cancelled = Step { promotion, date: Some(now) };
             if self.take_step(number + 1, cancelled).await? == cancelled {
                 return last.map(drop).ok_or(Error::NoPromotion);
             }
         }
-    }
-
-    /// The last step, with its number.
-    pub(super) async fn last_step(&self) -> Result<(u32, Option<Promotion>), Error> {
-        // A volume that is unmounted for a moment hides a step, or shows one that was written beneath it.
-        let mut found = self.read_steps().await?;
-        loop {
-            self.confirm(&Claim::path()).await?;
-            if std::mem::replace(&mut found, self.read_steps().await?) == found {
-                let (number, last) = found;
-                return Ok((
-                    number,
-                    last.map(|it| unseal(step_path(number).as_ref(), &it)).transpose()?,
-                ));
-            }
-        }
-    }
-
-    async fn read_steps(&self) -> Result<(u32, Option<Bytes>), Error> {
-        let (mut number, mut last) = (0, None);
-        while let Some(next) = self.read(&step_path(number + 1)).await? {
-            (number, last) = (number + 1, Some(next));
-        }
-        Ok((number, if number == 0 { self.read(&step_path(0)).await? } else { last }))
-    }
-
-    /// Returns the step of this number, which is `wanted` unless another was first.
-    pub(super) async fn take_step(
-        &self,
-        number: u32,
-        wanted: Promotion,
-    ) -> Result<Promotion, Error> {
-        let step = self.write_once(&step_path(number), seal(&wanted)).await?;
-        let promotion = unseal(step_path(number).as_ref(), &step)?;
-        self.write(&step_path(0), step).await.map(|()| promotion)
     }
 
     /// Fails unless we may write, and the store refuses to create an object twice.
@@ -170,7 +134,7 @@ impl Repository {
     }
 
     /// Returns what the object holds for good. The store's answer to the write does not show that.
-    async fn write_once(&self, path: &Path, bytes: Bytes) -> Result<Bytes, Error> {
+    pub(super) async fn write_once(&self, path: &Path, bytes: Bytes) -> Result<Bytes, Error> {
         self.write_if_absent(path, bytes).await?;
         self.confirm(&Claim::path()).await?;
         self.read(path).await?.ok_or_else(|| Error::Vanished(path.to_string()))
@@ -189,7 +153,7 @@ impl Repository {
         // A base whose manifest is damaged may be of any series.
         let base = self.unless_damaged(self.newest_base().await)?;
         let base = base.map(|it| it.ok_or(Error::NotFollowed)).transpose()?;
-        let series = base.as_ref().and_then(|it| Some(it.log_start?.series));
+        let series = base.as_ref().and_then(Manifest::series);
         let name = self.newest_point(Timestamp(0)..=Self::LATEST, series).await?;
         let point = self.point(name.ok_or(Error::Vanished("any restore point".into()))?).await?;
         let first = point.groups.first().ok_or(Error::damaged(ROOT, "a point has no groups"))?;
@@ -200,33 +164,41 @@ impl Repository {
             return Ok(cut);
         };
         // A base after a final point has no further batch, and a standby reaches the point with no new copy.
-        if is_final && self.unless_damaged(self.find_cut(cut, &[]).await)?.is_some() {
+        if is_final && self.unless_damaged(self.find_cut(cut).await)?.is_some() {
             return Ok(cut);
         }
         let (taken, position) = (cut.taken.max(base.taken), cut.position.max(base.position()));
         Ok(ChosenCut { taken, is_final, position })
     }
 
-    /// The way to exactly this cut, from the newest base that leads there and is not one of `unfit`.
-    pub(super) async fn find_cut(&self, cut: ChosenCut, unfit: &[Name]) -> Result<Manifest, Error> {
-        let names = &mut self.base_names().await?;
-        names.retain(|it| !unfit.contains(it));
+    /// The way to exactly this cut, from the newest base that leads there.
+    pub(super) async fn find_cut(&self, cut: ChosenCut) -> Result<Manifest, Error> {
+        self.find_cut_from(cut, async |_| Ok(true)).await
+    }
+
+    /// The same, of the bases that are fit. It passes over one in which `is_fit` finds damage.
+    pub(super) async fn find_cut_from(
+        &self,
+        cut: ChosenCut,
+        mut is_fit: impl AsyncFnMut(&Manifest) -> Result<bool, Error>,
+    ) -> Result<Manifest, Error> {
+        let (names, mut first_damage) = (&mut self.base_names().await?, None);
         while let Some(base) = self.pop_sound(names, cut.taken).await? {
-            let found = self.extend(base, cut.taken).await?;
-            if cut.is_that_of(&found) {
-                return Ok(found);
-            } else if found.position() < cut.position {
-                break;
+            match is_fit(&base).await {
+                Ok(true) => {
+                    let found = self.extend(base, cut.taken).await?;
+                    if cut.is_that_of(&found) {
+                        return Ok(found);
+                    } else if found.position() < cut.position {
+                        break;
+                    }
+                }
+                Ok(false) => {}
+                Err(damage @ Error::Damaged { .. }) => _ = first_damage.get_or_insert(damage),
+                Err(error) => return Err(error),
             }
         }
-        Err(Error::damaged(ROOT, "no sound base leads to the cut"))
-    }
-}
-
-fn step_path(number: u32) -> Path {
-    match number {
-        0 => Path::from_iter([ROOT, "promotion"]),
-        _ => Path::from_iter([ROOT, &format!("promotion-{number}")]),
+        Err(first_damage.unwrap_or(Error::damaged(ROOT, "no sound base leads to the cut")))
     }
 }
 

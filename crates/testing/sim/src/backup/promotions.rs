@@ -57,25 +57,13 @@ struct Operator {
     /// The newest cut that had been reported at the first `promote` since the last `cancel` succeeded.
     asked_at: Option<Timestamp>,
     decided: Option<ChosenCut>,
+    /// Whether a fall-back has found no sound cut, while the store was well.
+    has_no_sound_cut: bool,
 }
 
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let (rng, volume) = (&mut SimRng::new(seed), &Arc::new(InMemory::new()));
-    let world = World::new(Shape::plain(5, 5), rng.bits())?;
-    let [base_every, keep] = [rng.pick(&[2, 2, 5]), rng.pick(&[2, 3600])].map(Duration::from_secs);
-    let mut site = FirstSite {
-        traffic: Traffic::new(rng.fork(), world.cluster.map().settings.id_window),
-        world,
-        mount: Mount::new(volume, rng.fork()),
-        schedule: Schedule { point_every: rng.millis(100..400), base_every, keep },
-        follower: None,
-        truth: Repository::new(volume.clone()),
-        has_flipped_bit: false,
-        newest_reported: Timestamp(0),
-    };
-    site.world.recover()?;
-    site.restart_follower(rng);
-    site.mount.set_faults(StoreFaults::default());
+    let mut site = FirstSite::start(volume, rng)?;
     while site.newest_reported == Timestamp(0) {
         require!(site.world.now() < ROUND * ROUNDS_MAX, "the backup stores nothing");
         site.run_round()?;
@@ -88,7 +76,13 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         mount.set_faults(StoreFaults { late_puts: 300, short_listings: 500, unmounts: 20 });
         Repository::new(mount.clone())
     });
-    let mut operator = Operator { repository: ours, command: None, asked_at: None, decided: None };
+    let mut operator = Operator {
+        repository: ours,
+        command: None,
+        asked_at: None,
+        decided: None,
+        has_no_sound_cut: false,
+    };
     let start = |repository, node| run_machine(repository, NodeId(node)).boxed_local();
     let (mut machines, mut promoted) = (vec![start(first, 1), start(second, 2)], Vec::new());
     let (first_command, loses_group) = (rng.within(10..50), rng.percent(40));
@@ -119,7 +113,8 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
             if operator.command.is_none() || round == FAULTY_ROUNDS {
                 operator.promote(&site, true, rng);
             }
-            operator.go_on(&site)?;
+            operator.has_no_sound_cut |=
+                matches!(operator.go_on(&site)?, Some(Error::Damaged { .. }));
         }
         operator.check_record(&site)?;
         machines.retain_mut(|it| it.now_or_never().map(|done| promoted.push(done)).is_none());
@@ -127,9 +122,11 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         if promoted.len() == 2 && late_rounds.next() == Some(LATE_ROUNDS - 1) {
             machines.push(start(site.truth.clone(), 3));
         }
-        // A lost site's promotion reads no base, so a machine may find every one damaged.
+        // If the promotion had to ignore damage, a machine may find every base damaged.
         if promoted.len() == 3
-            || round == ROUNDS_MAX && site.has_only_damaged_base(operator.decided)
+            || round == ROUNDS_MAX
+                && operator.has_no_sound_cut
+                && site.has_only_damaged_base(operator.decided)
         {
             break;
         }
@@ -154,6 +151,24 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
         backups: 1,
         ..Report::default()
     })
+}
+
+/// No point is stored while some bases seem to fail, and the next succeeds. The one that is reported must be found.
+pub fn take_bases_between_two_points(seed: u64) -> Judgement {
+    let mut site = FirstSite::start(&Arc::default(), &mut SimRng::new(seed))?;
+    let run_until = |site: &mut FirstSite, is_done: fn(&FirstSite, usize) -> bool| {
+        while !is_done(site, block_on(site.truth.names()).expect("it is in memory").len()) {
+            require!(site.world.now() < 10 * ROUND * ROUNDS_MAX, "the backup takes no base");
+            site.run_round()?;
+        }
+        Ok(())
+    };
+    site.mount.lose_answers(|path| path.ends_with("manifest"), |_| false);
+    run_until(&mut site, |_, bases| bases > 0)?;
+    site.mount.lose_answers(|path| path.ends_with("manifest"), |path| path.contains("/points/"));
+    run_until(&mut site, |_, bases| bases > 4)?;
+    site.mount.lose_answers(|_| false, |path| path.contains("/points/"));
+    run_until(&mut site, |site, _| site.newest_reported > Timestamp(0))
 }
 
 /// At the higher rate, few bases are completed.
@@ -203,7 +218,7 @@ async fn stand_by(
         standby.expire(next)
     };
     loop {
-        match cursor.step(repository, apply).await {
+        match cursor.step(repository, (&map, &[node]), apply).await {
             Ok(StandbyStep::Promoted(cut)) => {
                 repository.claim_node(map.cluster, node, "its directory").await?;
                 return Ok(Some((map.cluster, cut)));
@@ -225,6 +240,27 @@ async fn verify(repository: &Repository, cut: &Manifest) -> Result<(), Error> {
 }
 
 impl FirstSite {
+    /// Its store is well at first.
+    fn start(volume: &Arc<InMemory>, rng: &mut SimRng) -> Judgement<Self> {
+        let world = World::new(Shape::plain(5, 5), rng.bits())?;
+        let [base_every, keep] =
+            [rng.pick(&[2, 2, 5]), rng.pick(&[2, 3600])].map(Duration::from_secs);
+        let mut site = Self {
+            traffic: Traffic::new(rng.fork(), world.cluster.map().settings.id_window),
+            world,
+            mount: Mount::new(volume, rng.fork()),
+            schedule: Schedule { point_every: rng.millis(100..400), base_every, keep },
+            follower: None,
+            truth: Repository::new(volume.clone()),
+            has_flipped_bit: false,
+            newest_reported: Timestamp(0),
+        };
+        site.world.recover()?;
+        site.restart_follower(rng);
+        site.mount.set_faults(StoreFaults::default());
+        Ok(site)
+    }
+
     /// The store is well while the follower makes its claim.
     fn restart_follower(&mut self, rng: &mut SimRng) {
         self.mount.set_faults(StoreFaults::default());
@@ -292,20 +328,25 @@ impl Operator {
         match rng.within(0..10) {
             0..3 => self.promote(site, rng.percent(30), rng),
             3..5 => {
-                let cancelled = block_on(self.repository.cancel_promotion(PromotionId(rng.bits())));
+                let (id, now) = (PromotionId(rng.bits()), wall_clock(site.world.now()));
+                let cancelled = block_on(self.repository.cancel_promotion(id, now));
                 info!("cancel: {cancelled:?}");
                 if let Ok(()) | Err(Error::NoPromotion) = cancelled {
                     require!(self.decided.is_none(), "a decided promotion was cancelled");
                     self.asked_at = None;
                 }
             }
-            _ => self.go_on(site)?,
+            _ => _ = self.go_on(site)?,
         }
         Ok(())
     }
 
     fn promote(&mut self, site: &FirstSite, is_site_lost: bool, rng: &mut SimRng) {
-        let on_damage = if site.has_flipped_bit { OnDamage::FallBack } else { OnDamage::Refuse };
+        let on_damage = match site.has_flipped_bit {
+            true if self.has_no_sound_cut => OnDamage::Ignore,
+            true => OnDamage::FallBack,
+            false => OnDamage::Refuse,
+        };
         let id = PromotionId(rng.bits());
         let mut command = Promoter::new(self.repository.clone(), id, is_site_lost, on_damage);
         self.asked_at.get_or_insert(site.newest_reported);
@@ -314,8 +355,9 @@ impl Operator {
         self.command = requested.is_ok().then_some(command);
     }
 
-    fn go_on(&mut self, site: &FirstSite) -> Judgement {
-        let Some(mut command) = self.command.take() else { return Ok(()) };
+    /// Returns the command's error, if it fails.
+    fn go_on(&mut self, site: &FirstSite) -> Judgement<Option<Error>> {
+        let Some(mut command) = self.command.take() else { return Ok(None) };
         match block_on(command.try_to_decide()) {
             Ok(Ok(cut)) => {
                 let may_be_older = self.decided.is_some() || cut.is_final || site.has_flipped_bit;
@@ -326,9 +368,12 @@ impl Operator {
                 self.note_decision(cut, site)?;
             }
             Ok(Err(_)) => self.command = Some(command),
-            Err(error) => info!("promote fails: {error}"),
+            Err(error) => {
+                info!("promote fails: {error}");
+                return Ok(Some(error));
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn check_record(&mut self, site: &FirstSite) -> Judgement {

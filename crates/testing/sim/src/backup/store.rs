@@ -41,12 +41,19 @@ struct MountState {
     /// The requests until the next fault may begin. The volume is unmounted for all but the calm ones.
     countdown: u32,
     late: Vec<(Path, PutPayload, PutOptions)>,
+    /// The writes that get no answer: those that are stored, and those that are not.
+    unanswered: [fn(&str) -> bool; 2],
 }
 
 impl Mount {
     pub fn new(volume: &Arc<InMemory>, rng: SimRng) -> Arc<Self> {
-        let state =
-            MountState { rng, faults: StoreFaults::default(), countdown: 0, late: Vec::new() };
+        let state = MountState {
+            rng,
+            faults: StoreFaults::default(),
+            countdown: 0,
+            late: Vec::new(),
+            unanswered: [|_| false; 2],
+        };
         Arc::new(Self { volume: volume.clone(), bare: Arc::default(), state: state.into() })
     }
 
@@ -54,6 +61,11 @@ impl Mount {
     pub fn set_faults(&self, faults: StoreFaults) {
         let state = &mut *self.state();
         (state.faults, state.countdown) = (faults, state.countdown.min(CALM_REQUESTS));
+    }
+
+    /// Gives no answer to the writes of these paths.
+    pub fn lose_answers(&self, stored: fn(&str) -> bool, dropped: fn(&str) -> bool) {
+        self.state().unanswered = [stored, dropped];
     }
 
     /// Lets a fault begin at the next request, unless the volume is unmounted.
@@ -117,8 +129,15 @@ impl ObjectStore for Mount {
         bytes: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
+        let no_answer = || Err(Error::Generic { store: "simulated", source: "no answer".into() });
+        let [is_stored, is_dropped] = self.state().unanswered.map(|has| has(path.as_ref()));
+        if is_stored {
+            return self.volume.put_opts(path, bytes, options).await.and(no_answer());
+        } else if is_dropped {
+            return no_answer();
+        }
         {
-            let MountState { rng, faults, late, countdown } = &mut *self.state();
+            let MountState { rng, faults, late, countdown, .. } = &mut *self.state();
             // The unmount that is hardest to notice lasts for just one write.
             if *countdown == 0
                 && path.as_ref().starts_with("log/")
@@ -130,7 +149,7 @@ impl ObjectStore for Mount {
                 late.push((path.clone(), bytes.clone(), options.clone()));
                 // Otherwise a second copy of the request overtakes that one.
                 if rng.percent(50) {
-                    return Err(Error::Generic { store: "simulated", source: "no answer".into() });
+                    return no_answer();
                 }
             }
         }

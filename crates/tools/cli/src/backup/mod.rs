@@ -5,9 +5,12 @@ mod export;
 mod follow;
 mod metrics;
 mod source;
+mod volume;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZero;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant, SystemTime};
@@ -23,7 +26,7 @@ use tokio::runtime::Runtime;
 
 pub use self::choice::Choice;
 pub use self::metrics::Metrics;
-pub use self::source::ClientSource;
+pub use self::source::{ClientSource, wall_clock};
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::kernel;
@@ -192,13 +195,24 @@ impl Location {
     ) -> Result<Repository, Failure> {
         let store = kore_objects::open(&self.location, if_missing, stall_timeout);
         let repository = Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?);
-        Ok(repository.with_warnings(|damage| note(format!("warning: {damage}"))))
+        Ok(repository.with_warnings(warn_once))
+    }
+}
+
+/// A command that keeps running meets the same damage again and again.
+fn warn_once(damage: &Error) {
+    static GIVEN: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if GIVEN.lock().expect("none panics").insert(damage.to_string()) {
+        note(format!("warning: {damage}"));
     }
 }
 
 impl Copying {
     fn open(&self, connection: &Connection) -> Result<(Repository, Options), Failure> {
         let stall_timeout = self.outages.stall_timeout;
+        if let Some(dir) = kore_objects::directory(&self.location.location) {
+            volume::require_mounted(&dir)?;
+        }
         // The store's library offers no way to choose the modes of its files.
         kernel::create_only_private_files();
         let repository = self.location.open(IfMissing::Create, stall_timeout)?;
@@ -463,6 +477,10 @@ impl From<Error> for Failure {
             Error::NodePromoted(_) => (
                 Kind::Failed,
                 "Mount its volume, or replace the node. If the second site has never served, empty every machine's directory and give all a new --label.",
+            ),
+            Error::RecordDamaged(_) => (
+                Kind::Failed,
+                "If you know that no machine was promoted, delete that object and its copy, and run `kore standby cancel`.",
             ),
             Error::Stalled(_) => (Kind::Failed, CHECK_NODES),
             _ => return Self::new(Kind::Failed, error),

@@ -16,6 +16,10 @@ use tokio::sync::OnceCell;
 
 use super::metrics::Metrics;
 
+pub fn wall_clock() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 /// Sends a backup's requests through a client's credentials.
 pub struct ClientSource {
     client: Client,
@@ -94,7 +98,7 @@ impl Source for ClientSource {
     }
 
     fn wall_clock(&self) -> Timestamp {
-        Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+        wall_clock()
     }
 
     fn random(&self) -> u64 {

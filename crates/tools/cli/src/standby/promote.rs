@@ -8,12 +8,14 @@ use kore_model::PromotionId;
 use kore_objects::IfMissing;
 use serde::Serialize;
 
-use crate::backup::{Location, Outages};
+use crate::backup::{Location, Outages, wall_clock};
 use crate::confirm::confirm;
 use crate::failure::{Failure, Kind};
 use crate::output::Time;
 
 const POLL_PERIOD: Duration = Duration::from_millis(250);
+/// How long a lost site's promotion waits for the standby's machines to say how far they are.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Promote {
@@ -68,8 +70,16 @@ pub struct Cancelled {
 impl Promote {
     /// It may be run again, and then goes on from where it stopped.
     pub async fn run(self) -> Result<Kept, Failure> {
+        let started = wall_clock();
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         let id = PromotionId(rand::random());
+        let on_damage = match self.on_damage {
+            IfDamaged::Refuse => OnDamage::Refuse,
+            IfDamaged::FallBack => OnDamage::FallBack,
+            IfDamaged::Ignore => OnDamage::Ignore,
+        };
+        let mut promoter = Promoter::new(repository.clone(), id, self.site_is_lost, on_damage);
+        promoter.begin(started, wall_clock).await?;
         let newest = match repository.newest_cut(id).await {
             Err(Error::Damaged { .. }) => "its last sound cut".to_owned(),
             newest => Time(newest?.taken).to_string(),
@@ -80,14 +90,11 @@ impl Promote {
             let warning = format!("The old cluster will never commit again.{loss}");
             confirm("a promotion", &warning, "promote")?;
         }
-        let on_damage = match self.on_damage {
-            IfDamaged::Refuse => OnDamage::Refuse,
-            IfDamaged::FallBack => OnDamage::FallBack,
-            IfDamaged::Ignore => OnDamage::Ignore,
-        };
-        let mut promoter = Promoter::new(repository, id, self.site_is_lost, on_damage);
         promoter.request().await.map_err(|error| self.explain(error))?;
         let began = Instant::now();
+        while began.elapsed() < STANDBY_TIMEOUT && promoter.awaits_standby().await.unwrap_or(true) {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
         loop {
             let cut = match promoter.try_to_decide().await {
                 Ok(Ok(decided)) => return Ok(decided.into()),
@@ -130,7 +137,7 @@ impl Promote {
 impl Cancel {
     pub async fn run(self) -> Result<Cancelled, Failure> {
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
-        repository.cancel_promotion(PromotionId(rand::random())).await?;
+        repository.cancel_promotion(PromotionId(rand::random()), wall_clock()).await?;
         Ok(Cancelled { outcome: "cancelled" })
     }
 }

@@ -11,7 +11,7 @@ use kore_backup::{
     StandbyStep,
 };
 use kore_control::ClusterMap;
-use kore_model::Timestamp;
+use kore_model::{NodeId, Timestamp};
 use kore_objects::IfMissing;
 use kore_storage::Disk;
 use serde::Serialize;
@@ -25,7 +25,7 @@ use crate::new_cluster::{NewCluster, give_identities, node_disks};
 use crate::output::{Output, Time, note};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
-/// Bases share most of their objects, so after this many with damage the rest are not tried.
+/// After this many bases that cannot be loaded, the rest are not tried.
 const UNFIT_BASES_MAX: usize = 3;
 
 #[derive(clap::Args)]
@@ -117,7 +117,10 @@ impl Run {
                         "The standby is at {}, and follows the backup.",
                         Time(first.taken)
                     ));
-                    if let Some(cut) = follow(runtime, repository, metrics, &standby, cursor)? {
+                    let ids = Vec::from_iter(nodes.iter().map(|it| it.0));
+                    if let Some(cut) =
+                        follow(runtime, repository, metrics, &standby, (&map, &ids), cursor)?
+                    {
                         let map = self.map(cursor)?;
                         for_each_group(&standby.groups(), |group| standby.promote(group))?;
                         standby.finish(cursor.at(), &map)?;
@@ -152,6 +155,7 @@ fn follow(
     repository: &Repository,
     metrics: &Metrics,
     standby: &Standby,
+    nodes: (&ClusterMap, &[NodeId]),
     cursor: &mut StandbyCursor,
 ) -> Result<Option<ChosenCut>, Error> {
     let apply = async |next: &Manifest| {
@@ -163,12 +167,17 @@ fn follow(
         let taken = cursor.at().taken;
         let age = (UNIX_EPOCH + (taken - Timestamp(0))).elapsed().unwrap_or_default();
         metrics.note(Progress::Restorable { taken, age });
-        match runtime.block_on(cursor.step(repository, apply)) {
+        match runtime.block_on(cursor.step(repository, nodes, apply)) {
             Ok(StandbyStep::Advanced) => continue,
             Ok(StandbyStep::Idle) => {}
             Ok(StandbyStep::NeedsBase) => return Ok(None),
             Ok(StandbyStep::Promoted(cut)) => return Ok(Some(cut)),
-            Err(error @ (Error::Store(_) | Error::Vanished(_) | Error::Damaged { .. })) => {
+            Err(
+                error @ (Error::Store(_)
+                | Error::Vanished(_)
+                | Error::Damaged { .. }
+                | Error::RecordDamaged(_)),
+            ) => {
                 if std::mem::replace(&mut last_warning, error.to_string()) != last_warning {
                     note(format!("warning: {error}"));
                 }

@@ -52,7 +52,7 @@ impl Drop for Running {
     }
 }
 
-pub struct Store(TempDir);
+pub struct Store(pub TempDir);
 
 impl Store {
     pub fn new() -> Self {

@@ -18,18 +18,22 @@ const OUTAGE: Duration = Duration::from_secs(6);
 /// Starts a cluster that knows of its standby, with no follower running.
 async fn with_standby(nodes: usize) -> (Kore, Store) {
     let (mut kore, store) = (Kore::start(nodes).await, Store::new());
-    let follower = store.follow(&kore, "");
-    store.next_point().await;
-    stand_by(&store, &Cluster::prepare(Kore::options(1)).unwrap(), 0).await;
-    let node = kore.client.backup_connection(&kore.client.map(), NodeId(1)).await.unwrap();
-    until("it knows of the standby", async || {
-        let answer = decode(&node.call(encode(&NodeRequest::Map)).await.unwrap());
-        matches!(answer, Some(NodeResponse::Map(map)) if map.standby.exists)
-    })
-    .await;
-    kore.settle().await;
-    drop(follower);
+    tell_of_standby(&mut kore, &store).await;
     (kore, store)
+}
+
+pub async fn tell_of_standby(kore: &mut Kore, store: &Store) {
+    let _follower = store.follow(kore, "");
+    store.next_point().await;
+    stand_by(store, &Cluster::prepare(Kore::options(1)).unwrap(), 0).await;
+    until("it knows of the standby", async || knows_of_standby(kore).await).await;
+    kore.settle().await;
+}
+
+pub async fn knows_of_standby(kore: &Kore) -> bool {
+    let node = kore.client.backup_connection(&kore.client.map(), NodeId(1)).await.unwrap();
+    let answer = decode(&node.call(encode(&NodeRequest::Map)).await.unwrap());
+    matches!(answer, Some(NodeResponse::Map(map)) if map.standby.exists)
 }
 
 async fn await_doubt(kore: &Kore) {

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -14,23 +13,10 @@ use tempfile::TempDir;
 
 use crate::backup::pay;
 use crate::backup_choice::{flip_a_bit, manifests};
-use crate::backup_follow::{Running, Store, cause_gap, events};
+use crate::backup_follow::{Store, events};
 use crate::standby::{stand_by, standby, take_over};
+use crate::support::Kore;
 use crate::support::command::{command, finish};
-use crate::support::{Kore, until};
-
-fn signal(process: &Running, name: &str) {
-    let line = format!("kill -{name} {}", process.child.id());
-    assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
-}
-
-fn damage_objects(path: &Path) {
-    if path.is_dir() {
-        fs::read_dir(path).unwrap().for_each(|it| damage_objects(&it.unwrap().path()));
-    } else if !path.ends_with("manifest") && path.metadata().unwrap().len() > 0 {
-        flip_a_bit(path);
-    }
-}
 
 /// The check warns of a damaged manifest, and that warning runs the `cancel`.
 #[tokio::test]
@@ -85,25 +71,4 @@ async fn a_backup_that_starts_on_a_bare_mount_point_is_refused() {
     fs::rename(&mount_point, root.path().join("volume")).unwrap();
     fs::create_dir(&mount_point).unwrap();
     assert_ne!(kore.run(&create).code, 0, "known issue 1454: it wrote beneath the mount");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue 1455")]
-async fn a_standby_keeps_its_copy_at_a_gap_if_the_new_base_is_damaged() {
-    let (kore, store) = (Kore::start(1).await, Store::new());
-    let follower = store.follow(&kore, "");
-    store.next_point().await;
-    let second = Cluster::prepare(Kore::options(1)).unwrap();
-    let machine = stand_by(&store, &second, 0).await;
-    signal(&machine, "STOP");
-    drop(follower);
-    pay(&kore, 0..10).await;
-    cause_gap(&kore).await;
-    let follower = store.follow(&kore, "");
-    store.next_point().await;
-    drop(follower);
-    damage_objects(manifests(&store).pop().unwrap().parent().unwrap());
-    signal(&machine, "CONT");
-    until("it meets the damage", async || machine.log().contains("is damaged")).await;
-    assert!(!machine.log().contains("begins again"), "known issue 1455: it gave up its copy");
 }

@@ -37,6 +37,14 @@ async fn a_fenced_cluster_answers_a_batch_that_only_reads() {
     assert_eq!(read(), before);
 }
 
+/// It still answers reads and retries, and `follow` must reach it to lift the fence.
+#[tokio::test]
+async fn a_fenced_cluster_stays_ready() {
+    let (kore, store) = (Kore::start_with_http(1).await, Store::new());
+    fence(&kore, &store).await;
+    until("it is ready", async || kore.http(0).get("/readyz").await.status == 200).await;
+}
+
 #[tokio::test]
 async fn a_promotion_at_a_damaged_cut_stops_no_site_and_falls_back_only_if_told_to() {
     let (kore, store) = (Kore::start(1).await, Store::new());

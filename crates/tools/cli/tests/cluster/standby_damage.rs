@@ -1,0 +1,167 @@
+//! A lost site's promotion, and its standby, meet a damaged base or a damaged record.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use kore_local::Cluster;
+
+use crate::backup::pay;
+use crate::backup_choice::{flip_a_bit, manifests};
+use crate::backup_follow::{Running, Store, cause_gap, events};
+use crate::standby::{catch_up, fence, is_fenced, stand_by, standby, take_over};
+use crate::support::{Kore, until};
+
+const LOST: &str = "--yes --site-is-lost";
+const FALL_BACK: &str = "--yes --site-is-lost --on-damage fall-back";
+
+fn signal(process: &Running, name: &str) {
+    let line = format!("kill -{name} {}", process.child.id());
+    assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
+}
+
+fn damage_objects(path: &Path) {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().for_each(|it| damage_objects(&it.unwrap().path()));
+    } else if !path.ends_with("manifest") && path.metadata().unwrap().len() > 0 {
+        flip_a_bit(path);
+    }
+}
+
+/// Leaves a request, and waits until the machine has answered it. On a busy host, `promote` alone may not.
+async fn request_and_await_answer(store: &Store) {
+    standby(store, "promote", "--yes --wait 1ms --on-damage ignore").failed(1, &["--site-is-lost"]);
+    let files_in = |dir| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
+    let answers = || files_in(store.0.path().join("log/standby")).flat_map(files_in);
+    until("it answers", async || answers().any(|it| !it.to_str().unwrap().contains('#'))).await;
+}
+
+#[tokio::test]
+async fn a_standby_keeps_its_copy_at_a_gap_if_the_new_base_is_damaged() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    pay(&kore, 0..5).await;
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    let machine = stand_by(&store, &second, 0).await;
+    signal(&machine, "STOP");
+    drop(follower);
+    pay(&kore, 5..10).await;
+    cause_gap(&kore).await;
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    drop(follower);
+    manifests(&store).iter().for_each(|it| damage_objects(it.parent().unwrap()));
+    signal(&machine, "CONT");
+    until("it meets the damage", async || machine.log().contains("is damaged")).await;
+    assert!(!machine.log().contains("begins again"), "it gave up its copy");
+
+    request_and_await_answer(&store).await;
+    standby(&store, "promote", LOST).failed(1, &["--on-damage fall-back"]);
+    standby(&store, "promote", FALL_BACK).text();
+    take_over(vec![machine], &mut second).await;
+    assert_eq!(events(&second), 5);
+}
+
+#[tokio::test]
+async fn a_lost_sites_promotion_chooses_no_cut_that_needs_a_damaged_base() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    for payments in [0..5, 5..10] {
+        cause_gap(&kore).await;
+        pay(&kore, payments).await;
+        let _follower = store.follow(&kore, "");
+        store.next_point().await;
+    }
+    damage_objects(manifests(&store).pop().unwrap().parent().unwrap());
+    standby(&store, "promote", LOST).failed(1, &["does not match its checksum", "fall-back"]);
+    standby(&store, "promote", FALL_BACK).text();
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
+    assert_eq!(events(&second), 5);
+}
+
+#[tokio::test]
+async fn a_lost_sites_promotion_reads_no_base_that_no_machine_needs() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    let machine = stand_by(&store, &second, 0).await;
+    pay(&kore, 0..10).await;
+    catch_up(&machine).await;
+    drop(follower);
+    damage_objects(manifests(&store)[0].parent().unwrap());
+    request_and_await_answer(&store).await;
+    standby(&store, "promote", LOST).text();
+    take_over(vec![machine], &mut second).await;
+    assert_eq!(events(&second), 10);
+}
+
+async fn falls_back_from(damage: fn(&Store)) {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let follower = store.follow(&kore, "");
+    pay(&kore, 0..10).await;
+    store.next_point().await;
+    kore.client.create_table("later").await.unwrap();
+    store.next_point().await;
+    drop(follower);
+    damage(&store);
+    standby(&store, "promote", LOST).failed(1, &["--on-damage fall-back"]);
+    standby(&store, "promote", FALL_BACK).text();
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
+    assert_eq!(events(&second), 10);
+}
+
+#[tokio::test]
+async fn a_promotion_falls_back_from_a_flipped_bit_in_a_points_format_number() {
+    falls_back_from(|store| {
+        let point = store.objects("points").pop().unwrap();
+        let text = fs::read_to_string(&point).unwrap();
+        fs::write(point, text.replacen("kore-backup 2", "kore-backup 3", 1)).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_promotion_falls_back_from_an_object_that_has_been_cut_short() {
+    falls_back_from(|store| {
+        for path in store.objects("data") {
+            if String::from_utf8_lossy(&fs::read(&path).unwrap()).contains("\"later\"") {
+                fs::write(path, "").unwrap();
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cancellation_and_a_decision_stand_though_their_objects_are_damaged_or_missing() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let step = |number| store.0.path().join(format!("log/promotion-{number}"));
+    fence(&kore, &store).await;
+    standby(&store, "cancel", "").text();
+    flip_a_bit(&step(2));
+    standby(&store, "promote", LOST).text();
+    flip_a_bit(&step(4));
+    standby(&store, "cancel", "").failed(1, &["has been promoted"]);
+    fs::remove_file(step(4)).unwrap();
+    standby(&store, "cancel", "").failed(1, &["has been promoted"]);
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
+}
+
+#[tokio::test]
+async fn a_record_with_no_sound_copy_stops_no_backup_and_lifts_no_fence() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    fence(&kore, &store).await;
+    let both = ["log/promotion-1", "log/promotion-1.copy"].map(|it| store.0.path().join(it));
+    both.iter().for_each(|it| fs::write(it, "").unwrap());
+    standby(&store, "promote", FALL_BACK).failed(1, &["no sound copy", "delete that object"]);
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    assert!(is_fenced(&kore.client).await);
+    both.iter().for_each(|it| fs::remove_file(it).unwrap());
+    standby(&store, "cancel", "").text();
+    until("it commits again", async || !is_fenced(&kore.client).await).await;
+}
