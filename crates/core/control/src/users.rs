@@ -85,6 +85,21 @@ impl Token {
         (secret.len() == 64 && check_name(user).is_ok()).then_some(user)
     }
 
+    /// Returns the text without the secret of any token in it. People paste tokens in the wrong places.
+    pub fn hide_in(text: &str) -> String {
+        let words = text.split_inclusive(|it: char| !it.is_ascii_alphanumeric());
+        let (mut shown, mut has_prefix) = (String::new(), false);
+        for word in words {
+            let rest = word.trim_start_matches(|it: char| it.is_ascii_hexdigit());
+            match has_prefix && shown.ends_with('_') && word.len() - rest.len() >= 32 {
+                true => shown.extend(["(secret)", rest]),
+                false => shown.push_str(word),
+            }
+            has_prefix |= word.ends_with(TOKEN_PREFIX);
+        }
+        shown
+    }
+
     pub fn hash(&self) -> TokenHash {
         TokenHash(blake3::hash(self.0.as_bytes()).into())
     }

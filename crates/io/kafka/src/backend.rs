@@ -32,13 +32,8 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Checks a permission without auditing. It is for filtering lists.
     fn allows(&self, needed: Permission<'_>) -> bool;
 
-    /// Waits until the user's quotas have room for a request of this size. The bytes of calls to groups
-    /// are counted apart.
-    fn throttle(
-        &self,
-        request_bytes: usize,
-        is_group_call: bool,
-    ) -> impl Future<Output = ()> + Send;
+    /// Waits until the user's quotas have room for a request of this size.
+    fn throttle(&self, request_bytes: usize, class: QuotaClass) -> impl Future<Output = ()> + Send;
 
     /// Counts events that have been read against the user's quota.
     fn count_read(&self, bytes: usize);
@@ -174,4 +169,13 @@ pub trait PartitionWatcher: Send + Sync {
     /// Returns and clears the mark of the `nth` partition. Read the partition after this call, or
     /// an append in between would be missed.
     fn take_changed(&self, nth: usize) -> bool;
+}
+
+/// Which of a user's earlier bytes a request waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QuotaClass {
+    Fetch,
+    /// A consumer needs it to keep its place in its group, or its offsets.
+    GroupCall,
+    Other,
 }

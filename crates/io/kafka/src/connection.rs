@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::poll_immediate;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{
@@ -24,13 +25,13 @@ use crate::fetch::FetchSession;
 use crate::frame::RequestFrames;
 use crate::listing::ListingWriter;
 use crate::produce::{ProduceOrder, UnknownOffset};
-use crate::read_queue::{Turn, keep_unless_delayed};
+use crate::read_queue::Turn;
 use crate::request::{self, KafkaRequest, RequestBody, RequestHead};
 use crate::requester::Requester;
 use crate::response::EncodedResponse;
 use crate::topic_partition::partitions_of;
 use crate::transactions::Sender;
-use crate::{Broker, BrokerBackend, cluster};
+use crate::{Broker, BrokerBackend, QuotaClass, cluster};
 
 /// The most produce requests in flight. At this limit the connection is not read.
 const PRODUCING_MAX: usize = 256;
@@ -125,28 +126,47 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                     || frames.is_arriving()
                     || self.broker.read_queue.may_read_ahead());
             tokio::select! {
-                            Some(produced) = self.producing.next() => {
-                                let sending = pin!(self.acknowledge(produced));
-                                frames.step_aside_for(sending).await?;
-                            }
-                            frame = frames.next(), if has_room => {
-                                let Some((frame, mut claim, turn)) = frame? else { return self.drain().await };
-                                let frame_bytes = frame.len();
-                                let request = KafkaRequest::decode(frame)?;
-                                let bytes = request.bytes.max(claim.bytes());
-                                was_counted = bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX;
-            if was_counted {
-                                    claim.set(bytes)?;
-                                }
-                                // Throttle only after the whole request has arrived, or the wait would count as
-                                // the sender's stall.
-                                let turn = turn.filter(|_| matches!(request.body, RequestBody::Produce(_)));
-                                let throttle = self.broker.backend.throttle(frame_bytes, is_group_call(&request.body));
-                                let turn = keep_unless_delayed(turn, throttle).await;
-                                self.handle(request, claim, turn).await?;
-                            }
-                        }
+                Some(produced) = self.producing.next() => {
+                    let sending = pin!(self.acknowledge(produced));
+                    frames.step_aside_for(sending).await?;
+                }
+                frame = frames.next(), if has_room => {
+                    let Some((frame, mut claim, turn)) = frame? else { return self.drain().await };
+                    let frame_bytes = frame.len();
+                    let request = KafkaRequest::decode(frame)?;
+                    let bytes = request.bytes.max(claim.bytes());
+                    was_counted = bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX;
+                    if was_counted {
+                        claim.set(bytes)?;
+                    }
+                    // Throttle only after the whole request has arrived, or the wait would count as
+                    // the sender's stall.
+                    let turn = self.throttle(&request.body, frame_bytes, turn).await?;
+                    self.handle(request, claim, turn).await?;
+                }
+            }
         }
+    }
+
+    /// Awaits the user's quota. Only a Produce that need not wait keeps its turn.
+    async fn throttle(
+        &mut self,
+        body: &RequestBody,
+        bytes: usize,
+        turn: Turn,
+    ) -> Result<Turn, CloseReason> {
+        let class = quota_class(body);
+        let mut quota = pin!(self.broker.backend.throttle(bytes, class));
+        if poll_immediate(&mut quota).await.is_some() {
+            return Ok(turn.filter(|_| matches!(body, RequestBody::Produce(_))));
+        }
+        drop(turn);
+        quota.await;
+        // Its records would use up the quota that the client's next try is waiting for.
+        if class == QuotaClass::Fetch && (self.has_hung_up)(&self.outgoing) {
+            return Err(CloseReason::Abandoned);
+        }
+        Ok(None)
     }
 
     async fn handle(
@@ -411,20 +431,20 @@ fn is_harmful_if_late(body: &RequestBody) -> bool {
     )
 }
 
-/// Whether a consumer needs the request to keep its place in its group, or its offsets.
-fn is_group_call(body: &RequestBody) -> bool {
+fn quota_class(body: &RequestBody) -> QuotaClass {
     use RequestBody::*;
-    matches!(
-        body,
+    match body {
+        Fetch(_) => QuotaClass::Fetch,
         FindCoordinator(_)
-            | JoinGroup(_)
-            | SyncGroup(_)
-            | Heartbeat(_)
-            | LeaveGroup(_)
-            | ConsumerGroupHeartbeat(_)
-            | OffsetCommit(_)
-            | OffsetFetch(_)
-    )
+        | JoinGroup(_)
+        | SyncGroup(_)
+        | Heartbeat(_)
+        | LeaveGroup(_)
+        | ConsumerGroupHeartbeat(_)
+        | OffsetCommit(_)
+        | OffsetFetch(_) => QuotaClass::GroupCall,
+        _ => QuotaClass::Other,
+    }
 }
 
 /// Answers ApiVersions. A version that is too new is answered in version 0, which every client can

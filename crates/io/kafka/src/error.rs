@@ -26,7 +26,7 @@ pub enum CloseReason {
     ResponseTooLarge,
     #[error("a produce request with acks=0 failed")]
     UnackedProduceFailed,
-    #[error("the client closed it before a change had begun, so that was dropped")]
+    #[error("the client closed it before a request had begun, so that was dropped")]
     Abandoned,
 }
 

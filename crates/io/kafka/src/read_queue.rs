@@ -5,11 +5,9 @@
 //! - A sender that is slow gives up its turn, and nobody waits for long. So those that stall cannot
 //!   keep others out, and are evicted as usual.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::poll_immediate;
 use kore_budget::{MemoryBudget, STALL_TIMEOUT};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -42,15 +40,4 @@ impl ReadQueue {
         let bytes = bytes.min(self.budget.limit() / 2) as u32;
         timeout(STALL_TIMEOUT, self.room.acquire_many_owned(bytes)).await.ok()?.ok()
     }
-}
-
-/// Awaits a user's quota. A request that must wait for it gives up its turn first.
-pub async fn keep_unless_delayed(turn: Turn, quota: impl Future<Output = ()>) -> Turn {
-    let mut quota = pin!(quota);
-    if poll_immediate(&mut quota).await.is_some() {
-        return turn;
-    }
-    drop(turn);
-    quota.await;
-    None
 }

@@ -56,7 +56,7 @@ impl Failure {
     pub fn new(outcome: Kind, error: impl Display) -> Self {
         Self {
             outcome,
-            error: error.to_string(),
+            error: kore_control::Token::hide_in(&error.to_string()),
             advice: Vec::new(),
             facts: Map::new(),
             follows_result: false,

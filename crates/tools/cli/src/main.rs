@@ -138,8 +138,18 @@ fn main() -> ExitCode {
     kore_heap::use_small_pages();
     kernel::request_short_time_slices();
     kernel::avoid_disk_interrupts();
-    let Cli { command, output } = Cli::parse();
+    let Cli { command, output } =
+        Cli::try_parse().unwrap_or_else(|error| without_tokens(error).exit());
     command.run(output).map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
+}
+
+/// The parser repeats an argument that it does not expect.
+fn without_tokens(error: clap::Error) -> clap::Error {
+    let message = error.to_string();
+    match kore_control::Token::hide_in(&message) {
+        shown if shown == message => error,
+        shown => clap::Error::raw(error.kind(), shown.trim_start_matches("error: ")),
+    }
 }
 
 impl Command {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
-use kore_kafka::{BrokerBackend, TopicPartition};
+use kore_kafka::{BrokerBackend, QuotaClass, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{
@@ -87,8 +87,12 @@ impl BrokerBackend for KafkaBackend {
         self.0.node.auth.allows(&self.1, needed)
     }
 
-    async fn throttle(&self, request_bytes: usize, is_group_call: bool) {
-        let charge = if is_group_call { Authorizer::charge_group_call } else { Authorizer::charge };
+    async fn throttle(&self, request_bytes: usize, class: QuotaClass) {
+        let charge = match class {
+            QuotaClass::Fetch => Authorizer::charge_fetch,
+            QuotaClass::GroupCall => Authorizer::charge_group_call,
+            QuotaClass::Other => Authorizer::charge,
+        };
         // A node that is out of touch holds the request until it closes the connection.
         while let Err(why) = charge(&self.0.node.auth, &self.1, request_bytes) {
             sleep(if let NotAttempted::Busy { retry_after } = why {

@@ -24,7 +24,7 @@ impl Fanout {
         let stream = fetch.stream.clone();
         let needed = Permission::stream(Right::Read, &stream);
         self.node.auth.authorize(principal, needed)?;
-        self.node.auth.charge(principal, 0)?;
+        self.node.auth.charge_fetch(principal, 0)?;
         // A fetch from the end would skip the page if it were sent again.
         let may_repeat = !fetch.wait.is_zero() && fetch.from.start != Start::End;
         let page = self.wait_for_page(fetch).await?;

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use kore_budget::{FairPermit, FairPool};
-use kore_control::{Grant, MetadataChange, TokenHash, UserChange};
+use kore_control::{Grant, MetadataChange, Token, TokenHash, UserChange};
 use kore_storage::create_private_directory;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -112,11 +112,11 @@ impl AuditEntry {
     }
 
     pub fn action(self, action: impl Display) -> Self {
-        Self { action: Some(action.to_string()), ..self }
+        Self { action: Some(Token::hide_in(&action.to_string())), ..self }
     }
 
     pub fn outcome(self, outcome: impl Display) -> Self {
-        Self { outcome: outcome.to_string(), ..self }
+        Self { outcome: Token::hide_in(&outcome.to_string()), ..self }
     }
 }
 

@@ -280,6 +280,11 @@ impl Authorizer {
         self.admit(principal, |user, usage| usage.admit(&user.quotas, bytes, clock::instant))
     }
 
+    /// The same, for a fetch of events.
+    pub fn charge_fetch(&self, principal: &Principal, bytes: usize) -> Result<(), NotAttempted> {
+        self.admit(principal, |user, usage| usage.admit_fetch(&user.quotas, bytes, clock::instant))
+    }
+
     /// The same, for a call to a group, which does not wait for the user's reads to be paid for.
     pub fn charge_group_call(
         &self,

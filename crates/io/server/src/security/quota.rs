@@ -24,6 +24,9 @@ pub struct QuotaUsage {
     connections: Arc<AtomicU64>,
     requests: TokenBucket,
     bytes: TokenBucket,
+    /// Lets requests have half of the rate while reads of events keep `bytes` in debt. A tail takes each byte
+    /// as it comes, so the handler of its events could otherwise neither get nor write.
+    request_bytes: TokenBucket,
     /// Calls to groups wait only for this one. A consumer that is behind keeps `bytes` in debt with its reads,
     /// and would lose its partitions without ever committing.
     group_bytes: TokenBucket,
@@ -53,6 +56,19 @@ impl QuotaUsage {
     /// Counts a request, or returns how long it must wait. The clock is read only if there is a
     /// quota.
     pub fn admit(
+        &self,
+        quotas: &Quotas,
+        bytes: usize,
+        now: impl Fn() -> Instant,
+    ) -> Result<(), Duration> {
+        let weight = if self.read_delay(quotas, &now).is_some() { 2 } else { 1 };
+        self.admit_to(&self.request_bytes, quotas, weight * bytes, &now)?;
+        self.add_read(quotas, bytes, now);
+        Ok(())
+    }
+
+    /// The same, for a fetch of events, which waits until all earlier bytes are paid for.
+    pub fn admit_fetch(
         &self,
         quotas: &Quotas,
         bytes: usize,
@@ -129,6 +145,7 @@ impl QuotaUsage {
     pub fn forgive(&self) {
         self.requests.0.store(0, Relaxed);
         self.bytes.0.store(0, Relaxed);
+        self.request_bytes.0.store(0, Relaxed);
         self.group_bytes.0.store(0, Relaxed);
     }
 }
@@ -190,12 +207,31 @@ mod tests {
     }
 
     #[test]
+    fn a_tail_and_a_writer_share_their_users_rate() {
+        let quotas = Quotas { bytes_per_second: NonZero::new(1000), ..Quotas::default() };
+        let (usage, mut read, mut written) = (QuotaUsage::default(), 0, 0);
+        for step in 0..100_000 {
+            let now = || Instant(0) + Duration::from_millis(10 * step);
+            if usage.read_delay(&quotas, now).is_none() {
+                usage.add_read(&quotas, 5000, now);
+                read += 5000;
+            }
+            written += usage.admit(&quotas, 100, now).map_or(0, |()| 100);
+        }
+        assert!(
+            [read, written].iter().all(|it| (490_000..510_000).contains(it)),
+            "{read} and {written}"
+        );
+    }
+
+    #[test]
     fn reads_that_end_together_are_all_paid_for() {
         let quotas = Quotas { bytes_per_second: NonZero::new(1000), ..Quotas::default() };
         let usage = QuotaUsage::default();
         (0..100).for_each(|_| usage.add_read(&quotas, 9000, || Instant(0)));
-        let may_read =
-            |seconds| usage.admit(&quotas, 0, || Instant(0) + Duration::from_secs(seconds)).is_ok();
+        let may_read = |seconds| {
+            usage.admit_fetch(&quotas, 0, || Instant(0) + Duration::from_secs(seconds)).is_ok()
+        };
         assert_eq!([61, 898, 900].map(may_read), [false, false, true]);
     }
 }

@@ -61,7 +61,7 @@ impl BrokerBackend for RigHost {
         true
     }
 
-    async fn throttle(&self, _: usize, _: bool) {}
+    async fn throttle(&self, _: usize, _: kore_kafka::QuotaClass) {}
 
     fn count_read(&self, _: usize) {}
 

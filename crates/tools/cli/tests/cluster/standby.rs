@@ -237,3 +237,13 @@ async fn a_standby_deletes_nothing_that_it_did_not_write() {
     standby(&store, "run", &flags).failed(1, &["is not empty"]);
     assert!(dir.join("checkpoints").exists());
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2111")]
+async fn a_writer_to_the_store_who_has_no_token_cannot_fence_a_secured_cluster() {
+    let (kore, store) = (Kore::secured(1).await, Store::new());
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    standby(&store, "promote", "--yes");
+    assert!(!is_fenced(&kore.client).await, "known issue 2111: it is fenced");
+}

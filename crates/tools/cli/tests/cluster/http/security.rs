@@ -86,6 +86,31 @@ async fn status(http: &Http, route: &str) -> u16 {
     opened.unwrap().status().as_u16()
 }
 
+/// A router cannot list its routes, so this reads their source.
+#[test]
+fn these_tests_try_every_route_with_its_only_method() {
+    let tested = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &ID_ROUTES].concat();
+    let route = regex::Regex::new(
+        r#"\.(route|route_service|nest|nest_service)\(\s*"(.*?)",\s*(\w+)\((.*)"#,
+    )
+    .unwrap();
+    let mut paths =
+        vec![std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../io/server/src/api")];
+    let mut found = 0;
+    while let Some(path) = paths.pop() {
+        paths.extend(path.read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
+        for captures in route.captures_iter(&std::fs::read_to_string(path).unwrap_or_default()) {
+            let [_, route, method, rest] = captures.extract().1;
+            let tried =
+                if ["/v1/batch", "/v1/batch/cancel"].contains(&route) { "post" } else { "get" };
+            assert!(tested.contains(&&*route.replace('*', "")), "{route} is not tried");
+            assert!(method == tried && !rest.contains(")."), "a method of {route} is not tried");
+            found += 1;
+        }
+    }
+    assert!(found > DATA_ROUTES.len());
+}
+
 #[tokio::test]
 async fn every_route_refuses_missing_wrong_and_revoked_tokens_and_missing_rights() {
     let routes = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &ID_ROUTES].concat();

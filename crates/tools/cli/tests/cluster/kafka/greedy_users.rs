@@ -11,6 +11,7 @@ use kore_wire::{Page, pb};
 
 use super::kip848::join;
 use super::security::SecureWire;
+use super::wire;
 use super::wire::text;
 use crate::support::{Kore, STREAM, soon, until};
 
@@ -54,4 +55,43 @@ async fn one_users_flood_of_admin_checks_keeps_no_other_out_of_the_audit_log() {
     assert!(!log.contains("guest"), "the flood has reached the node's own log");
     let listings = || kore.audit("admin.log").iter().filter(|it| it["user"] == "ops").count();
     until("each listing is audited", async || listings() == LISTINGS).await;
+}
+
+/// A user with this quota of bytes, whose first fetch has read 900 kB.
+async fn after_a_large_read(bytes_per_second: u64) -> (Kore, kore_client::Token) {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "read,write:stream:* read,write:table:*").await;
+    let quotas = Quotas { bytes_per_second: NonZero::new(bytes_per_second), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    kore.client.append(STREAM, kore.event_on(0, "x".repeat(900_000))).await.unwrap();
+    let (mut wire, fetch) = (SecureWire::log_in(&kore, &token).await, wire::fetch(&[(0, 0)]));
+    until("it has read", async || {
+        !wire::records(&wire.call(wire::FETCH, &fetch).await.responses[0].partitions[0]).is_empty()
+    })
+    .await;
+    (kore, token)
+}
+
+#[tokio::test]
+async fn a_user_whose_reads_have_used_up_its_quota_still_gets_and_writes() {
+    let (kore, token) = after_a_large_read(500).await;
+    let client = kore.log_in(&token).await;
+    client.put(crate::support::key("k"), "v").await.unwrap();
+    assert!(client.get(crate::support::key("k")).await.unwrap().is_some());
+    let keyless = kore_model::Event { value: Some("v".into()), ..Default::default() };
+    let produce = wire::produce(0, wire::batch(&[keyless]));
+    let produced = SecureWire::log_in(&kore, &token).await.call(wire::PRODUCE, &produce).await;
+    assert_eq!(wire::appended(produced), Ok(1));
+}
+
+#[tokio::test]
+async fn a_throttled_fetch_that_its_client_has_given_up_is_not_served() {
+    let (kore, token) = after_a_large_read(500).await;
+    let mut wire = SecureWire::log_in(&kore, &token).await;
+    wire.send(wire::FETCH, &wire::fetch(&[(0, 0)])).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    drop(wire);
+    kore.alter_user("app", UserChange::SetQuotas(Quotas::default())).await;
+    let log = || std::fs::read_to_string(kore.nodes.log_file(0)).unwrap();
+    until("it is dropped", async || log().contains("the client closed it before")).await;
 }

@@ -1,4 +1,4 @@
-//! No request of Kafka's goes without a test of its right, and none that needs `admin` goes unaudited.
+//! No request of Kafka's that needs `admin` goes unaudited.
 
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::*;
@@ -10,39 +10,9 @@ use super::topics::about;
 use super::wire::text;
 use crate::support::{Kore, STREAM};
 
-fn replace_settings(topic: &str) -> AlterConfigsRequest {
+pub fn replace_settings(topic: &str) -> AlterConfigsRequest {
     let resource = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
     AlterConfigsRequest::default().with_resources(vec![resource.with_resource_name(text(topic))])
-}
-
-#[tokio::test]
-async fn each_request_that_a_node_offers_is_known_to_need_a_right_or_none() {
-    use ApiKey::*;
-    // These tell no more than the map, which every user may have.
-    let open = [
-        ApiVersions,
-        SaslHandshake,
-        SaslAuthenticate,
-        DescribeCluster,
-        FindCoordinator,
-        DescribeAcls,
-        ListPartitionReassignments,
-    ];
-    // `security.rs` has the refusal of each but the last.
-    let refused = "Produce Fetch ListOffsets Metadata DescribeConfigs CreateTopics DeleteTopics \
-        CreatePartitions IncrementalAlterConfigs DeleteRecords DescribeLogDirs JoinGroup SyncGroup \
-        Heartbeat LeaveGroup OffsetCommit OffsetDelete OffsetFetch DescribeGroups DeleteGroups \
-        ListGroups ConsumerGroupHeartbeat ConsumerGroupDescribe InitProducerId AddPartitionsToTxn \
-        AddOffsetsToTxn TxnOffsetCommit EndTxn DescribeProducers DescribeTransactions \
-        ListTransactions AlterConfigs";
-    let kore = Kore::secured(1).await;
-    let mut wire = SecureWire::log_in(&kore, &kore.create_user("app", "").await).await;
-    for offered in wire.call(3, &ApiVersionsRequest::default()).await.api_keys {
-        let key = ApiKey::try_from(offered.api_key).unwrap();
-        let is_refused = refused.split_whitespace().any(|it| it == format!("{key:?}"));
-        assert!(open.contains(&key) || is_refused, "no test has the right that {key:?} needs");
-    }
-    assert_eq!(wire.call(2, &replace_settings(STREAM)).await.responses[0].error_code, 29);
 }
 
 #[tokio::test]

@@ -29,12 +29,28 @@ use crate::support::{Kore, STREAM, soon, until};
 const TOPIC: i16 = 29;
 const GROUP: i16 = 30;
 const CLUSTER: i16 = 31;
+const ID: i16 = 53;
+/// These tell no more than the map, which every user may have.
+const OPEN: [ApiKey; 4] = [
+    ApiKey::DescribeCluster,
+    ApiKey::FindCoordinator,
+    ApiKey::DescribeAcls,
+    ApiKey::ListPartitionReassignments,
+];
 
-pub struct SecureWire(MaybeTlsStream);
+fn add_first_partition() -> AddPartitionsToTxnRequest {
+    let topic = add_partitions_to_txn_request::AddPartitionsToTxnTopic::default();
+    AddPartitionsToTxnRequest::default()
+        .with_v3_and_below_transactional_id(text("tx"))
+        .with_v3_and_below_topics(vec![topic.with_name(text(STREAM)).with_partitions(vec![0])])
+}
+
+/// A connection, and the keys of the requests that it has sent.
+pub struct SecureWire(MaybeTlsStream, Vec<i16>);
 
 impl SecureWire {
     async fn to(kore: &Kore) -> Self {
-        Self(kore.tls(&kore.nodes.kafka_address(0)).await)
+        Self(kore.tls(&kore.nodes.kafka_address(0)).await, Vec::new())
     }
 
     pub async fn log_in(kore: &Kore, token: &Token) -> Self {
@@ -57,6 +73,7 @@ impl SecureWire {
     }
 
     pub async fn send<R: Request>(&mut self, version: i16, request: &R) {
+        self.1.push(R::KEY);
         _ = self.0.write_all(&frame(version, request)).await;
     }
 
@@ -210,7 +227,37 @@ async fn every_request_needs_its_right() {
     let delete = DeleteGroupsRequest::default().with_groups_names(vec![ledger()]);
     assert_eq!(wire.call(2, &delete).await.results[0].error_code, GROUP);
     assert_eq!(wire.call(4, &ListGroupsRequest::default()).await.groups, []);
+    assert_eq!(wire.call(1, &super::kip848::join("ledger", "a")).await.error_code, GROUP);
+    let describe = ConsumerGroupDescribeRequest::default().with_group_ids(vec![ledger()]);
+    assert_eq!(wire.call(1, &describe).await.groups[0].error_code, GROUP);
+    assert_eq!(
+        wire.call(2, &super::rights::replace_settings(STREAM)).await.responses[0].error_code,
+        TOPIC
+    );
+    let producers = wire.call(0, &super::producing::describe_producers()).await;
+    assert_eq!(producers.topics[0].partitions[0].error_code, TOPIC);
 
+    let mut owner = SecureWire::log_in(&kore, &root).await;
+    until("there is an ID", async || owner.call(5, &init(60_000)).await.error_code == 0).await;
+    assert_eq!(wire.call(5, &init(60_000)).await.error_code, ID);
+    let added = wire.call(3, &add_first_partition()).await.results_by_topic_v3_and_below;
+    assert_eq!(added[0].results_by_partition[0].partition_error_code, ID);
+    let add_group = AddOffsetsToTxnRequest::default().with_transactional_id(text("tx"));
+    assert_eq!(wire.call(4, &add_group.with_group_id(text("own"))).await.error_code, ID);
+    assert_eq!(
+        wire.call(5, &offset_commit("own", 1)).await.topics[0].partitions[0].error_code,
+        TOPIC
+    );
+    let end = EndTxnRequest::default().with_transactional_id(text("tx"));
+    assert_eq!(wire.call(5, &end).await.error_code, ID);
+    let describe = DescribeTransactionsRequest::default().with_transactional_ids(vec![text("tx")]);
+    assert_eq!(wire.call(0, &describe).await.transaction_states[0].error_code, ID);
+    assert_eq!(wire.call(1, &ListTransactionsRequest::default()).await.transaction_states, []);
+
+    for offered in wire.call(3, &ApiVersionsRequest::default()).await.api_keys {
+        let key = ApiKey::try_from(offered.api_key).unwrap();
+        assert!(OPEN.contains(&key) || wire.1.contains(&offered.api_key), "{key:?} is not tried");
+    }
     assert_eq!((kore.end(0).await, kore.client.streams().await.unwrap().len()), (Offset(1), 1));
     assert_eq!(kore.client.committed_offsets("ledger").await.unwrap(), positions);
 }
@@ -420,7 +467,6 @@ async fn a_transaction_commits_only_while_its_user_may_write_to_its_topics_and_g
 
 #[tokio::test]
 async fn a_transaction_needs_rights_on_its_id_its_topics_and_its_groups() {
-    const ID: i16 = 53;
     let kore = Kore::secured(1).await;
     let log_in =
         async |user, rights| SecureWire::log_in(&kore, &kore.create_user(user, rights).await).await;
@@ -433,10 +479,7 @@ async fn a_transaction_needs_rights_on_its_id_its_topics_and_its_groups() {
     let records = produce(0, transactional(id, epoch, 0, &events([1])))
         .with_transactional_id(Some(text("tx")));
     let offsets = |group| offset_commit(group, 1).with_producer_id(id).with_producer_epoch(epoch);
-    let mut add =
-        AddPartitionsToTxnRequest::default().with_v3_and_below_transactional_id(text("tx"));
-    let topic = add_partitions_to_txn_request::AddPartitionsToTxnTopic::default();
-    add.v3_and_below_topics.push(topic.with_name(text(STREAM)).with_partitions(vec![0]));
+    let add = add_first_partition();
     let add_group = AddOffsetsToTxnRequest::default()
         .with_transactional_id(text("tx"))
         .with_group_id(text("ledger"));

@@ -375,3 +375,17 @@ async fn a_node_that_starts_alone_remembers_which_seed_was_removed() {
 async fn a_node_that_missed_a_removal_and_starts_alone_is_not_stopped_by_that_seed() {
     assert!(starts_beside_a_removed_seed(false).await, "known issue 1513: it has stopped");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2110")]
+async fn a_client_does_not_trust_a_removed_node_among_its_seeds() {
+    let mut kore = Kore::secured(4).await;
+    let certificates = NodeCertificates::load(&kore.nodes.node_certs_dir(3)).unwrap();
+    kore.client.set_node_state(NodeId(4), kore_control::NodeState::Removing).await.unwrap();
+    tokio::task::block_in_place(|| kore.nodes.await_end(3)).unwrap();
+    let address = kore.nodes.address(3);
+    call_all_revoked(address, certificates).await;
+    let client = Connector::trusting(kore.nodes.ca_file()).unwrap();
+    let trusted = client.handshake(TcpStream::connect(address).await.unwrap(), address).await;
+    assert!(trusted.is_err(), "known issue 2110: the client would now send its token");
+}

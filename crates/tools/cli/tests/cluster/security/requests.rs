@@ -9,23 +9,25 @@ use kore_client::{
     UserChange,
 };
 use kore_control::{ClusterVersion, MetadataChange, MetadataProposal, NodeState};
+use kore_model::transaction::{TransactionKey, TransactionRequest, TransactionTable};
 use kore_model::{
     Add, Batch, CommittedOffset, Condition, Event, Expect, Generation, Invalid, Key, NodeId,
     NotAttempted, Offset, OffsetCommit, Outcome, PRODUCERS, PartitionCommit, Request, RequestId,
-    Response, Retention, StreamPartition, start_offsets,
+    Response, Retention, SnapshotId, SnapshotRequest, SnapshotStep, StreamPartition, start_offsets,
 };
 use kore_wire::{
     AlterCluster, Call, CallOptions, CallResponse, GroupCall, NativeGroupRequest, Page, Push,
     TailRequest, TailRole, framed, login, pb, pushes,
 };
+use prost::Message;
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
 use crate::support::command::{Finished, command, finish};
 use crate::support::users::grants;
-use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, until};
+use crate::support::{Kore, STREAM, TABLE, TEST_TIMEOUT, committed, key, soon, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 const OPTIONS: CallOptions = CallOptions {
@@ -84,6 +86,44 @@ fn call(request: Request) -> pb::Call {
     Call { correlation_id: 1, options: OPTIONS, request }.into()
 }
 
+fn heartbeat() -> kore_model::group::GroupHeartbeat {
+    let beat = pb::GroupHeartbeat { stream: STREAM.into(), ..Default::default() };
+    let request = Some(pb::group_request::Request::Heartbeat(beat));
+    match GroupCall::try_from(pb::GroupRequest { request, ..Default::default() }).unwrap().request {
+        NativeGroupRequest::Heartbeat(beat) => beat,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Each call that a pipeline carries, with the first right that it needs.
+fn every_pipelined_call() -> Vec<(pb::call::Request, Option<&'static str>)> {
+    use pb::call::Request as Kind;
+    let pipelined = |(rpc, needs)| {
+        let request = match rpc {
+            Rpc::Call(request) | Rpc::Pipeline(request) => call(request).request?,
+            Rpc::Group(request) => Kind::Group(
+                pb::GroupRequest::from(GroupCall {
+                    group: "ledger".into(),
+                    options: OPTIONS,
+                    request,
+                })
+                .into(),
+            ),
+            Rpc::AlterCluster(change) => {
+                let proposal = MetadataProposal { token: 0, change };
+                Kind::AlterCluster(
+                    pb::AlterClusterRequest::from(AlterCluster { proposal, options: OPTIONS })
+                        .into(),
+                )
+            }
+            _ => return None,
+        };
+        Some((request, needs))
+    };
+    let open = [(Kind::Describe(Default::default()), None), (Kind::TermOfPartition(0), None)];
+    every_rpc().into_iter().filter_map(pipelined).chain(open).collect()
+}
+
 /// Each with the first right that it needs, unless any user may make it.
 fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let put = || Request::Batch(Batch::new().put(key("k"), "stolen"));
@@ -111,6 +151,12 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     };
     let with_changes = MetadataChange::CreateTableWithChanges { table, stream, retention };
     let admin = Some("admin:cluster");
+    let resume = SnapshotRequest {
+        group: Default::default(),
+        id: SnapshotId(1),
+        step: SnapshotStep::Resume,
+    };
+    let read_id = TransactionRequest::Get(TransactionKey::of_id(TransactionTable::Ids, "tx"));
     vec![
         (Rpc::Call(put()), Some("write:table:orders")),
         (Rpc::Pipeline(put()), Some("write:table:orders")),
@@ -164,6 +210,24 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::ListUnsettled, admin),
         (Rpc::AlterCluster(MetadataChange::DeclareLost(Vec::new())), admin),
         (Rpc::Backup, Some("read:backup")),
+        (Rpc::AlterCluster(MetadataChange::ClearTears), admin),
+        (
+            Rpc::AlterCluster(MetadataChange::AlterStream {
+                name: STREAM.into(),
+                change: Default::default(),
+            }),
+            Some("admin:stream:payments"),
+        ),
+        (
+            Rpc::AlterCluster(MetadataChange::DropTopic {
+                name: STREAM.into(),
+                id: kore_model::StreamId(2),
+            }),
+            Some("admin:stream:payments"),
+        ),
+        (Rpc::Group(NativeGroupRequest::Heartbeat(heartbeat())), Some("write:group:ledger")),
+        (Rpc::Pipeline(Request::Snapshot(resume.into())), admin),
+        (Rpc::Pipeline(read_id.into()), Some("write:table:$transactions")),
     ]
 }
 
@@ -365,6 +429,54 @@ fn these_tests_try_every_rpc_of_the_service() {
         BTreeSet::from_iter(tried),
         BTreeSet::from_iter(methods.into_iter().map(String::from))
     );
+}
+
+#[test]
+fn these_tests_try_every_kind_of_call_of_request_to_a_group_and_of_change() {
+    let tried = format!("{:?}", every_pipelined_call()).to_lowercase();
+    let files = prost_types::FileDescriptorSet::decode(kore_wire::DESCRIPTORS).unwrap().file;
+    let messages = Vec::from_iter(files.into_iter().flat_map(|it| it.message_type));
+    for (name, start) in [
+        ("Call", "("),
+        ("GroupRequest", "request: some("),
+        ("AlterClusterRequest", "change: some("),
+    ] {
+        let message = messages.iter().find(|it| it.name() == name).unwrap();
+        for field in message.field.iter().filter(|it| it.oneof_index.is_some()) {
+            let kind = field.name().replace('_', "");
+            let is_tried =
+                ["[", " "].iter().any(|before| tried.contains(&format!("{before}{start}{kind}(")));
+            assert!(is_tried, "{name}.{} is not tried", field.name());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_framed_connection_needs_the_same_rights_as_grpc() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("other", "write:table:own").await;
+    let mut socket = kore.tls(kore.nodes.address(0)).await;
+    login::log_in(&mut socket, Some(&token)).await.unwrap().unwrap();
+    socket.write_all(&framed::MAGIC).await.unwrap();
+    for (correlation_id, (request, needs)) in (1..).zip(every_pipelined_call()) {
+        let (call, mut frame) =
+            (pb::Call { correlation_id, options: None, request: Some(request) }, Vec::new());
+        framed::put_message(&call, &mut frame);
+        socket.write_all(&frame).await.unwrap();
+        let answer = loop {
+            frame.resize(soon(socket.read_u32()).await.unwrap() as usize, 0);
+            socket.read_exact(&mut frame).await.unwrap();
+            let answer = pb::CallResponse::decode(&frame[..]).unwrap();
+            if answer.correlation_id == correlation_id {
+                break answer;
+            }
+        };
+        let refusal = match CallResponse::try_from(answer).map(|it| it.response) {
+            Ok(Response::NotAttempted(why @ NotAttempted::Invalid(_))) => Some(why),
+            _ => None,
+        };
+        assert_eq!(refusal, needs.map(|needs| denied("other", needs)), "{call:?}");
+    }
 }
 
 #[tokio::test]

@@ -5,8 +5,8 @@ use std::net::TcpListener;
 
 use kore_client::Token;
 
-use crate::support::Kore;
 use crate::support::command::{command, finish};
+use crate::support::{Kore, until};
 
 #[test]
 fn a_token_that_is_given_as_a_files_name_is_not_printed() {
@@ -65,4 +65,28 @@ fn a_session_token_that_a_store_repeats_is_not_printed() {
 fn a_password_in_a_stores_endpoint_is_not_printed() {
     let said = list_backups(&format!("me:hush-password@{}", echoing_store()));
     assert!(said.contains("AWS_*") && !said.contains("hush-password"), "{said}");
+}
+
+#[tokio::test]
+async fn a_token_that_is_given_as_a_name_is_neither_printed_nor_audited() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "").await;
+    let secret = token.expose();
+    kore.log_in(&token).await.create_table(secret).await.unwrap_err();
+    for line in [
+        "user revoke-token @ 0123456789abcdef",
+        "user revoke-token app 0123456789abcdef @",
+        "table get @ k --json",
+    ] {
+        let refused = kore.run(&line.replace('@', secret));
+        assert!(
+            !refused.stderr.is_empty() && !(refused.stderr + &refused.stdout).contains(secret),
+            "{line}"
+        );
+    }
+    for file in ["admin.log", "refusals.log"] {
+        let log = || format!("{:?}", kore.audit(file));
+        until("the slip is audited", async || log().contains("kore_app_")).await;
+        assert!(!log().contains(secret), "{file}");
+    }
 }

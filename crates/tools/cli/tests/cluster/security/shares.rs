@@ -157,3 +157,21 @@ async fn one_event_that_wakes_many_readers_does_not_take_them_all_past_their_use
     })
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2112")]
+async fn a_user_who_fills_its_table_leaves_room_for_the_writes_of_another() {
+    let flags = vec!["--memory-limit=300MiB".into()];
+    let kore = Kore::start_with(Options { secure: true, flags, ..Kore::options(1) }).await;
+    kore.client.create_table("own").await.unwrap();
+    let greedy = kore.log_in(&kore.create_user("greedy", "write:table:own").await).await;
+    let [greedy, other] =
+        [&greedy, &kore.client].map(|it| it.with_timeout(std::time::Duration::from_secs(1)));
+    for nth in 0..300 {
+        _ = greedy.put(kore_model::Key::new("own", nth.to_string()), vec![7; 1 << 20]).await;
+        let put = other.put(key("k"), "v").await;
+        let is_full =
+            matches!(put, Err(kore_client::Error::NotAttempted(NotAttempted::NearLimit { .. })));
+        assert!(!is_full, "known issue 2112: the other is refused");
+    }
+}
