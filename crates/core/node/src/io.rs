@@ -141,6 +141,8 @@ pub enum Input {
     NearLimit(Option<Resource>),
     /// Tells the system worker which streams are full on this node, whenever that changes.
     FullStreams(std::collections::BTreeSet<kore_model::StreamId>),
+    /// Tells the system worker how much room this node has for staged records, whenever that changes.
+    StagingRoom(StagingRoom),
     /// Tells the system worker the fraction of recent packets that were lost, whenever that
     /// changes.
     PacketLoss { ppm: u32 },
@@ -315,6 +317,10 @@ pub enum Effect {
     },
     /// Says whether a node is now near its memory limit, for the group coordinator.
     ShortOfMemory(NodeId, bool),
+    /// Passes on a node's last [`Input::StagingRoom`].
+    StagingRoom(NodeId, StagingRoom),
+    /// Answers [`Input::MemoryRoom`] with the size of what Kafka's transactions have staged on this shard.
+    StagedBytes(u64),
     /// Reports a time that has certainly passed, whatever the wall clocks say. It comes about once
     /// a second.
     Time {
@@ -380,4 +386,25 @@ impl Effect {
             .map(Self::Events)
             .chain([Self::Checkpoint { partition: group, task: CheckpointTask::Remove }])
     }
+}
+
+/// How much memory a node has for more records of Kafka's open transactions.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub enum StagingRoom {
+    #[default]
+    Ample,
+    /// Only small transactions and the oldest may grow.
+    Scarce,
+    Exhausted,
 }

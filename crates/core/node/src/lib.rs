@@ -55,7 +55,9 @@ pub use config::{Boot, DiskState, FlushRecord, NodeConfig, TICK, WorkerId};
 pub use corrupt::Corrupt;
 pub use envelope::Envelope;
 pub use epochs::{Epoch, EpochOrder, Epochs, Incarnation};
-pub use io::{Caller, CheckpointTask, Effect, Input, LinkEvent, Now, RewriteRoom, SnapshotChunk};
+pub use io::{
+    Caller, CheckpointTask, Effect, Input, LinkEvent, Now, RewriteRoom, SnapshotChunk, StagingRoom,
+};
 pub use job::{Job, JobKind};
 pub use kore_partition::epoch as epoch_of_term;
 pub use local_message::LocalEnvelope;

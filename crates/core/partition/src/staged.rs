@@ -81,6 +81,12 @@ pub(crate) fn is_being_published(key: KeyRef, locks: &Locks) -> bool {
 }
 
 impl Partition {
+    /// The size of the rows that all transactions have staged here.
+    pub fn staged_bytes(&self) -> u64 {
+        let rows = self.tables.get(&TransactionTable::Staged.id());
+        rows.map_or(0, |it| limits::memory_bytes(it.bytes() as u64, it.len() as u64))
+    }
+
     pub(crate) fn has_all_staged(&self, rows: StagedRows) -> bool {
         (0..rows.count).all(|nth| self.has_staged(rows, nth))
     }

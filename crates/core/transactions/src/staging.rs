@@ -24,7 +24,7 @@ use kore_model::transaction::{
     Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionTable, head_name,
     staged_row,
 };
-use kore_model::{Event, Expect, Invalid, Name, Row, StreamId, StreamPartition};
+use kore_model::{Event, Expect, Name, Row, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::TRIES_MAX;
@@ -128,7 +128,7 @@ impl Transaction {
         from: &ProducerConnection,
         target: &StagingTarget,
         SequencedEvents { first_sequence, digest, events, is_resent, client }: SequencedEvents,
-        admit: impl Fn(usize) -> std::result::Result<(), Invalid>,
+        admit: impl Fn(usize) -> Result<()>,
     ) -> Result<StagedPosition> {
         if !self.partitions.contains_key(target) {
             return Err(TransactionError::WrongState);

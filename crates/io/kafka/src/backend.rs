@@ -104,6 +104,13 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// transaction.
     fn retained_offsets(&self, topic_partition: &TopicPartition) -> Range<Offset>;
 
+    /// Checks that the partition's replicas have room for a transaction's record batch.
+    fn admit_staging(
+        &self,
+        to: &TopicPartition,
+        request: StagingRequest,
+    ) -> Result<(), NotAttempted>;
+
     /// See [`kore_transactions::TransactionHost::may_grow`].
     fn may_grow_transaction(&self, id: &str, bytes: Range<usize>) -> bool;
 
@@ -178,4 +185,13 @@ pub enum QuotaClass {
     /// A consumer needs it to keep its place in its group, or its offsets.
     GroupCall,
     Other,
+}
+
+/// Asks for room to stage one record batch.
+#[derive(Clone, Copy, Debug)]
+pub struct StagingRequest {
+    /// When its transaction began, and its producer's ID to break a tie.
+    pub seniority: (Timestamp, i64),
+    /// What the transaction will then have staged through this connection.
+    pub bytes: usize,
 }

@@ -48,7 +48,7 @@ use std::time::Duration;
 use kore_budget::{ClientMemory, FairPool};
 use tokio::sync::Semaphore;
 
-pub use self::backend::{BrokerBackend, PartitionWatcher, QuotaClass};
+pub use self::backend::{BrokerBackend, PartitionWatcher, QuotaClass, StagingRequest};
 use self::leaders::LeaderCache;
 use self::map_check::MapCheck;
 pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};

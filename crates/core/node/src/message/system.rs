@@ -61,6 +61,7 @@ pub(crate) struct Pressure {
     pub full_partitions: BTreeSet<RaftGroupId>,
     /// The streams that have reached this node's share of their quotas.
     pub full_streams: BTreeSet<StreamId>,
+    pub staging_room: crate::StagingRoom,
 }
 
 /// Consecutive changes to the map, of which the first applies to the version `after`.

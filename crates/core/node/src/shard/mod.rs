@@ -326,6 +326,10 @@ impl Shard {
                 let status = WorkerStatus { unsettled, ..WorkerStatus::default() };
                 cx.effects.push(Effect::Status { caller, status });
             }
+            Input::MemoryRoom(_) => {
+                let bytes = self.replicas.iter().map(|it| it.applier.partition.staged_bytes());
+                cx.effects.push(Effect::StagedBytes(bytes.sum()));
+            }
             Input::MigrateOut { to, is_overloaded } => self.migrate_out(to, is_overloaded, cx),
             Input::MigrateIn(migration) => self.migrate_in(migration, cx),
             Input::Local(envelope) => self.receive_local(envelope.0, cx),
@@ -334,7 +338,7 @@ impl Shard {
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
             | Input::AtDiskLimit(_)
-            | Input::MemoryRoom(_)
+            | Input::StagingRoom(_)
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
             | Input::NearLimit(_)

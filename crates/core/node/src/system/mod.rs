@@ -300,6 +300,7 @@ impl SystemWorker {
                 cx.send(to, GroupId::Control, PeerMessage::Compaction(progress))
             }
             Input::NearLimit(resource) => self.pressure.broadcast(resource, cx),
+            Input::StagingRoom(room) => self.pressure.set_staging_room(room, cx),
             Input::FullStreams(streams) => self.pressure.set_full_streams(streams, cx),
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,

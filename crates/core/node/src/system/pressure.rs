@@ -14,11 +14,11 @@ use kore_control::GroupId;
 use kore_model::{Instant, NodeId, RaftGroupId, Resource, StreamId};
 
 use super::announce;
-use crate::Effect;
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::message::Pressure;
+use crate::{Effect, StagingRoom};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A large cluster's reports are repeated less often, so that no node sends or gets more than 250 a
@@ -35,6 +35,7 @@ pub(super) struct PressureReports {
     /// Until when each of our [`Pressure::full_partitions`] is listed.
     full_until: BTreeMap<RaftGroupId, Instant>,
     full_streams: BTreeSet<StreamId>,
+    staging_room: StagingRoom,
     repeats: Interval,
     /// The last report of each node that has anything to report, and when it came.
     heard: BTreeMap<NodeId, (Pressure, Instant)>,
@@ -47,8 +48,9 @@ impl PressureReports {
         let is_at_disk_limit = short_of.is_some() && cx.state.limits.is_at_disk_limit;
         let full_partitions =
             self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
-        let full_streams = self.full_streams.clone();
-        let pressure = Pressure { short_of, is_at_disk_limit, full_partitions, full_streams };
+        let (full_streams, staging_room) = (self.full_streams.clone(), self.staging_room);
+        let pressure =
+            Pressure { short_of, is_at_disk_limit, full_partitions, full_streams, staging_room };
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
         for node in nodes {
             cx.send(node, GroupId::Control, PeerMessage::PressureReport(pressure.clone()));
@@ -57,6 +59,11 @@ impl PressureReports {
 
     pub fn set_full_streams(&mut self, streams: BTreeSet<StreamId>, cx: &mut Context) {
         self.full_streams = streams;
+        self.broadcast(self.ours, cx);
+    }
+
+    pub fn set_staging_room(&mut self, room: StagingRoom, cx: &mut Context) {
+        self.staging_room = room;
         self.broadcast(self.ours, cx);
     }
 
@@ -85,6 +92,7 @@ impl PressureReports {
             false => self.heard.insert(node, (pressure.clone(), cx.now.instant)),
         };
         cx.effects.push(Effect::ShortOfMemory(node, pressure.short_of == Some(Resource::Memory)));
+        cx.effects.push(Effect::StagingRoom(node, pressure.staging_room));
         if last.unwrap_or_default().0 != pressure {
             announce(LocalMessage::NearLimit(node, pressure), cx);
         }
@@ -95,7 +103,9 @@ impl PressureReports {
         let period = PERIOD.max(PERIOD_PER_NODE * cx.state.map.ring.len() as u32);
         let ttl = REPORT_TTL.max(3 * period);
         self.full_until.retain(|_, until| now < *until);
-        let has_report = self.reported(cx).is_some() || !self.full_streams.is_empty();
+        let has_report = self.reported(cx).is_some()
+            || !self.full_streams.is_empty()
+            || self.staging_room != StagingRoom::Ample;
         if has_report && self.repeats.is_due(now, period) {
             self.broadcast(self.ours, cx);
         }

@@ -21,13 +21,14 @@ pub struct StagedBytes {
 
 impl StagedBytes {
     /// Notes that the transaction will have `bytes` on the partition, unless it would then pass `limit`.
+    /// Returns its size.
     pub fn admit(
         &mut self,
         transaction: &Transaction,
         to: &TopicPartition,
         bytes: usize,
         limit: usize,
-    ) -> Result<(), Invalid> {
+    ) -> Result<usize, Invalid> {
         let transaction = (transaction.producer.id, transaction.serial());
         if self.transaction != transaction {
             *self = Self { transaction, ..Self::default() };
@@ -36,6 +37,6 @@ impl StagedBytes {
         let what = "a transaction's size in bytes at one broker";
         self.total = limits::at_most(what, self.total - *known + bytes, limit)?;
         *known = bytes;
-        Ok(())
+        Ok(self.total)
     }
 }

@@ -17,7 +17,7 @@ use super::{AppendAttempt, ProducedBatch, UnknownOffset};
 use crate::error::KafkaError;
 use crate::request::RequestHead;
 use crate::transactions::Sender;
-use crate::{Broker, BrokerBackend, TopicPartition};
+use crate::{Broker, BrokerBackend, StagingRequest, TopicPartition};
 
 /// The first version of Produce that adds its own partitions to the transaction.
 const ADDS_PARTITIONS_SINCE: i16 = 12;
@@ -145,8 +145,12 @@ impl<H: BrokerBackend> Broker<H> {
         let digest = digest(events.iter());
         let events = SequencedEvents { first_sequence, digest, events, is_resent, client };
         let limit = self.config.transaction_bytes;
-        let admit =
-            |bytes| connection.staged.lock().admit(transaction, topic_partition, bytes, limit);
+        let admit = |bytes| {
+            let bytes =
+                connection.staged.lock().admit(transaction, topic_partition, bytes, limit)?;
+            let request = StagingRequest { seniority: (transaction.began, producer.id), bytes };
+            self.backend.admit_staging(topic_partition, request).map_err(TransactionError::Refused)
+        };
         let position =
             transaction.stage(self, from, &target, events, admit).await.map_err(error)?;
         Ok(style.base_offset(position, end))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
-use kore_kafka::{BrokerBackend, QuotaClass, TopicPartition};
+use kore_kafka::{BrokerBackend, QuotaClass, StagingRequest, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::transaction::TransactionRequest;
 use kore_model::{
@@ -240,6 +240,17 @@ impl BrokerBackend for KafkaBackend {
 
     fn earliest_date(&self, partition: &TopicPartition, time: Timestamp) -> Timestamp {
         self.0.node.events.earliest_date(partition.raft_partition, time)
+    }
+
+    fn admit_staging(
+        &self,
+        to: &TopicPartition,
+        request: StagingRequest,
+    ) -> Result<(), NotAttempted> {
+        let map = self.map();
+        let replicas =
+            map.placement(map.group_of(to.raft_partition)).into_iter().flat_map(|it| it.holders());
+        self.0.node.staging.lock().admit(replicas, request, std::time::Instant::now())
     }
 
     fn may_grow_transaction(&self, id: &str, bytes: Range<usize>) -> bool {

@@ -19,7 +19,7 @@ use super::maintenance::{FreeSpace, is_disk_full_or_halt};
 use super::rewrite_room::RewriteLedger;
 use crate::os::machine::{self, thread_cpu};
 use crate::shared::node::Node;
-use crate::shared::pacing;
+use crate::shared::{pacing, staging_limit};
 
 /// The percentages of a limit at which a node becomes near it, and stops being near it. The gap
 /// keeps the state from flapping.
@@ -141,6 +141,7 @@ pub fn monitor_memory(
         // The allocator takes some seconds to give back what is freed.
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
         kore_heap::return_freed_pages(used.saturating_sub(exempt) > limit / 100 * SHORT_OF_MEMORY);
+        staging_limit::report(node, used.saturating_sub(exempt), limit);
         let room = memory_room(used, resident, exempt, limit, machine);
         node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
         let mut readings = gauges.readings.lock();

@@ -12,4 +12,5 @@ pub mod peer_connection;
 pub mod peer_frames;
 pub mod response_queue;
 pub mod responses;
+pub mod staging_limit;
 pub mod withheld;

@@ -23,6 +23,7 @@ use super::inbox::{Inbox, RequestCost, Submission};
 use super::load::NodeLoad;
 use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;
+use super::staging_limit::StagingLimit;
 use super::withheld::WithheldOffsets;
 use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::view::LocalView;
@@ -61,6 +62,7 @@ pub struct Node {
     pub undialable_peers: Mutex<Vec<NodeId>>,
     /// Each shard's last [`kore_node::Effect::ReserveMemory`].
     pub reserved_memory: Mutex<BTreeMap<WorkerId, u64>>,
+    pub staging: Mutex<StagingLimit>,
     /// The node has been asked to stop, and is transferring its leaderships.
     pub is_stopping: AtomicBool,
     /// Notified once the workers have halted, and recorded that.
@@ -112,6 +114,7 @@ impl Node {
             checkpoints,
             is_disk_full: false.into(),
             undialable_peers: Mutex::default(),
+            staging: Mutex::default(),
             reserved_memory: Mutex::default(),
             is_stopping: false.into(),
             stopped: Notify::new(),

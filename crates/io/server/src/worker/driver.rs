@@ -251,6 +251,8 @@ impl WorkerDriver {
                     node.inbox(WorkerId::SYSTEM).post([Input::Compaction { to, progress }]);
                 }
             }
+            Effect::StagingRoom(peer, room) => node.staging.lock().hear(peer, room),
+            Effect::StagedBytes(bytes) => node.staging.lock().set_staged(self.id, bytes),
             Effect::ShortOfMemory(peer, is_short) => node.view.set_short_of_memory(peer, is_short),
             Effect::MapCurrent { as_of } => node.view.set_map_current(as_of),
             Effect::Leader { group, leader, term } => {

@@ -191,6 +191,14 @@ impl BrokerBackend for RigHost {
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
     }
 
+    fn admit_staging(
+        &self,
+        _: &TopicPartition,
+        _: kore_kafka::StagingRequest,
+    ) -> Result<(), NotAttempted> {
+        Ok(())
+    }
+
     fn may_grow_transaction(&self, _: &str, _: Range<usize>) -> bool {
         true
     }

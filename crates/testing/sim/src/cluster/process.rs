@@ -535,7 +535,7 @@ impl Cluster {
                         "{host} refused the clocks"
                     );
                 }
-                Effect::ShortOfMemory(..) => {}
+                Effect::ShortOfMemory(..) | Effect::StagingRoom(..) | Effect::StagedBytes(_) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, age, date, origin, .. } => {
                     self.note_doubt(host);

@@ -14,7 +14,7 @@ use kore_model::{Batch, Event, NotAttempted, Outcome};
 use tokio::io::AsyncReadExt;
 
 use super::kip848::{configure, join};
-use super::transactions::{init, insist, offset_commit};
+use super::transactions::{init, insist, offset_commit, transactional};
 use super::wire::*;
 use crate::support::{Kore, STREAM, key, noise, soon};
 
@@ -167,4 +167,41 @@ async fn near_the_limit_open_transactions_get_only_so_much_for_their_offsets() {
         }
     }
     panic!("no offsets were refused");
+}
+
+#[tokio::test]
+async fn open_transactions_stop_growing_before_a_replica_refuses_native_batches() {
+    // The node that the producers call has more memory than another replica.
+    let own_flags = ["2GB", "2GB", "600MB"].map(|it| vec![format!("--memory-limit={it}")]).into();
+    let kore = Kore::start_with(Options { own_flags, ..Kore::options(3) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let large = [Event { value: Some(vec![7; 999_000].into()), ..Event::default() }];
+    let code = |it: &ProduceResponse| match it.responses[0].partition_responses[0].error_code {
+        full if full == Code::KafkaStorageError.code() => 0,
+        other => other,
+    };
+    let mut open = Vec::new();
+    let refused = 'staging: loop {
+        let name = text::<TransactionalId>(open.len());
+        let init = init(600_000).with_transactional_id(Some(name.clone()));
+        let it = insist(&mut wire, 5, &init, |it| it.error_code).await.unwrap();
+        for nth in 0..20 {
+            let records = transactional(it.producer_id, it.producer_epoch, nth, &large);
+            let request = produce(0, records).with_transactional_id(Some(name.clone()));
+            let staged = appended(insist(&mut wire, 12, &request, code).await.unwrap());
+            let status = kore.client.node_status(kore.nodes.address(2)).await.unwrap();
+            assert!(!status.memory.is_near, "it refuses native batches: {:?}", status.memory);
+            if staged.is_err() {
+                break 'staging request;
+            }
+        }
+        let end = EndTxnRequest::default().with_transactional_id(name);
+        open.push(end.with_producer_id(it.producer_id).with_producer_epoch(it.producer_epoch));
+    };
+    kore.client.put(key("order"), "paid").await.unwrap();
+    for abort in open {
+        insist(&mut wire, 5, &abort, |it| it.error_code).await.unwrap();
+    }
+    let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
+    insist(&mut wire, 12, &refused, code).await.unwrap();
 }
