@@ -25,7 +25,7 @@ A dormant group's row is keyed by its name, so it needs no slot. Any request to 
 ## The cost
 
 - Once a partition has had a dormant group, a request to a group that has no slot costs one more batch.
-- A dormant group is not listed, and has no lag metric. Its rows stay until somebody deletes the group by its name. They count towards the node's memory, and the offsets of new groups are refused near its limit.
+- A dormant group is [listed only by `kore group list`](bugs/bug-2109-dormant-groups-cannot-be-found.md), and has no lag metric. Its rows stay until somebody deletes the group by its name. They count towards the node's memory, and the offsets of new groups are refused near its limit.
 
 The slots had also bounded the rows of Kafka groups that join and never commit. So near the memory limit a first join now counts against the same allowance as new offsets.
 The simulator moves 100 groups through 64 slots while their coordinator is paused or loses power (`dormant_groups`).

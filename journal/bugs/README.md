@@ -564,3 +564,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2508-slow-record-grants-no-lease](bug-2508-slow-record-grants-no-lease.md) | A record that was slow to read granted no site lease. | Only three requests follow the ticket. | Fixed. |
 | [bug-2510-regroup-in-a-doubt](bug-2510-regroup-in-a-doubt.md) | A backup that was taken in a doubt cannot be restored to other Raft groups. | None yet. | Open. |
 | [bug-2509-old-standby-exits-at-upgrade](bug-2509-old-standby-exits-at-upgrade.md) | The upgrade's steps left a standby unable to follow. | The standby is upgraded first. | Fixed. |
+| [bug-2105-tails-starve-own-requests](bug-2105-tails-starve-own-requests.md) | Under a quota of bytes, a processor whose handler read a table never committed. | Requests keep half of the rate. | Fixed. |
+| [bug-2106-abandoned-fetch-is-charged](bug-2106-abandoned-fetch-is-charged.md) | A throttled Kafka fetch was served and charged after its client had closed the connection. | It is dropped. | Fixed. |
+| [bug-2107-token-as-a-name](bug-2107-token-as-a-name.md) | A token in place of a name reached the audit log, and the command's errors. | Its secret is left out. | Fixed. |
+| [bug-2108-transactions-fill-memory](bug-2108-transactions-fill-memory.md) | Open transactions together took a node near its memory limit, where native batches are refused. | They stop first. | Fixed. |
+| [bug-2109-dormant-groups-cannot-be-found](bug-2109-dormant-groups-cannot-be-found.md) | Dormant groups stayed in memory until they were deleted by name, and nothing listed their names. | `kore group list` shows them. | Fixed. |
+| [bug-2110-clients-trust-a-removed-node](bug-2110-clients-trust-a-removed-node.md) | A client that dials a removed node's address trusts its certificate, and sends it a token. Nodes trust it too, if it was removed before it ran release 0.2.0. | None. | Open. |
+| [bug-2111-store-writer-fences](bug-2111-store-writer-fences.md) | Whoever can write to the backup store can fence a cluster whose `follow` has `admin:backup`, with no token, or change a backup unseen. | None. | Open. |
+| [bug-2112-one-user-fills-memory](bug-2112-one-user-fills-memory.md) | A user who may write to one table can fill the nodes' memory, and so stop everybody's writes. | None. | Open. |

@@ -47,6 +47,7 @@ pub use io::{
 };
 pub use limits::OFFSET_METADATA_BYTES;
 pub use reslot::Reslotter;
+pub use store::DORMANT_PREFIX;
 
 /// The private types that this crate encodes into a group's row.
 /// `kore-formats` traces them, so list any new one here.

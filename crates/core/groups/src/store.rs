@@ -44,6 +44,9 @@ const LAG_CHECK_PERIOD_MAX: Duration = Duration::from_secs(3600);
 /// How many rows one batch reads, to find out whether an idle group has a committed offset.
 const CHECKED_ROWS_MAX: usize = 1024;
 
+/// The key of a dormant row is this, and then its group's name.
+pub const DORMANT_PREFIX: &str = "dormant/";
+
 type Replies = Vec<(GroupCaller, GroupResult)>;
 
 /// One group, with its unsaved changes and the replies that wait for them.
@@ -160,7 +163,7 @@ impl GroupStore {
     }
 
     pub fn dormant_key(group: &str) -> Key {
-        Key::new(GroupTable::Groups.name(), format!("dormant/{group}"))
+        Key::new(GroupTable::Groups.name(), format!("{DORMANT_PREFIX}{group}"))
     }
 
     /// The row that a partition has once any of its groups has been dormant.

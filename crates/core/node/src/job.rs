@@ -206,6 +206,12 @@ impl Job {
         Self { group: group.into(), partition, body, is_from_coordinator: true }
     }
 
+    /// Reads a page of the rows of consumer groups, which no client may name.
+    pub fn scan_of_groups(layout: Layout, scan: Scan) -> Self {
+        let (partition, table) = (scan.partition, kore_model::GroupTable::Groups.id());
+        Self::for_partition(layout, partition, JobBody::Read(ReadQuery::Scan(table, scan.into())))
+    }
+
     /// If `is_wanted` and the job is a get, the leader skips ReadIndex, and the client confirms the
     /// leadership itself. See `journal/one-round-trip-reads.md`.
     pub fn unconfirmed(self, is_wanted: bool) -> Self {

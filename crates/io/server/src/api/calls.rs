@@ -363,7 +363,9 @@ impl Api {
         }
         let (partitions, groups): (_, Vec<_>) =
             self.groups.list_by_partition().await.into_iter().unzip();
-        GroupList { groups: groups.concat(), partitions }
+        let mut list = GroupList { groups: groups.concat(), partitions };
+        self.add_dormant_groups(&mut list, timeout / 4).await;
+        list
     }
 
     /// Authorizes, audits and proposes a change of the cluster's metadata.

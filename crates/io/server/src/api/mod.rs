@@ -17,6 +17,7 @@ mod acceptor;
 mod activity;
 mod backup;
 mod calls;
+mod dormant_groups;
 mod forwarded;
 mod framed;
 mod groups;

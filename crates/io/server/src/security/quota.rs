@@ -85,6 +85,9 @@ impl QuotaUsage {
         now: impl Fn() -> Instant,
     ) -> Result<(), Duration> {
         self.admit_to(&self.group_bytes, quotas, bytes, &now)?;
+        if let Some(limit) = quotas.bytes_per_second {
+            self.request_bytes.add(bytes, limit, now());
+        }
         self.add_read(quotas, bytes, now);
         Ok(())
     }

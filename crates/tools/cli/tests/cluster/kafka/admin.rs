@@ -443,6 +443,8 @@ async fn throwaway_groups_neither_lock_out_a_new_group_nor_cost_an_old_one_its_o
     kore.nodes.kill(0);
     kore.nodes.restart(0).unwrap();
     kore.settle().await;
+    let listed = async || kore.client.groups().await.map(|it| it.len());
+    until("the dormant ones are listed too", async || listed().await == Ok(149)).await;
     for (n, group) in (0..).zip(&groups) {
         let expected = if n == 0 { BTreeMap::new() } else { offsets(n) };
         assert_eq!(kore.client.committed_offsets(group).await, Ok(expected), "{group}");

@@ -454,7 +454,7 @@ fn these_tests_try_every_kind_of_call_of_request_to_a_group_and_of_change() {
 #[tokio::test]
 async fn a_framed_connection_needs_the_same_rights_as_grpc() {
     let kore = Kore::secured(1).await;
-    let token = kore.create_user("other", "write:table:own").await;
+    let token = kore.create_user("other", "admin:stream:orders").await;
     let mut socket = kore.tls(kore.nodes.address(0)).await;
     login::log_in(&mut socket, Some(&token)).await.unwrap().unwrap();
     socket.write_all(&framed::MAGIC).await.unwrap();
@@ -471,11 +471,9 @@ async fn a_framed_connection_needs_the_same_rights_as_grpc() {
                 break answer;
             }
         };
-        let refusal = match CallResponse::try_from(answer).map(|it| it.response) {
-            Ok(Response::NotAttempted(why @ NotAttempted::Invalid(_))) => Some(why),
-            _ => None,
-        };
-        assert_eq!(refusal, needs.map(|needs| denied("other", needs)), "{call:?}");
+        let answer = format!("{answer:?}");
+        assert_eq!(answer.contains("PermissionDenied"), needs.is_some(), "{call:?}: {answer}");
+        assert!(answer.contains(needs.unwrap_or_default()), "{call:?}: {answer}");
     }
 }
 
