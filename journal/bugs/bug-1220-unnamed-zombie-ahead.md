@@ -5,7 +5,7 @@
 ## How it showed
 
 It is what the fix of [bug 1219](bug-1219-unnamed-zombie-rewinds.md) leaves. A member processes events 0 to 2, and is paused. Its successor processes 0 and 1, and commits offset 2.
-The first then sends offset 3 with no member's ID, and commits. The same happens if both have sent their offsets before either commits.
+The first then sends offset 3 with no member's ID, and commits.
 
 ## The cause
 

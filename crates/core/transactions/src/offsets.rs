@@ -13,7 +13,7 @@
 //! A member may commit a later offset while the transaction is open, by itself or with another
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
-use std::cmp::Ordering::{Equal, Less};
+use std::cmp::Ordering::{Equal, Greater, Less};
 
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordinator::{Loaded, TRIES_MAX};
 use crate::host::{Result, get_all, try_batch, unchanged};
+use crate::progress::overall;
 use crate::{
     ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
     TransactionHost, limits,
@@ -218,8 +219,8 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
 }
 
 impl Transaction {
-    /// Adds the offsets to the transaction's commit, or returns `None` if one has been deleted. If one of
-    /// these conditions fails, try again with `rereads`.
+    /// Adds the offsets to the transaction's commit, or returns `None` if one has been deleted, or if
+    /// they show it to be a zombie's. If one of these conditions fails, try again with `rereads`.
     pub(crate) async fn write_offsets(
         &self,
         host: &impl TransactionHost,
@@ -228,6 +229,7 @@ impl Transaction {
     ) -> Result<Option<TransactionBatch>> {
         let keys = self.offsets.keys().filter(|_| rereads).map(|it| it.key(GroupOffsets));
         let mut found = get_all(host, keys.collect()).await?.into_iter();
+        let mut compared = Vec::new();
         for (row, PendingOffset { value, replaces, .. }) in &self.offsets {
             let found = found.next();
             let expect = match &found {
@@ -237,9 +239,17 @@ impl Transaction {
             };
             let rank = |value: &Bytes| CommittedOffset::decode(value).valid_offset();
             let changed = found.flatten().filter(|it| Some(it.version) != *replaces);
+            compared.push(changed.as_ref().map(|it| rank(value).cmp(&rank(&it.value))));
             let greater = changed.map(|it| it.value).filter(|it| rank(it) > rank(value));
             let (key, value) = (row.key(GroupOffsets), greater.unwrap_or_else(|| value.clone()));
             batch = batch.expect(key.clone(), expect).put(key, value);
+        }
+        let may_repeat_events = self.progress.names_no_member && !self.partitions.is_empty();
+        if may_repeat_events && overall(&compared, true) != Greater {
+            let owners = self.offsets.keys().map(|it| it.key(GroupOwners)).collect();
+            if get_all(host, owners).await?.iter().any(Option::is_some) {
+                return Ok(None);
+            }
         }
         Ok(Some(batch))
     }

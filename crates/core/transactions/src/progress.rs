@@ -23,7 +23,7 @@ const COMMITTED_MAX: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     /// Whether the open transaction has any such offset.
-    names_no_member: bool,
+    pub names_no_member: bool,
     /// Whether it has no other, and each had been reached by another.
     pub stands_still: bool,
     committed: BTreeMap<OffsetRow, OwnOffset>,
@@ -92,15 +92,7 @@ impl Transaction {
         };
         let each = Vec::from_iter(found.iter().zip(offsets).map(compare));
         let is_first = self.offsets.is_empty() && !each.is_empty();
-        if each.contains(&Some(Less)) {
-            Less
-        } else if (self.progress.stands_still || is_first)
-            && each.iter().all(|it| *it == Some(Equal))
-        {
-            Equal
-        } else {
-            Greater
-        }
+        overall(&each, self.progress.stands_still || is_first)
     }
 
     /// An earlier client of the ID counts only if the partition has changed owner since, as in a restart.
@@ -110,5 +102,16 @@ impl Transaction {
             let has_new_owner = rows.token.as_ref().is_none_or(|it| it.value != own.token);
             own.offset == offset && (own.instance == self.senders.instance || has_new_owner)
         })
+    }
+}
+
+/// How a transaction's offsets compare as a whole. `each` is `None` for one that no other has committed.
+pub(crate) fn overall(each: &[Option<Ordering>], may_stand_still: bool) -> Ordering {
+    if each.contains(&Some(Less)) {
+        Less
+    } else if may_stand_still && each.iter().all(|it| *it == Some(Equal)) {
+        Equal
+    } else {
+        Greater
     }
 }

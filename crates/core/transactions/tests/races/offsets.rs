@@ -94,6 +94,19 @@ fn a_zombie_that_names_no_member_is_refused_while_its_successor_is_stopped() {
 }
 
 #[test]
+fn a_zombie_that_is_overtaken_after_it_has_sent_its_offset_publishes_nothing() {
+    for (processed, offset) in [("c", 3), ("cd", 4)] {
+        let host = Host::new();
+        let (zombie, owner) = (overtake(&host), Producer::new(&host, "b"));
+        run(zombie.send_offset_of(3, false)).unwrap();
+        owner.add(0).and_then(|()| owner.put(0, processed)).unwrap();
+        run(owner.send_offset_of(offset, false)).and_then(|()| run(owner.end(true))).unwrap();
+        assert_eq!(run(zombie.end(true)), Err(TransactionError::Fenced));
+        assert_eq!(letters(&host), format!("ab{processed}"));
+    }
+}
+
+#[test]
 fn records_that_follow_an_offset_which_the_owner_has_reached_commit_only_with_a_later_one() {
     let host = Host::new();
     overtake(&host);
