@@ -572,3 +572,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2110-clients-trust-a-removed-node](bug-2110-clients-trust-a-removed-node.md) | A client that dials a removed node's address trusts its certificate, and sends it a token. Nodes trust it too, if it was removed before it ran release 0.2.0. | None. | Open. |
 | [bug-2111-store-writer-fences](bug-2111-store-writer-fences.md) | Whoever can write to the backup store can fence a cluster whose `follow` has `admin:backup`, with no token, or change a backup unseen. | None. | Open. |
 | [bug-2112-one-user-fills-memory](bug-2112-one-user-fills-memory.md) | A user who may write to one table can fill the nodes' memory, and so stop everybody's writes. | None. | Open. |
+| [bug-2315-zombie-overtaken-before-its-commit](bug-2315-zombie-overtaken-before-its-commit.md) | A zombie that was overtaken after it had sent its offsets paid twice. | The commit compares offsets that name no member again. | Fixed. |

@@ -63,7 +63,7 @@ pub struct Producer {
     connections: [Arc<Connection>; CONNECTIONS],
     routes: BTreeMap<Role, usize>,
     /// Dropping one lets a request that is held run.
-    held: Vec<Arc<oneshot::Sender<()>>>,
+    held: Vec<(Role, Arc<oneshot::Sender<()>>)>,
 }
 
 /// What a broker keeps for one connection.
@@ -102,8 +102,10 @@ impl Producer {
     /// Sends a request until its answer is final, or for a few tries.
     pub async fn send(&mut self, ask: Ask) -> Result {
         self.is_unsure = false;
-        if !self.held.is_empty() && self.host.percent(40) {
-            self.held.remove(0);
+        if let Some(nth) = self.held.iter().position(|it| it.0 == ask.role())
+            && self.host.percent(60)
+        {
+            self.held.remove(nth);
             self.host.sleep(1..60).await;
         }
         for _ in 0..TRIES {
@@ -123,13 +125,18 @@ impl Producer {
 
     /// Sends a request that is held up, and replaces its connection.
     pub fn abandon(&mut self, ask: Ask) {
+        self.leave(ask, self.host.percent(50));
+    }
+
+    /// The same. If it `awaits_another`, it runs just before a later request for the same node.
+    pub fn leave(&mut self, ask: Ask, awaits_another: bool) {
         let nth = self.route(&ask);
         let connection = std::mem::replace(&mut self.connections[nth], Connection::new(&self.host));
         self.routes.remove(&ask.role());
         self.is_unsure = true;
         let late = Self { held: Vec::new(), ..self.clone() };
-        let (hold, released) = self.host.percent(40).then(oneshot::channel).unzip();
-        self.held.extend(hold.map(Arc::new));
+        let (hold, released) = awaits_another.then(oneshot::channel).unzip();
+        self.held.extend(hold.map(|it| (ask.role(), it.into())));
         self.host.spawn(async move {
             match released {
                 Some(released) => _ = released.await,

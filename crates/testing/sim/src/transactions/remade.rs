@@ -116,14 +116,19 @@ async fn produce_in_one_epoch(host: &SimHost, producer: &mut Producer) -> Result
         }
         let (first, event) =
             (if producer.is_new { 0 } else { count }, Event::new(number.to_string(), ""));
-        producer.send(Ask::produce(target.clone(), first, number as u64, vec![event])).await?;
+        let produce = Ask::produce(target.clone(), first, number as u64, vec![event]);
+        producer.send(produce.clone()).await?;
+        let idles = host.percent(if count == 0 { 40 } else { 5 });
+        if idles {
+            producer.leave(produce, true);
+        }
         host.shared().remade.sent[number] = Expected::AtMostOnce;
         producer.send(Ask::End { commits: true }).await?;
         let current = host.shared().remade.current;
         if let Some(stream) = began_in.filter(|_| began_in == current) {
             host.shared().remade.sent[number] = Expected::In(stream);
         }
-        host.sleep(if host.percent(10) { 3800..4500 } else { 50..300 }).await;
+        host.sleep(if idles { 3800..4500 } else { 50..300 }).await;
     }
     Ok(())
 }
