@@ -84,3 +84,14 @@ These are argued, and Kafka is no safer in any.
 
 Its producers abandon any request or repeat, on a connection whose close is lost. The copy runs after a delay, or just before one of the producer's later requests.
 They reuse or skip sequence numbers, keep or end their epochs, act as old sarama, share a pool, and idle until their heads expire. Streams are made again and grow, groups are deleted, and nodes fill up.
+
+Each of these rules was taken out in turn, and `cargo xtask sim --transactions` found that:
+
+| without | first seed that failed |
+|---|--:|
+| the repeat of EndTxn | 8 |
+| the repeat of Produce after an abort | 17 |
+| the doubt about an expired head | 0 |
+| old sarama's one connection | 4 |
+
+**We wrongly guessed** that a late copy might run before any later request. It must be aimed at one for the same partition: until it was, the second and third went unnoticed for over a hundred seeds.
