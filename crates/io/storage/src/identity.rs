@@ -11,9 +11,13 @@ pub const RESTORE_MARK: &str = "unfinished-restore";
 /// An empty file that marks a directory with the data of a secured cluster.
 const SECURED_MARK: &str = "secured";
 
-/// Replaces the identity durably. A crash leaves either the old bytes or the new.
+/// Replaces the identity durably. A crash leaves either the old bytes or the new. An upgrade must do
+/// this even on a full disk.
 pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
-    mirrored::write(disk, PATH, bytes)
+    match mirrored::write(disk, PATH, bytes) {
+        Err(Error::Full) => mirrored::write_in_room_of_mirror(disk, PATH, bytes),
+        written => written,
+    }
 }
 
 /// Returns `None` if the directory has no identity yet. If both copies are damaged, it fails with

@@ -22,6 +22,21 @@ pub fn write(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
     replace(disk, &mirror_path(path), bytes)
 }
 
+/// Like [`write()`], on a full disk. The second copy gives up its room, if the first is valid. A later
+/// read makes it again, if this cannot.
+pub fn write_in_room_of_mirror(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
+    let mirror = mirror_path(path);
+    let (CopyState::Valid(_), CopyState::Valid(_) | CopyState::Damaged(_)) =
+        (read_copy(disk, path)?, read_copy(disk, &mirror)?)
+    else {
+        return Err(Error::Full);
+    };
+    disk.remove(&mirror)?;
+    disk.sync_directory(directory_of(path))?;
+    replace(disk, path, bytes)?;
+    unless_full(replace(disk, &mirror, bytes)).map(drop)
+}
+
 /// Like [`write()`], for a file that changes many times a second. Each replaced copy is kept as the next
 /// draft and overwritten, so the file system allocates and frees nothing.
 pub fn write_reusing(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {

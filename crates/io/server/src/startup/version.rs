@@ -28,7 +28,8 @@ pub fn check(mark: ClusterVersion) -> Result<(), Error> {
     if mark > max { Err(Error::TooOld { needed: mark, max }) } else { Ok(()) }
 }
 
-/// Marks a directory that an earlier release wrote. It may wait for ever for that release to stop.
+/// Marks a directory that an earlier release wrote. It may wait for ever for that release to stop,
+/// or for room.
 pub async fn mark(
     disk: &dyn Disk,
     membership: &mut ClusterMembership,
@@ -49,7 +50,11 @@ pub async fn mark(
         );
         sleep(POLL).await;
     }
-    Identity::mark(disk, to)?;
+    while let Err(error) = Identity::mark(disk, to) {
+        let Error::Storage(kore_storage::Error::Full) = error else { return Err(error) };
+        warn!("waiting, because the disk is full. This upgrade needs 1 MiB of room on it");
+        sleep(POLL).await;
+    }
     membership.min_version = to;
     info!(%from, %to, "marked the data directory with the new cluster version");
     Ok(())
