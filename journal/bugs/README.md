@@ -288,7 +288,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
 | [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Fixed by `one-rule-for-time`. |
 | [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None. | Open. |
-| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | It answers heartbeats, logs no new data, and borrows from a reserve. | Open after a restart with the reserve spent. |
+| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | It answers heartbeats, logs no new data, borrows from a reserve, and learns the time after a restart. | Open for an election with the reserve spent. |
 | [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Fixed. |
 | [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map has lost is refused as busy for good. | None. | Open. |
 | [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | A bucket of their own. | Fixed. |
@@ -503,8 +503,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1700-failed-read-deletes-checkpoint](bug-1700-failed-read-deletes-checkpoint.md) | One failed read at a start deleted a sound checkpoint. | A failed read is repeated, and a node with the only copy stops rather than discard what it cannot read. | Fixed. |
 | [bug-1701-full-disk-at-unlink](bug-1701-full-disk-at-unlink.md) | A deletion that found the disk full stopped a node, or spoiled its backups. | An unused checkpoint file that cannot be deleted is left for later. | Fixed. |
 | [bug-1702-healthy-while-tier-reads-fail](bug-1702-healthy-while-tier-reads-fail.md) | The status was healthy while every read of the tier failed. | A request to the store reports its own failure, whether or not its reader still waits. | Fixed. |
-| [bug-1703-deletes-free-no-memory](bug-1703-deletes-free-no-memory.md) | Freed rows stayed resident, so writes stayed refused. | Above 75% of its memory limit, a node returns the pages of each freed block at once. | Fixed. |
-| [bug-1704-shared-disk-and-deleted-ballast](bug-1704-shared-disk-and-deleted-ballast.md) | A node misjudged the room on a shared disk, and a deleted ballast. | The tier's mark of 70% counts the file system's free space, and the ballast is measured before each use. | Fixed. |
+| [bug-1703-deletes-free-no-memory](bug-1703-deletes-free-no-memory.md) | Freed rows stayed resident, so writes stayed refused. | Above 82% of its memory limit, a node moves rows out of memory that is mostly free. | Fixed. |
+| [bug-1704-shared-disk-and-deleted-ballast](bug-1704-shared-disk-and-deleted-ballast.md) | A node misjudged the room on a shared disk, and a deleted ballast. | One disk limit counts the file system's free space, and the ballast is measured before each use. | Fixed. |
 | [bug-1710-no-replica-can-read-at-start](bug-1710-no-replica-can-read-at-start.md) | Replicas that all failed to read a checkpoint as they started all discarded it. | A node discards it only once a replica of every group has started. | Fixed. |
 | [bug-1711-rolling-restart-with-tier](bug-1711-rolling-restart-with-tier.md) | A rolling restart that added a tier stopped at the first node. | The tier comes on only once every node has the flag. | Fixed. |
 | [bug-2800-search-after-an-upgrade](bug-2800-search-after-an-upgrade.md) | The search by key missed events of an earlier release. | It reads every partition of such a stream. | Fixed. |
@@ -573,3 +573,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2111-store-writer-fences](bug-2111-store-writer-fences.md) | Whoever can write to the backup store can fence a cluster whose `follow` has `admin:backup`, with no token, or change a backup unseen. | None. | Open. |
 | [bug-2112-one-user-fills-memory](bug-2112-one-user-fills-memory.md) | A user who may write to one table can fill the nodes' memory, and so stop everybody's writes. | None. | Open. |
 | [bug-2315-zombie-overtaken-before-its-commit](bug-2315-zombie-overtaken-before-its-commit.md) | A zombie that was overtaken after it had sent its offsets paid twice. | The commit compares offsets that name no member again. | Fixed. |
+| [bug-2000-catch-up-stops-writes](bug-2000-catch-up-stops-writes.md) | A node that had caught up stayed near its memory limit. | All transfers but one must fit below 82%, and the old states' gaps are closed. | Fixed. |
+| [bug-2001-scan-stops-writes](bug-2001-scan-stops-writes.md) | A retried scan of one row stopped all writes. | A scan's index gives way at 82% of the memory limit. | Fixed. |
+| [bug-2002-burst-overruns-the-log](bug-2002-burst-overruns-the-log.md) | A burst of writes overran the log, and filled the disk. | The log's growth drives checkpoints, and writers wait before it passes its size. | Fixed. |
+| [bug-2003-log-too-large-for-the-disk](bug-2003-log-too-large-for-the-disk.md) | A log that was too large for its disk filled it for good. | The log keeps to a quarter of the usable disk. | Fixed. |
+| [bug-2004-upgrade-on-a-full-disk](bug-2004-upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk. | The identity's second copy gives up its room. | Fixed. |

@@ -1,15 +1,24 @@
-# Freed rows stayed resident, so writes stayed refused
+# Bug 1703: freed rows stayed resident, so writes stayed refused
 
-**Above 75% of its memory limit, a node returns the pages of each freed block at once.**
+**Above 82% of its memory limit, a node moves rows out of memory that is mostly free. Resident size stays the one measure.**
 
 **Who found it.** An independent test of the core.
 
-**How it showed.** Writes stayed refused after 60% of a table was deleted at random, and after a paused node caught up.
+**How it showed.** A table filled the nodes, and 60% of its rows were deleted at random. Minutes later a put of one byte was still refused.
 
-**Cause.** mimalloc returns a run of blocks only when all are free, and the limit goes by resident size.
+**Cause.** mimalloc returns a region of equal blocks only when all are free, and the limit goes by resident size. So the node refused the writes that would have filled the gaps.
 
-**Fix.** The allocator calls `madvise` on the whole pages within a freed block. Resident size stays the one measure. Blocks that hold no whole page are not helped.
+**Fix.** Each shard counts its rows by region of addresses, and copies those of sparse regions. The allocator puts the copies in gaps, so the pass needs no memory.
+It is repeated while it closes a quarter of the gaps.
 
-**Cost.** Above 75%, a system call for each large block that is freed, and a fault when it is used again. It was not measured.
+**What was tried.** Three other ways were dropped.
 
-**Test.** `scattered_deletes_give_memory_back`.
+- `madvise` on the pages within each freed block was built first. It misses rows under 128 bytes or of 4 to 8 KiB, and costs a system call for each large buffer. With the pass and without it, the script passed with values of 1, 5 and 100 kB.
+- Counting allocated bytes was only argued. It costs each allocation, and gaps would still serve only rows of their own size.
+- `mi_unsafe_heap_page_is_under_utilized`, by its source, ignores the regions that mimalloc abandons when they fill, and is unsafe across threads.
+
+**What remains.** The keys of an ordered index are not moved. Their gaps go to new keys.
+
+**Cost.** Below 82%, one comparison for each tick. Above it, a count each second, paced to about a tenth of a shard while a pass runs.
+
+**Test.** `scattered_deletes_of_small_rows_give_memory_back`, its twin for large rows, and the seeded tests in `cluster/at_limits.rs`.

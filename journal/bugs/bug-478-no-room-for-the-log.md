@@ -9,9 +9,13 @@ The status says that the disk is full, and that there is no majority. [A check o
 
 **What is left to try.** A node could keep room for those records, as it does for its peers' epochs. It would have to take the entries that it lacks too, before it could acknowledge a new leader's.
 
-**Test.** `a_replica_with_no_room_for_its_log_still_helps_to_serve_reads`, in `sim/tests/sim/near_limit.rs`, is expected to fail. It first shows that the same get is served if there is room.
+**Test.** `a_replica_with_no_room_for_its_log_still_helps_to_elect_a_leader`, in `sim/tests/sim/near_limit.rs`, is expected to fail. It first shows that the same get is served if there is room.
 
 **Narrowed since.** A full replica that is needed has new data refused, and so [keeps the room](../ballast.md) that its log has preallocated. What remains is a replica that had already used that up.
 
 **Narrowed again** by [the log's own reserve](../ballast.md#the-logs-own-reserve). What remains is a restart once that is spent. The leader now stays, but its reads need a follower to check its time.
-A restarted follower learns the time from heartbeats, and its own wait for a synced mark. Heartbeats with no mark are left to try.
+A restarted follower learns the time from heartbeats, and its own wait for a synced mark.
+
+**Fixed for a follower that restarts.** A node whose first mark finds no room sends heartbeats with a mark that claims nothing, and so learns the time. `a_replica_with_no_room_for_its_log_still_helps_to_serve_reads` now passes.
+
+What remains is an election once the reserve is spent. A vote that is not saved could be given twice, so with no byte of room there is no safe fix. A larger reserve only puts that off.

@@ -65,6 +65,11 @@ impl TableId {
         is_in_range(self.0).then_some(StreamId(self.0))
     }
 
+    /// Whether it is one of Kore's own tables, which no user creates.
+    pub fn is_internal(self) -> bool {
+        self.0 >= 2 * FIRST_ID
+    }
+
     /// Its place in the order in which tables and streams were created.
     pub fn number(self) -> u32 {
         number(self.0)

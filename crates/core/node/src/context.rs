@@ -15,7 +15,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::outbox::Outbox;
-use crate::state::{CatchUpBudget, DiskTrust, Limits, PeerHealth, ScanBudget, returned_groups};
+use crate::state::{
+    CatchUpBudget, DiskTrust, Limits, LogFill, LogGauge, PeerHealth, ScanBudget, returned_groups,
+};
 use crate::wal::{WalLocation, WorkerWal};
 use crate::{
     Caller, Effect, Envelope, Input, LocalEnvelope, LocalReplicaStatus, NodeConfig, Now,
@@ -57,6 +59,7 @@ pub(crate) struct WorkerState {
     /// How many jobs and peer messages this worker has been given.
     pub inputs: u64,
     pub wal: WorkerWal,
+    pub log_gauge: LogGauge,
     pub outbox: Outbox,
     pub rng: ChaCha8Rng,
     pub scan_budget: ScanBudget,
@@ -100,6 +103,7 @@ impl WorkerState {
             health: PeerHealth::default(),
             inputs: 0,
             wal: WorkerWal::default(),
+            log_gauge: LogGauge::default(),
             outbox: Outbox::default(),
             rng,
             scan_budget: ScanBudget::default(),
@@ -118,6 +122,7 @@ impl WorkerState {
         self.disk.learn(message);
         self.limits.learn(message);
         self.health.learn(message);
+        self.log_gauge.learn(message, self.worker);
         match message {
             LocalMessage::Map(map) => {
                 self.disk.returned.extend(returned_groups(self.config.id, &self.map, map));
@@ -241,6 +246,11 @@ impl Context<'_> {
         self.state.limits.near_limit.get(&node).is_some_and(|it| it.short_of == Some(resource))
     }
 
+    /// False if the node refuses writes for want of memory, or is about to. It then gives back what it can.
+    pub fn has_spare_memory(&self) -> bool {
+        self.state.limits.memory.spare() > 0 && !self.is_short_of(self.id(), Resource::Memory)
+    }
+
     /// Whether the node should give back what disk it can.
     pub fn is_disk_scarce(&self) -> bool {
         self.state.limits.rewrite_room == RewriteRoom::Scarce || self.is_near_disk_limit()
@@ -263,7 +273,15 @@ impl Context<'_> {
     pub fn log_budget(&self) -> f64 {
         let needs_room = self.state.limits.is_at_disk_limit
             || self.state.limits.rewrite_room == RewriteRoom::Lacking;
-        self.state.config.log_bytes as f64 / if needs_room { 8.0 } else { 1.0 }
+        let most = self.state.config.log_bytes / if needs_room { 8 } else { 1 };
+        most.min(self.state.limits.log_bytes) as f64
+    }
+
+    /// How near the log is to its size. On a full disk no checkpoint may end, so nothing waits for one.
+    /// New data is refused there, and the deletes that make room must get through.
+    pub fn log_fill(&self) -> LogFill {
+        let WorkerState { limits, log_gauge, wal, .. } = &*self.state;
+        if limits.is_disk_full { LogFill::Roomy } else { log_gauge.fill(wal, limits.log_bytes) }
     }
 
     /// Sends a message to a peer, unless the peer has been retired from the cluster.

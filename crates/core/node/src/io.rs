@@ -128,6 +128,9 @@ pub enum Input {
     DiskFull(bool),
     /// Tells every worker that the data directory has reached its limit, or is below it again.
     AtDiskLimit(bool),
+    /// Tells every worker how large the log may be, whenever that changes. It is
+    /// [`crate::NodeConfig::log_bytes`], or less if the disk has no room for that.
+    LogLimit { bytes: u64 },
     /// Tells every shard how much memory is left for catching up, at each reading. A shard that has
     /// loaded its share of that waits for the next.
     MemoryRoom(crate::MemoryRoom),
@@ -278,6 +281,10 @@ pub enum Effect {
     },
     /// The size of this shard's largest partition has changed to about this.
     LargestPartition {
+        bytes: u64,
+    },
+    /// This shard's checkpoint files must still grow by about this much, to hold what it has applied.
+    Unsaved {
         bytes: u64,
     },
     /// Count this much against the memory limit for this shard, in place of the last figure. It is not

@@ -83,6 +83,8 @@ pub(crate) enum LocalMessage {
     CatchingUp(Instant),
     /// Tells all shards that this one has begun to fetch snapshots, or has ceased to.
     Fetching(WorkerId, bool),
+    /// Tells all shards how much of the log this one holds, whenever that changes.
+    LogFill(WorkerId, crate::state::LogFill),
     /// Tells all shards that the partition has a new leader.
     Elected(RaftGroupId, NodeId),
     /// Tells all shards that the sender's replica of the partition knows of no leader, or is gone.

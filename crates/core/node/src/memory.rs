@@ -1,11 +1,13 @@
-//! Keeps catching up from taking more memory than the node has.
+//! Keeps catching up from taking more memory than the node has, and readers from taking what writers need.
 //!
 //! The driver measures memory several times a second. Between two readings the shards together load
 //! at most half of the room that was left, so they stop in time however fast their peers send.
 
-/// The bytes that a node may still take to catch up, as of one reading of its memory.
+/// The bytes that a node may still take, as of one reading of its memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryRoom {
+    /// Until it is a little short of refusing writes. Work that can wait or be refused takes no more.
+    pub spare: u64,
     /// Until it is at its memory limit. This is negative once it is past that.
     pub below_limit: i64,
     /// Until the machine or the cgroup runs out.
@@ -13,8 +15,9 @@ pub struct MemoryRoom {
 }
 
 impl MemoryRoom {
-    pub const UNLIMITED: Self = Self { below_limit: i64::MAX, in_machine: u64::MAX };
-    pub const NONE: Self = Self { below_limit: 0, in_machine: 0 };
+    pub const UNLIMITED: Self =
+        Self { spare: u64::MAX, below_limit: i64::MAX, in_machine: u64::MAX };
+    pub const NONE: Self = Self { spare: 0, below_limit: 0, in_machine: 0 };
 }
 
 /// The last reading, and what this shard has loaded since.
@@ -34,6 +37,16 @@ impl MemoryBudget {
     pub fn room(&self, excess: usize) -> usize {
         let allowed = i128::from(self.room.below_limit) + excess as i128;
         allowed.clamp(0, self.room.in_machine.into()) as usize
+    }
+
+    /// See [`MemoryRoom::spare`].
+    pub fn spare(&self) -> usize {
+        self.room.spare as usize
+    }
+
+    /// One shard's part of [`Self::spare`].
+    pub fn spare_share(&self) -> usize {
+        self.spare() / self.shards
     }
 
     /// As much of `bytes` as the machine has room for, whatever the limit.

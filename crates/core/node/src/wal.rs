@@ -101,10 +101,14 @@ pub(crate) struct WorkerWal {
     end: WalPosition,
     /// The position in the last [`Effect::Trim`].
     needed_from: WalPosition,
-    /// For each unsynced chunk, when it was given to the driver, and the groups that wrote to it.
-    unsynced: VecDeque<(Instant, Vec<GroupId>)>,
+    /// For each unsynced chunk, when it was given to the driver, `entry_bytes` after it, and the groups
+    /// that wrote to it.
+    unsynced: VecDeque<(Instant, u64, Vec<GroupId>)>,
     /// How many bytes this worker has given to the driver.
     written: u64,
+    /// The bytes of the new entries that it has written, and of those that are synced.
+    entry_bytes: u64,
+    synced_entry_bytes: u64,
     /// The chunk that is being filled, and the groups that have written to it.
     open: Vec<u8>,
     open_groups: Vec<GroupId>,
@@ -137,7 +141,8 @@ impl WorkerWal {
 
     /// Whether all that the group has written is synced.
     pub fn has_synced(&self, group: GroupId) -> bool {
-        let mut waiting = self.unsynced.iter().map(|(_, groups)| groups).chain([&self.open_groups]);
+        let mut waiting =
+            self.unsynced.iter().map(|(.., groups)| groups).chain([&self.open_groups]);
         !waiting.any(|groups| groups.contains(&group))
     }
 
@@ -151,16 +156,17 @@ impl WorkerWal {
     pub fn close_chunk(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if !self.open.is_empty() {
             effects.push(Effect::Write(Bytes::copy_from_slice(&self.open)));
+            self.unsynced.push_back((now, self.entry_bytes, std::mem::take(&mut self.open_groups)));
             self.written += self.open.len() as u64;
             self.open.clear();
-            self.unsynced.push_back((now, std::mem::take(&mut self.open_groups)));
         }
     }
 
     /// Records that the oldest unsynced chunk is now synced at `position`. Returns that chunk, and
     /// the groups that wrote to it.
     pub fn synced(&mut self, position: WalPosition) -> (ChunkId, Vec<GroupId>) {
-        let (_, groups) = self.unsynced.pop_front().expect("a write was asked for");
+        let (_, entry_bytes, groups) = self.unsynced.pop_front().expect("a write was asked for");
+        self.synced_entry_bytes = entry_bytes;
         let chunk = self.next_synced();
         self.synced.push_back((position, self.total_bytes));
         (chunk, groups)
@@ -168,6 +174,22 @@ impl WorkerWal {
 
     pub fn written(&self) -> u64 {
         self.written
+    }
+
+    /// Counts an entry that is written for the first time.
+    pub fn note_new_entry(&mut self, bytes: usize) {
+        self.entry_bytes += bytes as u64;
+    }
+
+    /// The bytes of new entries that have yet to be synced. Those that are written again do not count:
+    /// that may go on until they commit, so no follower may wait for its end.
+    pub fn unsynced_entry_bytes(&self) -> u64 {
+        self.entry_bytes - self.synced_entry_bytes
+    }
+
+    /// How many bytes the whole node has written to the WAL.
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
     }
 
     pub fn note_growth(&mut self, bytes: u64, end: WalPosition) {
@@ -217,7 +239,7 @@ impl WorkerWal {
 
     /// How long the oldest unsynced chunk has waited.
     pub fn oldest_unsynced_wait(&self, now: Instant) -> Duration {
-        self.unsynced.front().map_or(Duration::ZERO, |(since, _)| now - *since)
+        self.unsynced.front().map_or(Duration::ZERO, |(since, ..)| now - *since)
     }
 
     /// The record's bytes in the WAL. It is `None` until the record is synced.

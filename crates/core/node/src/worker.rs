@@ -133,6 +133,7 @@ impl Worker {
             Input::Peer { .. } | Input::Job { .. } => self.state.inputs += 1,
             Input::DiskFull(full) => self.state.limits.is_disk_full = *full,
             Input::AtDiskLimit(is_at) => self.state.limits.is_at_disk_limit = *is_at,
+            Input::LogLimit { bytes } => self.state.limits.log_bytes = *bytes,
             Input::MemoryRoom(room) => {
                 self.state.limits.memory = MemoryBudget::new(*room, self.state.config.shards)
             }

@@ -14,6 +14,7 @@ mod checkpoint;
 pub mod codec;
 mod command;
 mod counter;
+mod defragment;
 mod entry;
 mod epoch;
 mod evaluate;
@@ -60,6 +61,7 @@ pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId,
 };
+pub use defragment::{DefragmentCursor, DefragmentStep, Occupancy};
 pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;

@@ -112,6 +112,11 @@ impl Partition {
         steps + build(Sorting::ByRoutingKey, Self::SCAN_STEPS_MAX.saturating_sub(steps))
     }
 
+    /// About how much memory the table's ordered index takes.
+    pub fn scan_index_bytes(&self, table: TableId) -> usize {
+        self.tables.get(&table).map_or(0, Table::order_bytes)
+    }
+
     /// Frees part of the table's ordered index, and returns whether all of it is gone.
     pub fn release_scan_index(&mut self, table: TableId) -> bool {
         self.tables.get_mut(&table).is_none_or(|rows| rows.release_order(Self::SCAN_STEPS_MAX))

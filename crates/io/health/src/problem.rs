@@ -318,7 +318,15 @@ impl Display for Problem {
                     f,
                     "Node {node} is near its {resource} limit, so new data may be refused.\n  "
                 )?;
-                write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
+                f.write_str(match resource {
+                    Resource::Memory => {
+                        "Delete or drop data, add nodes, or raise its --memory-limit."
+                    }
+                    Resource::Disk => {
+                        "Delete or drop data, add nodes, or make room on its file system. \
+                         If that has room, raise its --disk-limit."
+                    }
+                })
             }
             ProblemCause::StreamFull { stream, has_quota } => {
                 let why = if *has_quota {

@@ -11,7 +11,6 @@
 //!
 //! See `journal/waiting-for-memory.md`.
 
-mod freed_pages;
 mod page_policy;
 mod thread_cache;
 
@@ -25,7 +24,6 @@ use std::time::{Duration, Instant};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::freed_pages::return_freed_pages;
 use self::page_policy::{BLOCK_BYTES, PagePolicy};
 pub use self::page_policy::{purge, purge_all_threads, purge_if_asked};
 pub use self::thread_cache::Allocator;

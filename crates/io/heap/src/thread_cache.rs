@@ -14,8 +14,6 @@ use std::ptr;
 
 use mimalloc::MiMalloc;
 
-use crate::freed_pages;
-
 /// Sizes are rounded up to a multiple of this, which is also each block's alignment.
 const STEP_BYTES: usize = 16;
 const SIZE_MAX: usize = 1024;
@@ -113,11 +111,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let class = SizeClass::of(layout.size(), layout.align());
         if class.and_then(|class| class.with_stack(|stack| stack.push(block))).is_none() {
-            // SAFETY: mimalloc allocated the block with this layout, and it is ours until it is freed.
-            unsafe {
-                freed_pages::discard(block, layout.size());
-                MiMalloc.dealloc(block, class.map_or(layout, SizeClass::layout));
-            }
+            // SAFETY: mimalloc allocated the block with this layout.
+            unsafe { MiMalloc.dealloc(block, class.map_or(layout, SizeClass::layout)) }
         }
     }
 

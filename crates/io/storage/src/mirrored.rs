@@ -34,7 +34,7 @@ pub fn write_in_room_of_mirror(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Res
     disk.remove(&mirror)?;
     disk.sync_directory(directory_of(path))?;
     replace(disk, path, bytes)?;
-    unless_full(replace(disk, &mirror, bytes)).map(drop)
+    unless_full(replace(disk, &mirror, bytes))
 }
 
 /// Like [`write()`], for a file that changes many times a second. Each replaced copy is kept as the next

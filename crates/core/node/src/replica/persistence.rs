@@ -106,6 +106,7 @@ impl RaftGroup {
         if entry.command_bytes().is_some() {
             self.checkers.note_command(cx.now.instant);
         }
+        cx.state.wal.note_new_entry(entry.payload.len());
         let chunk = self.write_entry(entry, cx);
         raft_internals::mark_stored(&mut self.raft, log_id.index);
         let waiting = self.wait_for(chunk);

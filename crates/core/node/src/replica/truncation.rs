@@ -44,6 +44,14 @@ impl RaftGroup {
         (self.age(self.truncation_index() + 1, cx) * cx.log_budget()) as usize
     }
 
+    /// The bytes of the WAL that our entries up to `index` keep from being trimmed.
+    pub fn log_bytes_held_through(&self, index: LogIndex, cx: &Context) -> u64 {
+        let log = self.raft.store();
+        let first =
+            log.location(log.first()).filter(|_| log.first() <= index.0.min(self.applied()));
+        first.map_or(0, |location| cx.state.wal.age(location))
+    }
+
     /// Lets go of all committed entries, as if we had installed a later snapshot.
     pub fn skip_committed(&mut self, cx: &mut Context) {
         assert!(self.is_log_uncounted, "entries that we helped to commit need a checkpoint first");
@@ -78,6 +86,16 @@ impl RaftGroup {
     /// Lets go of old entries, and rewrites old records that are still needed, so that `needs_from`
     /// can advance.
     pub(super) fn release_log(&mut self, cx: &mut Context) {
+        self.release(true, cx);
+    }
+
+    /// The same between two ticks, when the log has grown. It rewrites no entry, since that would make
+    /// the log grow again.
+    pub fn release_log_early(&mut self, cx: &mut Context) {
+        self.release(false, cx);
+    }
+
+    fn release(&mut self, may_rewrite: bool, cx: &mut Context) {
         let Some((_, truncation)) = self.raft.store().truncation else {
             self.needs_from = cx.state.wal.end();
             return;
@@ -89,7 +107,7 @@ impl RaftGroup {
         let first = log.location(log.first()).and_then(|first| cx.state.wal.position(first));
         self.needs_from = first.map_or(position, |first| first.min(position));
         if self.is_quiescent() {
-            self.renew_truncation_point(truncation, cx);
+            self.renew_truncation_point(truncation, may_rewrite, cx);
         }
     }
 
@@ -130,11 +148,16 @@ impl RaftGroup {
         }
     }
 
-    fn renew_truncation_point(&mut self, truncation: WalLocation, cx: &mut Context) {
+    fn renew_truncation_point(
+        &mut self,
+        truncation: WalLocation,
+        may_rewrite: bool,
+        cx: &mut Context,
+    ) {
         let (truncated_at, covered) =
             (self.truncation_index(), self.checkpoint_index.min(self.applied()));
         let next_is_stale = self.age(truncated_at + 1, cx) > REWRITE_AGE;
-        if next_is_stale && truncated_at == self.applied() {
+        if may_rewrite && next_is_stale && truncated_at == self.applied() {
             rare!("entries that cannot commit were written again");
             self.rewrite_entries(Vec::new(), cx);
         } else if (next_is_stale && covered > truncated_at) || cx.wal_age(truncation) > REWRITE_AGE

@@ -26,6 +26,7 @@ use super::replica_table::ReplicaTable;
 use crate::Caller;
 use crate::context::Context;
 use crate::job::JobBody;
+use crate::state::LogFill;
 
 /// The queue is congested if a job has waited this long. This is well below the silence after which
 /// a client suspects a node.
@@ -189,7 +190,9 @@ impl AdmissionQueue {
         let group = cx.state.map.layout().group_of(key.partition);
         let is_window_open = || replicas.get(group).is_none_or(|it| it.has_room_for_batch(now));
         if !key.is_read {
-            return cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX && is_window_open();
+            return cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX
+                && cx.log_fill() == LogFill::Roomy
+                && is_window_open();
         }
         // Reads do not overtake batches that wait for the leader's window. Otherwise every client
         // would get past its read, only to be refused its batch.

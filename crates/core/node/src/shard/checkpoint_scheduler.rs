@@ -22,6 +22,7 @@ use super::tier::SavedLists;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::replica::RaftGroup;
+use crate::state::LogFill;
 use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
 /// A checkpoint is due when the log has grown by this fraction of its budget since the first entry
@@ -40,6 +41,8 @@ const BUSY_LOG_RATE: f64 = 100e6;
 const SLICE_PAUSE: Duration = Duration::from_millis(4);
 /// A checkpoint no longer pauses once the first entry that it will cover has this age.
 const HURRIED_AGE: f64 = 0.6;
+/// While writers wait for the log, this many slices are written at a time.
+const SLICES_WHEN_CROWDED: usize = 4;
 /// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
 /// size, and this much more.
 const WASTE_BYTES_MIN: usize = 16 << 10;
@@ -136,6 +139,21 @@ impl CheckpointScheduler {
         self.file_bytes
     }
 
+    /// The same, or the size of the old file while a smaller one is written in its place.
+    pub fn largest_file_bytes(&self) -> usize {
+        self.file_bytes.max(self.progress.as_ref().map_or(0, |it| it.file_bytes))
+    }
+
+    /// The fraction of the state that has yet to be written, if a new file is under way.
+    pub fn rewrite_left(&self) -> Option<f64> {
+        let progress = self.progress.as_ref().filter(|it| it.is_fresh)?;
+        let written = if progress.is_reserving { 0 } else { self.file_bytes };
+        Some(
+            progress.state_bytes.saturating_sub(written) as f64
+                / progress.state_bytes.max(1) as f64,
+        )
+    }
+
     pub fn invalidate_file(&mut self) {
         (self.needs_new_file, self.cut) = (true, None);
     }
@@ -199,8 +217,12 @@ impl CheckpointScheduler {
             return false;
         }
         // Peers and backups cannot read the old file once a new one has been begun and given up.
-        let is_given_up = self.needs_new_file && self.retry_at.is_some();
-        is_stale() || is_given_up || self.wastes_scarce_room(partition, cx)
+        is_stale() || self.has_given_up() || self.wastes_scarce_room(partition, cx)
+    }
+
+    /// Whether the partition needs a new file, and the disk had no room for the last.
+    pub fn has_given_up(&self) -> bool {
+        self.needs_new_file && self.retry_at.is_some()
     }
 
     /// Whether the log, a peer, a backup or a short disk waits for the checkpoint.
@@ -210,6 +232,7 @@ impl CheckpointScheduler {
             || self.due_at <= cx.now.instant
             || cx.now.instant < self.fetched_until.max(self.pinned_until)
             || cx.is_disk_scarce()
+            || cx.log_fill() > LogFill::Roomy
     }
 
     /// Whether a new file was refused a moment ago.
@@ -344,6 +367,9 @@ impl CheckpointScheduler {
         if unsaved >= progress.unsaved {
             rare!("a checkpoint had to outrun its partition");
             progress.budget *= 2;
+        } else if cx.log_fill() > LogFill::Roomy {
+            progress.budget =
+                progress.budget.max(SLICES_WHEN_CROWDED * cx.state.config.slice_bytes);
         }
         let end_index = slice.is_complete.then(|| partition.index());
         let tier_lists = end_index.map(|_| SavedLists::of(partition)).unwrap_or_default();

@@ -14,6 +14,9 @@ use crate::message::{StateSummary, TransferCursor, TransferMessage};
 use crate::record::{LogId, SnapshotMeta};
 use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 
+/// The most of the log that a rewrite withholds from writers as it begins.
+const WITHHELD_LOG: f64 = 0.2;
+
 /// How many more checkpoints and snapshot transfers a shard may start. They are limited because
 /// each holds a slice or a backlog in memory.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,13 +27,24 @@ pub(super) struct CheckpointPermits {
 
 impl CheckpointPermits {
     /// Counts the permits that are not in use. A shard with more partitions has more, because each
-    /// partition is then smaller.
-    pub fn left<'a>(replicas: impl ExactSizeIterator<Item = &'a PartitionReplica>) -> Self {
+    /// partition is then smaller. A transfer loads a state beside the old one, so all but one must fit
+    /// in the shard's part of the memory that the node can spare.
+    pub fn left<'a>(
+        replicas: impl ExactSizeIterator<Item = &'a PartitionReplica>,
+        cx: &Context,
+    ) -> Self {
         let limit = 4 + replicas.len() / 64;
-        replicas.fold(Self { checkpoints: limit, transfers: limit }, |left, replica| Self {
-            checkpoints: left.checkpoints.saturating_sub(replica.checkpoints.is_busy().into()),
-            transfers: left.transfers.saturating_sub(replica.is_fetching_snapshot().into()),
-        })
+        let (mut saving, mut fetching, mut largest) = (0, 0, 1);
+        for replica in replicas {
+            saving += usize::from(replica.checkpoints.is_busy());
+            fetching += usize::from(replica.is_fetching_snapshot());
+            largest = largest.max(replica.applier.partition.memory_bytes());
+        }
+        let fitting = cx.state.limits.memory.spare_share() / largest;
+        Self {
+            checkpoints: limit.saturating_sub(saving),
+            transfers: fitting.clamp(1, limit).saturating_sub(fetching),
+        }
     }
 }
 
@@ -41,8 +55,9 @@ impl PartitionReplica {
         self.transfer.as_ref().is_some_and(|transfer| !transfer.is_stuck())
     }
 
-    /// Starts a snapshot transfer if the state is behind the log, and a checkpoint if one is due.
-    pub fn start_checkpoint_work(&mut self, permits: &mut CheckpointPermits, cx: &mut Context) {
+    /// Starts a snapshot transfer if the state is behind the log, and makes room for it. Call it every
+    /// Raft tick.
+    pub fn advance_restore(&mut self, permits: &mut CheckpointPermits, cx: &mut Context) {
         self.release_for_backups(cx);
         if self.raft.has_diverged() {
             return;
@@ -63,16 +78,52 @@ impl PartitionReplica {
         if self.transfer.as_ref().is_some_and(|transfer| transfer.is_stuck()) {
             self.raft.rewrite_backlog(&self.applier.backlog, self.applier.backlog_bytes, cx);
         }
+    }
+
+    /// Starts a checkpoint if one is due.
+    pub fn start_checkpoint(&mut self, permits: &mut CheckpointPermits, cx: &mut Context) {
+        if self.raft.has_diverged() {
+            return;
+        }
         let may_begin = permits.checkpoints > 0 && self.has_room_to_restore(cx);
         let partition = &mut self.applier.partition;
         let is_due = may_begin
             && !partition.is_unloaded()
             && self.checkpoints.is_due(partition, &self.raft, cx);
         self.raft.apply_only_synced(is_due || self.checkpoints.is_busy());
+        // A leader keeps its turn while it waits for its log to be synced.
+        permits.checkpoints -= usize::from(is_due);
         if is_due && !self.raft.is_state_ahead_of_disk(partition.index()) {
-            permits.checkpoints -= 1;
             self.checkpoints.begin(partition, &self.raft, cx);
         }
+    }
+
+    /// How much of the WAL the replica holds, if it can free that with no help from a peer and no more
+    /// room on the disk.
+    pub fn freeable_log_bytes(&self, cx: &Context) -> u64 {
+        let can_save = self.gap().is_none()
+            && !(self.raft.has_diverged() || self.applier.partition.is_unloaded())
+            && !self.checkpoints.has_given_up()
+            && self.has_room_to_restore(cx);
+        if !can_save {
+            return 0;
+        }
+        let (partition, log_bytes) = (&self.applier.partition, cx.state.limits.log_bytes);
+        let held = self.raft.log_bytes_held_through(partition.index(), cx);
+        let Some(left) = self.checkpoints.rewrite_left() else { return held };
+        // A follower that stopped for so long would fall behind its leader's log. The snapshot that it
+        // then needed would end in the same rewrite, so it would never catch up.
+        if partition.bytes() as u64 > log_bytes && !self.raft.is_leader() && !cx.is_disk_scarce() {
+            return 0;
+        }
+        // The log's last part is given out as the rewrite goes on, so writers slow down and do not stop.
+        let withheld = left * (partition.bytes() as f64).min(WITHHELD_LOG * log_bytes as f64);
+        held.max(self.raft.pinned_bytes(cx) as u64 + withheld as u64)
+    }
+
+    /// By how much the checkpoint file must still grow, at least.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.applier.partition.bytes().saturating_sub(self.checkpoints.largest_file_bytes())
     }
 
     /// Whether we may install a snapshot of this size. It must fit within the memory limit or free a
@@ -145,20 +196,23 @@ impl PartitionReplica {
         self.applier.backlog_bytes > cx.state.config.backlog_bytes
     }
 
-    /// Drops the entries that have piled up since a snapshot was installed, if memory or the disk
+    /// Drops the entries that have piled up since a snapshot was installed, if memory or the log
     /// has no room for them. The transfer keeps what it has loaded, and goes on to a later
     /// checkpoint in the same file, which has each row once however often it was written.
     fn skip_entries_without_room(&mut self, cx: &mut Context) {
-        let is_short = cx.is_disk_scarce() || cx.is_short_of(cx.id(), Resource::Memory);
         let needs_memory = self.applier.backlog_bytes > cx.state.config.slice_bytes
             && self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory());
+        let is_short = cx.is_disk_scarce() || cx.is_short_of(cx.id(), Resource::Memory);
+        let pins_log = self.raft.pins_log(cx);
+        let lacks_room = self.is_backlog_full(cx) || needs_memory || (is_short && pins_log);
         if self.raft.is_log_uncounted()
-            && (self.is_backlog_full(cx) || needs_memory || (is_short && self.raft.pins_log(cx)))
+            && (lacks_room
+                || (pins_log && self.transfer.as_mut().is_some_and(|it| it.try_to_prolong())))
         {
             rare!("a restoring replica dropped its backlog");
+            self.transfer.iter_mut().filter(|_| lacks_room).for_each(|it| it.speed_up());
             self.raft.skip_committed(cx);
             self.applier.drop_backlog_through(LogIndex::MAX);
-            self.transfer.iter_mut().for_each(|transfer| transfer.speed_up());
         } else if self.is_backlog_full(cx) && self.raft.is_led_from_later_epoch() {
             // We can take no checkpoint of that epoch until our log has entered it. The log keeps
             // these entries.

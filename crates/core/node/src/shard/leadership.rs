@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_commit::{BatchPlan, HeldReads};
+use kore_commit::{BatchPlan, HeldReads, Message};
 use kore_model::{Instant, NotAttempted, PartitionId, RaftGroupId, Term, TierCommand};
 use kore_partition::{PartitionCommand, TimeBounds};
 
@@ -14,6 +14,7 @@ use crate::Caller;
 use crate::context::Context;
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
+use crate::state::LogFill;
 
 /// Inputs that arrive during an election or a leadership transfer are held: at most this many, and
 /// for about as long as an election takes.
@@ -74,6 +75,7 @@ impl PartitionReplica {
         if is_open
             && let Some(leader_state) = &mut self.leadership.state
             && !self.scanner.holds_back(&txn.message, cx)
+            && !(matches!(txn.message, Message::Prepare { .. }) && cx.log_fill() == LogFill::Full)
         {
             self.leadership.requests += 1;
             let (reads, partition) = (&mut cx.state.read_budget, &self.applier.partition);
@@ -154,7 +156,11 @@ impl PartitionReplica {
             // would spend its retry budget, and fail the rest long before their deadlines.
             input.refuse(NotAttempted::not_leader(self.id(), None), cx);
         }
-        self.leadership.state.as_mut().is_some_and(|it| it.tick(&self.applier.partition, cx))
+        let has_held = !self.leadership.held.is_empty();
+        self.leadership
+            .state
+            .as_mut()
+            .is_some_and(|it| it.tick(&self.applier.partition, cx) || has_held)
     }
 
     /// Answers everyone who still waits.

@@ -141,7 +141,7 @@ mod tests {
         let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, to, SHARDS);
         cx.state.wal.note_growth(4096, needed + 4096);
-        shard.run_maintenance(cx);
+        shard.tick_maintenance(cx);
         shard.migrate_in(migration, cx);
 
         let until_confirmed =

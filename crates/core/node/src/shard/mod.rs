@@ -13,7 +13,7 @@
 //! - `entry` gathers the resulting commands into log entries, and `applier` applies those that
 //!   commit.
 //!
-//! In the background, `checkpoints` writes checkpoints and exchanges them with peers as snapshots,
+//! In the background, `maintenance` starts checkpoints and trims the log, `checkpoints` writes them and exchanges them with peers as snapshots,
 //! `unloading` makes room in memory for such a snapshot, and `migration` moves partitions between shards.
 
 mod admission;
@@ -22,6 +22,7 @@ mod backup_log;
 mod checkpoint_scheduler;
 mod checkpoints;
 mod cut;
+mod defragmenter;
 mod drop_check;
 pub(crate) mod entry;
 mod follower_pages;
@@ -29,6 +30,7 @@ mod hot_partition;
 mod in_flight;
 mod leader_state;
 mod leadership;
+mod maintenance;
 mod migration;
 mod numbering;
 mod partition_replica;
@@ -60,19 +62,19 @@ use kore_model::{
     CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
 };
 use kore_partition::{CheckpointLoader, Partition, rare};
-use rand::Rng;
 
 use self::admission::{AdmissionQueue, QueuedRequest};
 use self::applier::Applier;
-use self::checkpoints::CheckpointPermits;
+use self::defragmenter::Defragmenter;
 use self::in_flight::InFlightBudget;
+use self::maintenance::Maintenance;
 use self::migration::MigratingReplica;
 pub use self::migration::Migration;
 use self::partition_replica::PartitionReplica;
 use self::replica_table::{PartitionSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
 use self::snapshot_transfer::TransferThrottle;
-use crate::context::{Context, Interval, WorkerState};
+use crate::context::{Context, WorkerState};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
@@ -80,7 +82,7 @@ use crate::message;
 use crate::record::LogEntry;
 use crate::replica::{LogStorage, RAFT_TICK, Salvage};
 use crate::wal::{WalLocation, WalRecord};
-use crate::{Corrupt, Effect, Envelope, Input, Job, WalPosition, WorkerId, WorkerStatus};
+use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerId, WorkerStatus};
 
 /// The state of one shard.
 #[derive(Default)]
@@ -98,16 +100,9 @@ pub(crate) struct Shard {
     admission: AdmissionQueue,
     in_flight: InFlightBudget,
     routes: LeaderRoutes,
-    permits: CheckpointPermits,
     throttle: TransferThrottle,
-    maintenance_timer: Interval,
-    /// The bytes of entries that each replica may cache. `None` while the total is within the
-    /// budget.
-    cache_share: Option<usize>,
-    /// The size in the last [`Effect::LargestPartition`].
-    largest_bytes: usize,
-    /// The size in the last [`Effect::ReserveMemory`].
-    reserved_memory: usize,
+    defragmenter: Defragmenter,
+    maintenance: Maintenance,
     /// The version of a map for which we have yet to tell the system worker that every replica has
     /// ended its probation.
     unreported_map_version: Option<u64>,
@@ -294,7 +289,10 @@ impl Shard {
                 self.with_replica(partition.into(), |it| it.on_checkpoint_refused(cx))
             }
             Input::CheckpointWritten { partition } => {
-                self.with_replica(partition.into(), |it| it.on_checkpoint_written(cx))
+                self.with_replica(partition.into(), |it| it.on_checkpoint_written(cx));
+                if self.replicas.get(partition).is_some_and(|it| !it.checkpoints.is_busy()) {
+                    self.start_checkpoints(cx);
+                }
             }
             Input::CheckpointRead { partition, to, from, chunk } if to == cx.id() => {
                 self.with_replica(partition.into(), |it| it.on_own_file_read(from, chunk, cx));
@@ -339,6 +337,7 @@ impl Shard {
             | Input::DiskFull(_)
             | Input::AtDiskLimit(_)
             | Input::StagingRoom(_)
+            | Input::LogLimit { .. }
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
             | Input::NearLimit(_)
@@ -358,6 +357,7 @@ impl Shard {
         if self.is_halted {
             return;
         }
+        self.keep_up_with_log(cx);
         while let Some((partition, request)) = self.admission.pop_next(&self.replicas, cx) {
             self.start(partition, request, cx);
         }
@@ -372,6 +372,9 @@ impl Shard {
             proven.extend(replica.raft.take_proven(cx));
         });
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
+        if let Some(fill) = cx.state.log_gauge.finish(&cx.state.wal, cx.state.limits.log_bytes) {
+            cx.send_to_shards(&LocalMessage::LogFill(cx.state.worker, fill));
+        }
         // This comes after the write, so that the system worker's next mark covers that write.
         if !proven.is_empty() {
             cx.send_local(WorkerId::SYSTEM, LocalMessage::ProbationEnded(proven));
@@ -448,11 +451,13 @@ impl Shard {
             PeerMessage::Replica(
                 message @ (message::Message::FastAppend(_) | message::Message::FastAppendAck(_)),
             ) => self.replicas.visit(id, |replica| {
-                replica.receive(from, message, &mut self.permits, cx);
+                replica.receive(from, message, &mut self.maintenance.permits, cx);
                 !replica.raft.is_steady()
             }),
             PeerMessage::Replica(message) => match (self.replicas.mark_ready(id), message) {
-                (Some(replica), message) => replica.receive(from, message, &mut self.permits, cx),
+                (Some(replica), message) => {
+                    replica.receive(from, message, &mut self.maintenance.permits, cx)
+                }
                 (None, message::Message::RecoveryRequest(_))
                     if !(self.recovered.contains_key(&id) || cx.holds(group)) =>
                 {
@@ -526,6 +531,7 @@ impl Shard {
             | LocalMessage::BackupLogBytes(_)
             | LocalMessage::CatchingUp(_)
             | LocalMessage::Fetching(..)
+            | LocalMessage::LogFill(..)
             | LocalMessage::NearLimit(..) => {}
             LocalMessage::Proven { .. }
             | LocalMessage::ProbationEnded(_)
@@ -543,13 +549,12 @@ impl Shard {
         self.admission.tick(cx);
         self.count_reads(cx);
         self.in_flight.tick(&mut self.replicas, cx.state.config.queued_bytes, cx.now.instant);
-        if self.maintenance_timer.is_due(cx.now.instant, RAFT_TICK) {
-            self.run_maintenance(cx);
-        }
+        self.tick_maintenance(cx);
         for replica in self.replicas.iter_mut() {
             replica.advance_transfer(&self.throttle, cx);
         }
-        let cache_share = self.cache_share;
+        self.defragmenter.tick(&mut self.replicas, cx);
+        let cache_share = self.maintenance.cache_share;
         self.replicas.visit_all(|replica| {
             let is_due = replica.raft_timer.is_due(cx.now.instant, RAFT_TICK);
             if is_due {
@@ -568,46 +573,6 @@ impl Shard {
         let limit = cx.state.config.queued_bytes / cx.state.map.ring.len().max(1);
         let held = self.replicas.iter().filter_map(PartitionReplica::held_reads);
         cx.state.read_budget = ReadBudget::new(limit, held);
-    }
-
-    /// Divides the log cache among the replicas, starts the checkpoints and snapshot transfers that
-    /// are due, and trims the log that no replica needs.
-    fn run_maintenance(&mut self, cx: &mut Context) {
-        let budget = cx.state.config.log_cache_bytes;
-        let bytes: usize = self.replicas.iter().map(|replica| replica.raft.bytes_in_memory()).sum();
-        self.cache_share = (bytes > budget).then(|| budget / self.replicas.iter().len());
-        let mut permits = CheckpointPermits::left(self.replicas.iter());
-        // Start from a random replica, or the last ones would never get a permit.
-        let mut replicas: Vec<_> = self.replicas.iter_mut().collect();
-        let first = cx.state.rng.random_range(0..replicas.len().max(1));
-        replicas.rotate_left(first);
-        for replica in replicas {
-            replica.start_checkpoint_work(&mut permits, cx);
-        }
-        self.permits = permits;
-        self.report_largest_partition(cx);
-        let bytes = self.replicas.iter().map(PartitionReplica::reserved_memory).sum();
-        if std::mem::replace(&mut self.reserved_memory, bytes) != bytes {
-            cx.effects.push(Effect::ReserveMemory { bytes: bytes as u64 });
-        }
-        let is_fetching = self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
-        if std::mem::replace(&mut cx.state.is_fetching_snapshot, is_fetching) != is_fetching {
-            cx.send_to_shards(&LocalMessage::Fetching(cx.state.worker, is_fetching));
-        }
-        let needs = self.replicas.iter().map(|replica| replica.raft.needs_from());
-        let needs = needs.chain(self.migrating.values().map(|migrating| migrating.needs_from));
-        cx.state
-            .wal
-            .trim(needs.chain((!self.recovered.is_empty()).then_some(WalPosition(0))), cx.effects);
-    }
-
-    fn report_largest_partition(&mut self, cx: &mut Context) {
-        let sizes = self.replicas.iter().map(|replica| replica.applier.partition.bytes());
-        let bytes = sizes.max().unwrap_or(0);
-        if bytes.abs_diff(self.largest_bytes) > cx.state.config.slice_bytes {
-            self.largest_bytes = bytes;
-            cx.effects.push(Effect::LargestPartition { bytes: bytes as u64 });
-        }
     }
 
     /// Opens and discards replicas to match the cluster map.

@@ -21,6 +21,7 @@ use crate::context::{Context, Interval};
 use crate::message;
 use crate::record::LogId;
 use crate::replica::{CommittedEntries, RAFT_TICK, RaftGroup};
+use crate::state::LogFill;
 use crate::{Effect, LocalReplicaStatus};
 
 /// This node's replica of one partition.
@@ -130,6 +131,7 @@ impl PartitionReplica {
             Some(snapshot) => !self.prepare_to_install_snapshot(snapshot, permits, cx),
             None => message.append_commit().is_some_and(|commit| {
                 self.is_backlog_full(cx)
+                    || (cx.log_fill() == LogFill::Full && message.entry_bytes() > 0)
                     || !self.raft.admit_entries(commit, message.entry_bytes(), cx)
             }),
         };
@@ -137,6 +139,7 @@ impl PartitionReplica {
             if message.append_commit().is_some_and(|commit| self.raft.is_behind(commit)) {
                 cx.state.limits.memory.spend(message.entry_bytes());
             }
+            cx.state.log_gauge.note_accepted(message.entry_bytes());
             self.raft.receive(from, message, cx);
         }
     }

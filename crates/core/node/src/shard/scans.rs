@@ -4,6 +4,9 @@
 //! steps, which is renewed every few milliseconds, and those that find it spent wait. See
 //! `journal/scans.md`.
 //!
+//! An unordered table's index gives way to writers. Once the node has no memory to spare, the index is
+//! freed whole, and its scans are refused meanwhile.
+//!
 //! A snapshot of one partition is taken by its first page, at a moment when no intent has voted to
 //! write the scan's keys. If the writers leave no such moment, their Prepares are held back until
 //! there is one, as rarely as leaders pause for a cut.
@@ -32,6 +35,10 @@ const PAGE_STEPS: usize = 16;
 const RELEASE_STEPS: usize = Partition::SCAN_STEPS_MAX / 8;
 /// A table's ordered index is freed once it has not been scanned for this long.
 const INDEX_LIFETIME: Duration = Duration::from_secs(10);
+/// What one table's indexes may take on a node that has no memory to spare. Each group has its share.
+const SMALL_INDEXES_BYTES: usize = 2 << 20;
+/// How long the scans of an index that gave way are refused, so that each of them hears of it.
+const EVICTION_PAUSE: Duration = Duration::from_secs(2);
 /// The most scans that may wait, for each partition. Each costs far more than a get, even while it waits.
 pub(super) const SCANS_MAX: usize = 32;
 /// A page that has met an expired row is read again after a quarter of its wait so far, or after this.
@@ -60,12 +67,20 @@ pub(super) struct PendingScan {
 /// What one replica keeps for scans.
 #[derive(Debug, Default)]
 pub(super) struct Scanner {
-    /// The tables that may have an ordered index, each with the time of its last scan.
-    last_scans: BTreeMap<TableId, Instant>,
+    /// The tables that may have an ordered index.
+    indexes: BTreeMap<TableId, IndexUse>,
     pub leases: SnapshotLeases,
     drain: Option<Drain>,
     /// No drain begins before this.
     rests_until: Instant,
+}
+
+/// What last happened to a table's ordered index, and when.
+#[derive(Clone, Copy, Debug)]
+enum IndexUse {
+    Scanned(Instant),
+    /// It gave way to writers.
+    Evicted(Instant),
 }
 
 /// A time in which no Prepare may write these scans' keys.
@@ -121,18 +136,27 @@ impl Scanner {
             if now < pending.retry_at || !cx.state.scan_budget.has_room(now) {
                 return true;
             }
-            if cx.is_short_of(cx.id(), Resource::Memory) && !scan.counts_whole_table() {
+            let needs_index = !scan.counts_whole_table();
+            let is_evicted = matches!(self.indexes.get(table), Some(IndexUse::Evicted(_)));
+            if needs_index && (is_evicted || cx.is_short_of(cx.id(), Resource::Memory)) {
                 let refusal = NotAttempted::NearLimit { node: cx.id(), resource: Resource::Memory };
                 cx.refuse(*caller, refusal);
                 return false;
             }
+            let memory = &cx.state.limits.memory;
+            if needs_index && !memory.may_spend(memory.spare()) && may_evict(*table, partition, cx)
+            {
+                return true;
+            }
+            let index_bytes = partition.scan_index_bytes(*table);
             let read = partition.scan(*table, scan, pending.began, pending.time);
+            cx.state.limits.memory.spend(partition.scan_index_bytes(*table) - index_bytes);
             if let PageRead::Found(_, steps)
             | PageRead::Overdue(steps)
             | PageRead::Unquiet(steps @ 1..) = read
             {
                 cx.state.scan_budget.spend(PAGE_STEPS + steps);
-                self.last_scans.insert(*table, now);
+                self.indexes.extend(needs_index.then_some((*table, IndexUse::Scanned(now))));
             }
             match read {
                 PageRead::Found(page, _) => {
@@ -230,16 +254,33 @@ impl Scanner {
         if cx.state.scan_budget.has_room(now) && partition.release_dropped_indexes() {
             cx.state.scan_budget.spend(RELEASE_STEPS);
         }
-        self.last_scans.retain(|table, _| !ordered.contains(table));
-        self.last_scans.retain(|&table, &mut last| {
-            if now - last < INDEX_LIFETIME || !cx.state.scan_budget.has_room(now) {
+        self.indexes.retain(|table, _| !ordered.contains(table));
+        self.indexes.retain(|&table, last| {
+            if !cx.has_spare_memory() && may_evict(table, partition, cx) {
+                *last = IndexUse::Evicted(now);
+            }
+            let (is_in_use, is_refused) = match *last {
+                IndexUse::Scanned(at) => (now - at < INDEX_LIFETIME, false),
+                IndexUse::Evicted(at) => (false, now - at < EVICTION_PAUSE),
+            };
+            if is_in_use || !cx.state.scan_budget.has_room(now) {
                 return true;
             }
-            let is_gone = partition.release_scan_index(table);
-            cx.state.scan_budget.spend(RELEASE_STEPS);
-            !is_gone
+            if partition.scan_index_bytes(table) > 0 {
+                cx.state.scan_budget.spend(RELEASE_STEPS);
+            }
+            !partition.release_scan_index(table) || is_refused
         });
     }
+}
+
+/// Whether the table's index gives way to writers. Kore's own tables keep theirs, because
+/// transactions that time out are found by scans.
+fn may_evict(table: TableId, partition: &Partition, cx: &Context) -> bool {
+    let small = SMALL_INDEXES_BYTES / cx.state.map.layout().group_count() as usize;
+    partition.scan_index_bytes(table) > small
+        && !table.is_internal()
+        && !cx.state.map.catalog.ordered_tables.contains(&table)
 }
 
 /// Whether the times in the partition's rows may be far from the true ones. Our node may know better

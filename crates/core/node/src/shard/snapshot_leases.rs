@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_model::{Instant, Resource, TableId, limits};
+use kore_model::{Instant, TableId, limits};
 use kore_partition::{Partition, SnapshotKey};
 
 use crate::context::{Context, Interval};
@@ -23,7 +23,7 @@ const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
 /// What the snapshots of all of a cluster's partitions may take, however small their tables are.
 /// Each partition has its share.
 const FLOOR_BYTES: usize = 64 << 20;
-/// A node that is near its memory limit allows only this fraction of that floor.
+/// A node that has no memory to spare allows only this fraction of that floor.
 const SCARCE_DIVISOR: usize = 16;
 /// How many keys one tick visits to free a table's old rows.
 const COLLECT_STEPS: usize = 512;
@@ -87,9 +87,9 @@ impl SnapshotLeases {
         }
         let memory = partition.snapshot_memory(self.tables.iter().copied());
         let floor = FLOOR_BYTES / cx.state.map.layout().group_count() as usize;
-        let limit = match cx.is_short_of(cx.id(), Resource::Memory) {
-            true => floor / SCARCE_DIVISOR,
-            false => floor + memory.allowance,
+        let limit = match cx.has_spare_memory() {
+            true => floor + memory.allowance,
+            false => floor / SCARCE_DIVISOR,
         };
         // What is being freed may be enough, unless the writers are outrunning that.
         let is_over = memory.bytes > if memory.is_collecting { 2 * limit } else { limit };

@@ -14,6 +14,8 @@ pub(crate) struct Limits {
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
     pub rewrite_room: RewriteRoom,
+    /// See [`crate::Input::LogLimit`].
+    pub log_bytes: u64,
     pub memory: MemoryBudget,
     /// The nodes that are near a limit, this one included.
     pub near_limit: BTreeMap<NodeId, Pressure>,
@@ -27,6 +29,7 @@ impl Limits {
             is_disk_full: false,
             is_at_disk_limit: false,
             rewrite_room: RewriteRoom::Ample,
+            log_bytes: config.log_bytes,
             memory: MemoryBudget::new(MemoryRoom::UNLIMITED, config.shards),
             near_limit: BTreeMap::new(),
             full_streams: BTreeSet::new(),

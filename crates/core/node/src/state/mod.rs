@@ -4,8 +4,10 @@ mod budgets;
 mod disk;
 mod health;
 mod limits;
+mod log_fill;
 
 pub(crate) use self::budgets::{CatchUpBudget, ScanBudget};
 pub(crate) use self::disk::{DiskTrust, gained_groups, returned_groups};
 pub(crate) use self::health::PeerHealth;
 pub(crate) use self::limits::Limits;
+pub(crate) use self::log_fill::{LogFill, LogGauge};

@@ -254,6 +254,11 @@ impl SystemWorker {
             },
             Input::Peer { from, envelope } => self.receive(from, envelope.body, cx),
             Input::Link { peer, .. } => self.note_link(peer, cx),
+            // A burst of writes could fill the log between two ticks.
+            Input::LogGrew { .. } => {
+                self.control.replica.iter_mut().for_each(|replica| replica.release_log_early(cx));
+                self.release_log(cx);
+            }
             Input::Written { position } => {
                 self.gauges.sync = cx.state.wal.oldest_unsynced_wait(cx.now.instant);
                 let (chunk, _) = cx.state.wal.synced(position);
@@ -262,8 +267,7 @@ impl SystemWorker {
                     self.unsynced_mark.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
                 {
                     self.mark_at = Some(at);
-                    let (speed, digest) = (self.slow_node.report(), self.map_log.digest());
-                    self.neighbours.send_heartbeats(mark, self.clock.report(cx), speed, digest, cx);
+                    self.send_heartbeats(mark, cx);
                     self.neighbours.send_maps(&self.map_log, cx);
                     if mark.proven && !std::mem::replace(&mut self.has_saved_proof, true) {
                         cx.effects.push(Effect::Proven);
@@ -333,11 +337,11 @@ impl SystemWorker {
                 _ => unreachable!("all other local messages come from the system worker"),
             },
             Input::DiskFull(_)
+            | Input::LogLimit { .. }
             | Input::MemoryRoom(_)
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
-            | Input::Stopping
-            | Input::LogGrew { .. } => {}
+            | Input::Stopping => {}
             Input::CheckpointWritten { .. }
             | Input::CheckpointRefused { .. }
             | Input::CheckpointRead { .. }
@@ -376,9 +380,17 @@ impl SystemWorker {
         if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > REWRITE_AGE) {
             self.write_map(&map.clone().unwrap_or_else(|| Arc::clone(&cx.state.map)), cx);
         }
-        if self.unsynced_mark.is_none() && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
+        let has_no_room = cx.state.limits.is_disk_full && self.marks == 1;
+        if (self.unsynced_mark.is_none() || has_no_room)
+            && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
         {
-            self.write_mark(&Arc::clone(map.as_ref().unwrap_or(&cx.state.map)), cx);
+            match self.unsynced_mark {
+                None => self.write_mark(&Arc::clone(map.as_ref().unwrap_or(&cx.state.map)), cx),
+                // A node that started on a full disk must still learn the time. This mark claims nothing.
+                Some(_) => {
+                    self.send_heartbeats(WalMark::new(cx.state.config.incarnation, 0, false), cx)
+                }
+            }
         }
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
         // Install the map after the write, so that the WAL has it ahead of any entry that needs it.
@@ -485,6 +497,11 @@ impl SystemWorker {
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}
         }
+    }
+
+    fn send_heartbeats(&mut self, mark: WalMark, cx: &mut Context) {
+        let (speed, digest) = (self.slow_node.report(), self.map_log.digest());
+        self.neighbours.send_heartbeats(mark, self.clock.report(cx), speed, digest, cx);
     }
 
     fn receive_heartbeat(&mut self, from: NodeId, heartbeat: NodeHeartbeat, cx: &mut Context) {

@@ -2,7 +2,7 @@
 //! cluster map's ring.
 //!
 //! A heartbeat carries a WAL mark, a clock reading, the sender's speed and the version of its map.
-//! It is sent only once its mark is synced.
+//! It is sent only once its mark is synced, unless the node has had no room for one since it started.
 //!
 //! A control group that has lost entries can leave a *rival* map on some node: another map of the
 //! same version, which the digests in heartbeats show, or a later one that lacks a recovery's fence.
@@ -187,7 +187,7 @@ impl Neighbours {
         }
     }
 
-    /// Sends each peer a heartbeat with `mark`, which must be synced.
+    /// Sends each peer a heartbeat with `mark`, which must be synced or claim nothing.
     pub fn send_heartbeats(
         &mut self,
         mark: WalMark,

@@ -28,6 +28,7 @@ use self::order::KeyOrder;
 pub(crate) use self::row::RowRef;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
+use crate::DefragmentStep;
 use crate::hash_index::{HashIndex, KeyHash};
 use crate::prefetch::{LOOKUPS_MAX, PREFETCH_MAX};
 
@@ -145,6 +146,16 @@ impl Table {
         range: &KeyRange,
     ) -> Option<impl DoubleEndedIterator<Item = &'a OrderedKey> + use<'a>> {
         self.order.as_ref()?.keys_in(range)
+    }
+
+    /// About how much memory the ordered index takes.
+    pub fn order_bytes(&self) -> usize {
+        self.order.as_ref().map_or(0, |order| order.bytes())
+    }
+
+    /// Takes the step from this page on. Returns the next page, unless none is left.
+    pub fn defragment(&mut self, first_page: usize, step: &mut DefragmentStep) -> Option<usize> {
+        self.store.defragment(first_page, step)
     }
 
     /// Frees up to `steps_max` keys of the ordered index, and returns whether it is gone.

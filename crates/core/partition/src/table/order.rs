@@ -18,6 +18,9 @@ use super::Table;
 use super::key_range::{KeyRange, OrderedKey, Sorting};
 use super::store::RowStore;
 
+/// What a key takes in an index besides its bytes: its counts of references, and its part of a node.
+const KEY_OVERHEAD_BYTES: usize = 72;
+
 #[derive(Clone, Debug)]
 pub(super) struct KeyOrder {
     layout: Layout,
@@ -30,6 +33,8 @@ struct Index {
     sorting: Sorting,
     prefix: Vec<u8>,
     keys: BTreeSet<OrderedKey>,
+    /// The length of all the keys.
+    key_bytes: usize,
     /// The pages below this number have yet to be visited.
     pages_left: usize,
 }
@@ -56,18 +61,46 @@ impl DroppedOrders {
     }
 }
 
+impl Index {
+    fn insert(&mut self, key: OrderedKey) {
+        self.key_bytes += key.stored().len();
+        let old = self.keys.replace(key);
+        self.forget(old);
+    }
+
+    fn remove(&mut self, key: OrderedKey) {
+        let old = self.keys.take(&key);
+        self.forget(old);
+    }
+
+    /// Returns false if no key was left.
+    fn remove_last(&mut self) -> bool {
+        let old = self.keys.pop_last();
+        self.forget(old)
+    }
+
+    fn forget(&mut self, old: Option<OrderedKey>) -> bool {
+        old.map(|key| self.key_bytes -= key.stored().len()).is_some()
+    }
+}
+
 impl KeyOrder {
     pub fn new(layout: Layout) -> Self {
         Self { layout, indexes: Vec::new() }
     }
 
+    /// About how much memory the indexes take.
+    pub fn bytes(&self) -> usize {
+        self.indexes.iter().map(|it| it.key_bytes + it.keys.len() * KEY_OVERHEAD_BYTES).sum()
+    }
+
     /// Notes a row that has been written or moved. The indexes share one copy of its key.
     pub fn insert(&mut self, stored: &[u8]) {
-        self.for_each_index(stored, |keys, key| _ = keys.replace(key));
+        self.for_each_index(stored, Index::insert);
     }
 
     pub fn remove(&mut self, stored: &[u8]) {
-        self.for_each_index(stored, |keys, key| _ = keys.remove(&key));
+        self.for_each_index(stored, Index::remove);
     }
 
     /// Widens an index to cover `prefix`, and visits about `steps_max` more rows if any are left.
@@ -83,7 +116,13 @@ impl KeyOrder {
     ) -> usize {
         let at = self.indexes.iter().position(|it| it.sorting == sorting).unwrap_or_else(|| {
             let (prefix, keys) = (prefix.into(), BTreeSet::new());
-            self.indexes.push(Index { sorting, prefix, keys, pages_left: usize::MAX });
+            self.indexes.push(Index {
+                sorting,
+                prefix,
+                keys,
+                key_bytes: 0,
+                pages_left: usize::MAX,
+            });
             self.indexes.len() - 1
         });
         let index = &mut self.indexes[at];
@@ -125,22 +164,19 @@ impl KeyOrder {
     pub fn release(&mut self, steps_max: usize) -> bool {
         self.indexes.pop_if(|index| {
             index.pages_left = usize::MAX;
-            (0..steps_max).any(|_| index.keys.pop_last().is_none())
+            (0..steps_max).any(|_| !index.remove_last())
         });
         self.indexes.is_empty()
     }
 
     /// Passes the key to each index that covers it.
-    fn for_each_index(
-        &mut self,
-        stored: &[u8],
-        act: impl Fn(&mut BTreeSet<OrderedKey>, OrderedKey),
-    ) {
+    fn for_each_index(&mut self, stored: &[u8], act: impl Fn(&mut Index, OrderedKey)) {
         let ((bytes, routing_key), mut copy) = (unqualify(stored), None::<Arc<[u8]>>);
-        for Index { sorting, prefix, keys, .. } in &mut self.indexes {
-            if bytes.starts_with(prefix) && sorting.covers(routing_key) {
+        for index in &mut self.indexes {
+            let sorting = index.sorting;
+            if bytes.starts_with(&index.prefix) && sorting.covers(routing_key) {
                 let stored = copy.get_or_insert_with(|| stored.into()).clone();
-                act(keys, OrderedKey::sorted(stored, *sorting, self.layout));
+                act(index, OrderedKey::sorted(stored, sorting, self.layout));
             }
         }
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kore_model::Row;
 
 use super::RowRef;
+use crate::DefragmentStep;
 use crate::prefetch::prefetch_bytes;
 
 pub(super) const SLOTS_MAX: u32 = u64::BITS;
@@ -155,6 +156,21 @@ impl Page {
         self.used |= 1 << slot;
         self.dirty |= (other.dirty >> from & 1) << slot;
         self.saved |= (other.saved >> from & 1) << slot;
+    }
+
+    pub fn defragment(&mut self, step: &mut DefragmentStep) {
+        match &mut self.slots {
+            Slots::Small { bytes, .. } => {
+                let capacity = bytes.capacity();
+                step.visit(bytes, capacity);
+            }
+            Slots::Large(rows) => {
+                for row in rows.iter_mut().filter(|row| !row.is_empty()) {
+                    let capacity = row.len();
+                    step.visit(row, capacity);
+                }
+            }
+        }
     }
 
     pub fn clear(&mut self, slot: usize) {

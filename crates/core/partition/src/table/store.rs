@@ -12,6 +12,7 @@ use kore_model::Row;
 
 use super::RowRef;
 use super::page::{Page, SLOTS_MAX, SlotSize};
+use crate::DefragmentStep;
 use crate::slab::Slab;
 
 /// A size class may have a page's worth of free slots, plus one for this many rows, up to
@@ -213,6 +214,17 @@ impl RowStore {
                 }
             }
         }
+    }
+
+    /// Takes the step from this page on. Returns the next page, unless none is left.
+    pub fn defragment(&mut self, first_page: usize, step: &mut DefragmentStep) -> Option<usize> {
+        (first_page..self.pages.capacity()).find(|&number| {
+            let is_over = step.is_over();
+            if !is_over && self.pages.get(number).is_some() {
+                self.pages[number].defragment(step);
+            }
+            is_over
+        })
     }
 
     /// Whether a checkpoint has the row's key.

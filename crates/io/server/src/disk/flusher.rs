@@ -19,7 +19,7 @@ use kore_node::{Input, WalPosition, WorkerId};
 use kore_storage::{Error, Flush, Wal};
 
 use super::flush_queue::{FlushQueue, FlusherWork};
-use super::maintenance::is_disk_full_or_halt;
+use super::maintenance::{TrimPoints, is_disk_full_or_halt};
 use super::space::{DiskSpace, SpaceShortage};
 use super::sync_times::SyncTimes;
 use crate::os::threads::spawn;
@@ -30,6 +30,7 @@ use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
 const SYNCERS: u64 = 4;
+const SIZE_CHECKS_PER_LOG: u64 = 64;
 const LOAN_BYTES_MAX: u64 = 256 << 10;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 
@@ -58,6 +59,9 @@ pub struct Flusher {
     /// The log's growth when the workers were last told of it.
     reported_growth: Option<u64>,
     log_bytes: u64,
+    trim_points: Arc<TrimPoints>,
+    /// The log's growth when its size was last checked.
+    checked_growth: u64,
     by_worker: Vec<Vec<Input>>,
 }
 
@@ -85,6 +89,7 @@ impl Flusher {
         node: Arc<Node>,
         record: Option<Arc<FlushRecordFile>>,
         space: Arc<DiskSpace>,
+        trim_points: Arc<TrimPoints>,
         settings: FlusherSettings,
     ) -> Result<(), crate::Error> {
         let device =
@@ -109,6 +114,8 @@ impl Flusher {
             sync_times: SyncTimes::default(),
             reported_growth: None,
             log_bytes: settings.log_bytes,
+            trim_points,
+            checked_growth: 0,
         };
         spawn("flusher", || flusher.run())
     }
@@ -127,7 +134,20 @@ impl Flusher {
                     (self.begun, self.last_began) = (number + 1, Instant::now());
                     let flush = self.device.retry_while_full(|| self.wal.begin(&chunks));
                     self.dispatch(FlushTask { number, flush, writers, repaired, took });
+                    self.check_size();
                 }
+            }
+        }
+    }
+
+    /// Keeps the log within its size, if it has outrun the background thread that does that.
+    fn check_size(&mut self) {
+        let grown = self.wal.bytes_written();
+        if grown - self.checked_growth > self.log_bytes / SIZE_CHECKS_PER_LOG {
+            self.checked_growth = grown;
+            let preallocator = self.wal.preallocator();
+            if !preallocator.has_spare() {
+                self.trim_points.keep_log_within(self.log_bytes, &preallocator);
             }
         }
     }
@@ -268,8 +288,17 @@ mod tests {
             let (node, record) = (peers.node.clone(), Arc::new(open(&memory_dir(), 1, 1).unwrap()));
             let reserve = LogReserve::open(memory_dir().path(), 0);
             let space = Arc::new(DiskSpace::new(node.clone(), reserve.into()));
-            Flusher::start(wal, Arc::clone(&queue), node, Some(record.clone()), space, settings)
-                .unwrap();
+            let trims = TrimPoints::new(1).into();
+            Flusher::start(
+                wal,
+                Arc::clone(&queue),
+                node,
+                Some(record.clone()),
+                space,
+                trims,
+                settings,
+            )
+            .unwrap();
             Self { disk, reader, queue, peers, record, log_bytes }
         }
 

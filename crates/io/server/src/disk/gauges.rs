@@ -29,17 +29,19 @@ const NEAR_LIMIT_LEAVE: u64 = 80;
 /// what the log holds.
 const AT_LIMIT_ENTER: u64 = 95;
 const AT_LIMIT_LEAVE: u64 = 90;
-/// Above this percentage of its memory limit, a node returns each freed page to the kernel at once. It
-/// is below [`NEAR_LIMIT_LEAVE`], so that deletes take the node clear of that.
-const SHORT_OF_MEMORY: u64 = 75;
+/// Above this percentage of its memory limit, a node has none to spare. See [`MemoryRoom::spare`].
+const SHORT_OF_MEMORY: u64 = 82;
 /// Above this percentage of its usable disk, a node keeps no event that is in the tier.
 const SHORT_OF_DISK: u64 = 70;
-/// Below this percentage of its limit, and of what its file system can hold of it, a node spends room
-/// to save writes: it reuses checkpoint files, and rewrites them later.
+/// Below this percentage of its usable disk, a node spends room to save writes:
+/// it reuses checkpoint files, and rewrites them later.
 const PLENTIFUL_BELOW: u64 = 60;
 /// Catching up stops at [`AT_LIMIT_ENTER`] of the memory limit too. Where it may pass that, it stops
 /// at this percentage of what the machine has.
 const MACHINE_FULL: u64 = 98;
+/// The workers are given this much less than the log's size, or a quarter less. A large flush makes its
+/// segment larger, and no shard counts what the others have yet to sync.
+const LOG_MARGIN_BYTES_MAX: u64 = 32 << 20;
 /// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
 /// A node that has been idle for this long gives back the room that reused checkpoint files hold.
@@ -65,10 +67,9 @@ pub struct ResourceGauges {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GaugeReadings {
     pub memory: ResourceUsage,
+    /// Its limit is the [`usable_disk`].
     pub disk: ResourceUsage,
     pub at_disk_limit: bool,
-    /// See [`usable_disk`].
-    usable_disk: u64,
 }
 
 impl ResourceGauges {
@@ -79,7 +80,7 @@ impl ResourceGauges {
 
 impl GaugeReadings {
     pub fn is_short_of_disk(&self) -> bool {
-        self.disk.used > self.usable_disk / 100 * SHORT_OF_DISK
+        self.disk.used > self.disk.limit / 100 * SHORT_OF_DISK
     }
 
     fn update_disk_limit(&mut self, node: &Node, used: u64, limit: u64) {
@@ -129,7 +130,9 @@ pub fn monitor_memory(
     // The allocator returns free memory only while it is busy, and a node near its limit may be idle.
     let mut next_purge = Instant::now();
     let mut purge = || {
-        if (gauges.read().memory.is_near || reserved() > 0) && Instant::now() >= next_purge {
+        let ResourceUsage { used, is_near, .. } = gauges.read().memory;
+        let is_short = is_near || used > limit / 100 * SHORT_OF_MEMORY;
+        if (is_short || reserved() > 0) && Instant::now() >= next_purge {
             kore_heap::purge_all_threads();
             next_purge = Instant::now() + PURGE_PAUSE;
         }
@@ -140,7 +143,6 @@ pub fn monitor_memory(
         let used = resident + reserved();
         // The allocator takes some seconds to give back what is freed.
         exempt = transient().max(exempt - exempt.div_ceil(EXEMPTION_DECAY_READINGS));
-        kore_heap::return_freed_pages(used.saturating_sub(exempt) > limit / 100 * SHORT_OF_MEMORY);
         staging_limit::report(node, used.saturating_sub(exempt), limit);
         let room = memory_room(used, resident, exempt, limit, machine);
         node.inboxes.iter().skip(1).for_each(|shard| shard.post_routine(Input::MemoryRoom(room)));
@@ -159,7 +161,7 @@ pub fn monitor_disk(
     limit: impl Fn() -> u64,
     measure: impl Fn() -> u64,
 ) {
-    let (mut is_large, mut room) = (false, RewriteRoom::Ample);
+    let (mut is_large, mut room, mut log_limit) = (false, RewriteRoom::Ample, None);
     let (mut used, mut measured, mut pause) = (0, Instant::now(), Duration::ZERO);
     let (salt, mut last_busy) = (rand::random(), Instant::now());
     repeat_reading(|| {
@@ -170,21 +172,27 @@ pub fn monitor_disk(
             (measured, pause) = (Instant::now(), (thread_cpu() - before) * PAUSE_PER_MEASURING);
         }
         let limit = limit();
-        is_large = is_near(used, 0, limit, is_large);
-        let threshold = limit / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
-        let assessment = ledger.assess(used, limit, threshold, &node.checkpoints.draft_bytes());
-        let free = ledger.free_space();
+        let usable = usable_disk(used, limit, ledger.free_space());
+        let promised = used + ledger.unsaved_bytes();
+        is_large = is_near(promised, 0, usable, is_large);
+        let threshold = usable / 100 * if is_large { AT_LIMIT_ENTER } else { NEAR_LIMIT_ENTER };
+        let assessment = ledger.assess(used, usable, threshold, &node.checkpoints.draft_bytes());
         let is_plentiful = assessment.room == RewriteRoom::Ample
-            && used < limit.min(used.saturating_add(free.bytes)) / 100 * PLENTIFUL_BELOW
+            && promised < usable / 100 * PLENTIFUL_BELOW
             && !node.is_disk_full.load(Relaxed);
+        let bytes = ledger.log_limit();
+        let bytes = bytes - LOG_MARGIN_BYTES_MAX.min(bytes / 4);
+        if log_limit.replace(bytes) != Some(bytes) {
+            node.inboxes.iter().for_each(|inbox| inbox.post([Input::LogLimit { bytes }]));
+        }
         let latest = if is_plentiful { RewriteRoom::Plentiful } else { assessment.room };
         if std::mem::replace(&mut room, latest) != latest {
             node.inboxes.iter().for_each(|inbox| inbox.post([Input::RewriteRoom(room)]));
         }
         let (mut readings, is_near) = (gauges.readings.lock(), is_large || assessment.is_near);
-        readings.usable_disk = usable_disk(used, limit, free);
+        // A node that was both at its limit and on a full disk could not catch up to the deletes.
         readings.update_disk_limit(node, used, limit);
-        readings.record(node, Resource::Disk, ResourceUsage { used, limit, is_near });
+        readings.record(node, Resource::Disk, ResourceUsage { used, limit: usable, is_near });
         drop(readings);
         if !pacing::is_idle() {
             last_busy = Instant::now();
@@ -199,7 +207,7 @@ pub fn monitor_disk(
 
 /// The disk limit, or less if the file system would reach its reserve first.
 fn usable_disk(used: u64, limit: u64, free: FreeSpace) -> u64 {
-    limit.min(used.saturating_add(free.bytes).saturating_sub(free.reserve))
+    limit.min(used.saturating_add(free.bytes.saturating_sub(free.reserve)))
 }
 
 fn repeat_reading(mut read: impl FnMut()) {
@@ -212,6 +220,7 @@ fn repeat_reading(mut read: impl FnMut()) {
 fn memory_room(used: u64, resident: u64, exempt: u64, limit: u64, machine: u64) -> MemoryRoom {
     let ceiling = i64::try_from(limit / 100 * AT_LIMIT_ENTER).unwrap_or(i64::MAX);
     MemoryRoom {
+        spare: (limit / 100 * SHORT_OF_MEMORY).saturating_sub(used.saturating_sub(exempt)),
         below_limit: ceiling - used.saturating_sub(exempt) as i64,
         in_machine: (machine / 100 * MACHINE_FULL).saturating_sub(resident),
     }
@@ -230,9 +239,9 @@ mod tests {
     fn a_node_is_short_of_disk_once_others_have_nearly_filled_its_file_system() {
         let is_short = |bytes| {
             let free = FreeSpace { bytes, reserve: 500, lacks_inodes: false };
-            let disk = ResourceUsage { used: 3000, limit: 10_000, is_near: false };
-            let usable_disk = usable_disk(disk.used, disk.limit, free);
-            GaugeReadings { disk, usable_disk, ..GaugeReadings::default() }.is_short_of_disk()
+            let limit = usable_disk(3000, 10_000, free);
+            let disk = ResourceUsage { used: 3000, limit, is_near: false };
+            GaugeReadings { disk, ..GaugeReadings::default() }.is_short_of_disk()
         };
         assert!(!is_short(7000) && !is_short(2000) && is_short(1500));
     }
@@ -246,6 +255,6 @@ mod tests {
     #[test]
     fn reserved_memory_counts_against_the_limit_but_is_free_in_the_machine() {
         let room = memory_room(900, 300, 0, 1000, 1000);
-        assert_eq!(room, MemoryRoom { below_limit: 50, in_machine: 680 });
+        assert_eq!(room, MemoryRoom { spare: 0, below_limit: 50, in_machine: 680 });
     }
 }

@@ -27,7 +27,9 @@ const RELEASE_PAUSE: Duration = Duration::from_secs(1);
 /// At full load a segment lasts a fifth of a second, and making one takes four syncs of a busy
 /// disk.
 const BUSY_SEGMENT_LIFETIME: Duration = Duration::from_secs(1);
-const SPARES_WHEN_BUSY: u32 = 4;
+const SPARES_WHEN_BUSY: u64 = 4;
+/// The spares take at most one part in this many of the log's size.
+const SPARES_SHARE: u64 = 16;
 /// Writes are refused once the disk has less free space than this, or than a twentieth of its size
 /// if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
@@ -47,6 +49,11 @@ impl TrimPoints {
         self.0.lock()[worker.0] = from;
     }
 
+    /// Deletes what no worker needs of the log, if it is about to pass its size.
+    pub fn keep_log_within(&self, log_bytes: u64, preallocator: &WalPreallocator) {
+        is_disk_full_or_halt(preallocator.keep_within(log_bytes, self.lowest()));
+    }
+
     fn lowest(&self) -> u64 {
         self.0.lock().iter().copied().min().unwrap_or(0)
     }
@@ -58,25 +65,34 @@ pub fn maintain_wal(
     trim_points: &TrimPoints,
     ledger: &RewriteLedger,
     space: &DiskSpace,
+    (log_bytes, segment_bytes): (u64, u64),
 ) {
+    let spares_when_busy =
+        (log_bytes / segment_bytes / SPARES_SHARE).clamp(1, SPARES_WHEN_BUSY) as u32;
     let (mut last_made, mut busy_until) = (None, Instant::now());
     loop {
         is_disk_full_or_halt(preallocator.trim(trim_points.lowest()));
         let is_low = space.log_reserve.refill() || ledger.free_space().is_in_reserve();
         space.report(SpaceShortage::Reserve, is_low);
         let now = Instant::now();
-        let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };
+        let spares = if now < busy_until { spares_when_busy } else { 1 };
         let made = if is_low { Err(Error::Full) } else { preallocator.preallocate_up_to(spares) };
-        if matches!(made, Ok(true))
-            && last_made.replace(now).is_some_and(|it| now - it < BUSY_SEGMENT_LIFETIME)
-        {
+        let is_made = matches!(made, Ok(true));
+        if is_made && last_made.replace(now).is_some_and(|it| now - it < BUSY_SEGMENT_LIFETIME) {
             busy_until = now + BUSY_SEGMENT_LIFETIME;
         }
         let is_full = is_disk_full_or_halt(made);
         if is_full {
             is_disk_full_or_halt(preallocator.delete_recycled());
         }
-        sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
+        let limit = ledger.log_limit();
+        if is_made || limit < log_bytes {
+            trim_points.keep_log_within(limit, preallocator);
+        }
+        // A small log can fill several segments in one pause.
+        if !is_made {
+            sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
+        }
     }
 }
 

@@ -24,6 +24,10 @@ use super::maintenance::FreeSpace;
 /// Files are rewritten early once a draft of the largest partition would take the node past this
 /// percentage of its limit.
 const SCARCE_PERCENT: u64 = 80;
+/// A larger log would leave no room for the checkpoints that free it.
+pub const DISK_BYTES_PER_LOG_BYTE: u64 = 4;
+const LOG_LIMIT_STEPS: u64 = 16;
+const LOG_LIMIT_MIN: u64 = 1 << 20;
 
 /// The sizes of the drafts on the disk.
 pub type DraftSizes = BTreeMap<RaftGroupId, u64>;
@@ -42,8 +46,10 @@ pub struct RewriteLedger {
 struct LedgerState {
     reserved: DraftSizes,
     largest: BTreeMap<WorkerId, u64>,
+    unsaved: BTreeMap<WorkerId, u64>,
     /// The bytes that drafts may take together, as of the last reading of the disk gauge.
     shared_bytes: u64,
+    log_limit: Option<u64>,
 }
 
 /// What a reading of the disk means for rewrites.
@@ -123,6 +129,15 @@ impl RewriteLedger {
         self.state.lock().largest.insert(shard, bytes);
     }
 
+    pub fn set_unsaved(&self, shard: WorkerId, bytes: u64) {
+        self.state.lock().unsaved.insert(shard, bytes);
+    }
+
+    /// By how much the checkpoint files must still grow, to hold what the shards have applied.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.state.lock().unsaved.values().sum()
+    }
+
     /// Takes a reading of the disk gauge. `threshold` is the next size at which the node would count
     /// as near its limit, or at it.
     pub fn assess(
@@ -138,7 +153,20 @@ impl RewriteLedger {
         self.adjust_ballast(&state);
         let free = self.free_space();
         let free = FreeSpace { bytes: free.bytes.saturating_add(drafted), ..free };
-        state.assess(settled, limit, free, self.log_bytes)
+        let log_limit = *state.log_limit.insert(self.log_limit_for(limit));
+        state.assess(settled, limit, free, log_limit)
+    }
+
+    /// How large the log's files may be: `--log-size`, or less if the disk has no room for that.
+    pub fn log_limit(&self) -> u64 {
+        self.state.lock().log_limit.unwrap_or(self.log_bytes)
+    }
+
+    /// How large the log may be on a node that can use this much disk. It moves in steps, so that it
+    /// seldom changes, and each step is a few segments.
+    fn log_limit_for(&self, usable: u64) -> u64 {
+        let step = self.log_bytes.div_ceil(LOG_LIMIT_STEPS).max(LOG_LIMIT_MIN);
+        (usable / DISK_BYTES_PER_LOG_BYTE).next_multiple_of(step).max(step).min(self.log_bytes)
     }
 }
 

@@ -16,6 +16,7 @@ use super::tier::TierConfig;
 use crate::Error;
 use crate::api::HttpSettings;
 use crate::disk::flusher::FlusherSettings;
+use crate::disk::rewrite_room::DISK_BYTES_PER_LOG_BYTE;
 use crate::os::clock_sync::SyncSource;
 use crate::os::machine;
 use crate::security::SecuritySettings;
@@ -121,7 +122,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub other_cores: Option<Vec<usize>>,
     /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
-    /// restart [default: 2GiB, or an eighth of the disk limit if that is less]
+    /// restart. It is at most a quarter of the disk [default: 2GiB, or an eighth of the disk limit if that is less]
     #[arg(long, value_name = "SIZE")]
     pub log_size: Option<ByteSize>,
     /// Near this much resident memory, batches that add data are refused [default: the machine's
@@ -334,7 +335,12 @@ impl ServeArgs {
         let disk_limit = limit(given_disk_limit, machine::disk_bytes(&data_dir));
         // With the log this small, checkpoints of all that it holds fit in the disk limit's
         // reserve.
-        let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
+        let log_size =
+            self.log_size.or(file.log_size).unwrap_or(LOG_SIZE.min(ByteSize(disk_limit / 8)));
+        let log_size_max = ByteSize(disk_limit / DISK_BYTES_PER_LOG_BYTE).max(SIZE_MIN);
+        if log_size > log_size_max {
+            tracing::warn!(%log_size, "the disk has no room for this --log-size, so the log is kept to {log_size_max}");
+        }
         let compresses_events = self.compress_events.or(file.compress_events).unwrap_or(true);
         let usual = BrokerConfig::default();
         let kafka = BrokerConfig {
@@ -376,7 +382,7 @@ impl ServeArgs {
                 && !(self.no_pinning || file.no_pinning),
             shard_cores,
             other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
-            log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
+            log_bytes: log_size.clamp(SIZE_MIN, log_size_max).as_u64(),
             memory_limit,
             disk_limit,
             tier: TierConfig::resolve(

@@ -49,7 +49,8 @@ pub fn start(
     spawn_background("wal-prealloc", {
         let trim_points = trim_points.clone();
         let (preallocator, ledger, space) = (wal.preallocator(), ledger.clone(), space.clone());
-        move || maintenance::maintain_wal(&preallocator, &trim_points, &ledger, &space)
+        let sizes = (options.log_bytes, super::wal_config(options).segment_bytes);
+        move || maintenance::maintain_wal(&preallocator, &trim_points, &ledger, &space, sizes)
     })?;
     let log = wal.reader();
     spawn_background("wal-scrub", move || wal_scrub::run(&log))?;
@@ -61,7 +62,7 @@ pub fn start(
     let disks = DiskHandles {
         flush_queue: flush_queue.clone(),
         log: wal.reader(),
-        trim_points,
+        trim_points: trim_points.clone(),
         checkpointer,
     };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
@@ -113,6 +114,7 @@ pub fn start(
         node.clone(),
         node.flush_record.clone(),
         space,
+        trim_points,
         options.flusher(),
     )?;
     replayed.wait();

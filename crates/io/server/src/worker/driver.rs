@@ -214,6 +214,7 @@ impl WorkerDriver {
             Effect::LargestPartition { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
             }
+            Effect::Unsaved { bytes } => self.disks.checkpointer.ledger.set_unsaved(self.id, bytes),
             Effect::Withhold { log, from } => {
                 node.withhold(log, from);
                 if from.is_none() {

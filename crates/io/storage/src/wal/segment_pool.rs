@@ -116,6 +116,25 @@ impl WalPreallocator {
         self.0.poison_on_error(|| self.0.delete_trimmed(0))
     }
 
+    /// Whether the next segment is ready.
+    pub fn has_spare(&self) -> bool {
+        self.0.listed_end.load(SeqCst) > self.0.first_unused.load(SeqCst)
+    }
+
+    /// If one more segment would take the files past `bytes_max`, [trims](Self::trim) the log, and
+    /// keeps no segment for reuse.
+    pub fn keep_within(&self, bytes_max: u64, position: u64) -> Result<()> {
+        let disk = &*self.0.disk;
+        // Another thread may delete or rename a segment meanwhile.
+        let size = |number| disk.open(&segment::path(number)).and_then(|file| file.size());
+        let bytes: u64 = segment::list(disk).into_iter().flatten().flat_map(size).sum();
+        if bytes + self.0.segment_bytes > bytes_max {
+            self.trim(position)?;
+            self.delete_recycled()?;
+        }
+        Ok(())
+    }
+
     /// Drops the segments that lie wholly before `position`. No replay may be running.
     pub fn trim(&self, position: u64) -> Result<()> {
         let (pool, first) = (&self.0, BlockAddress::of(position).0.segment);

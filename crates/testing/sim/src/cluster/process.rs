@@ -511,7 +511,9 @@ impl Cluster {
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before.0,
-                Effect::LargestPartition { .. } | Effect::Withhold { .. } => {}
+                Effect::LargestPartition { .. }
+                | Effect::Unsaved { .. }
+                | Effect::Withhold { .. } => {}
                 Effect::ReserveMemory { bytes } => {
                     process.threads[worker.0].reserved_memory = bytes
                 }

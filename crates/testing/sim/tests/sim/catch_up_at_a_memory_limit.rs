@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_model::{LogIndex, Request, Response};
+use kore_model::{LogIndex, PartitionId, Request, Response};
 use kore_node::MemoryRoom;
 use kore_sim::{CALL_TIMEOUT, Judgement, Shape, lost_majority};
 
@@ -258,4 +258,27 @@ fn a_follower_that_the_quorum_needs_passes_its_memory_limit_if_the_machine_has_r
     let response = story.try_to_delete(0..ROWS)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     story.world.recover_and_judge()
+}
+
+#[test]
+fn a_node_with_no_memory_to_spare_fetches_one_snapshot_at_a_time() -> Judgement {
+    const SHARDS_MAX: usize = 3;
+    assert!(transfers_at_once(u64::MAX)? > SHARDS_MAX);
+    assert!((1..=SHARDS_MAX).contains(&transfers_at_once(0)?));
+    Ok(())
+}
+
+fn transfers_at_once(spare: u64) -> Judgement<usize> {
+    let mut story = Story::of(12, 0)?;
+    let b = story.b;
+    story.world.cluster.kill(b);
+    for row in 0..ROWS as u32 {
+        let mut keys = story.keys_on(PartitionId(row % story.partitions));
+        story.try_to_put(keys.next().expect("there is no end of them"))?;
+    }
+    story.hold_chunks();
+    story.world.cluster.start(b);
+    story.replica(b);
+    story.run_with_room(MemoryRoom { spare, ..MemoryRoom::UNLIMITED }, 10 * A_MOMENT)?;
+    Ok(story.world.cluster.status(b).iter().filter(|it| it.restoring).count())
 }

@@ -346,7 +346,7 @@ impl Story {
 
 pub fn room_for_rows(rows: usize) -> MemoryRoom {
     let bytes = (rows * ROW_BYTES) as u64;
-    MemoryRoom { below_limit: bytes as i64, in_machine: bytes }
+    MemoryRoom { below_limit: bytes as i64, in_machine: bytes, ..MemoryRoom::NONE }
 }
 
 pub fn value(row: usize) -> Bytes {

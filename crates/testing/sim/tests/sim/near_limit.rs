@@ -73,20 +73,27 @@ fn has_index_after_a_restart(short_of: Option<Resource>) -> Judgement<bool> {
 
 /// One replica is down, and another restarts on a file system that has no byte left.
 #[test]
-#[should_panic(expected = "known issue 478")]
 fn a_replica_with_no_room_for_its_log_still_helps_to_serve_reads() {
-    assert!(is_read_after_a_restart(false).unwrap());
-    assert!(is_read_after_a_restart(true).unwrap(), "known issue 478: the get waited");
+    assert!(is_read_after_a_restart(HostId(1), false).unwrap());
+    assert!(is_read_after_a_restart(HostId(1), true).unwrap(), "the get waited");
 }
 
-fn is_read_after_a_restart(is_full: bool) -> Judgement<bool> {
+/// The same, but it is the leader that restarts, and it needs the full replica's vote.
+#[test]
+#[should_panic(expected = "known issue 478")]
+fn a_replica_with_no_room_for_its_log_still_helps_to_elect_a_leader() {
+    assert!(is_read_after_a_restart(HostId(0), false).unwrap());
+    assert!(is_read_after_a_restart(HostId(0), true).unwrap(), "known issue 478: the get waited");
+}
+
+fn is_read_after_a_restart(host: HostId, is_full: bool) -> Judgement<bool> {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     world.run_for(Duration::from_secs(10))?;
     let (full, down) = (HostId(1), HostId(2));
     world.cluster.kill(down);
     world.run_for(Duration::from_secs(5))?;
-    world.cluster.kill(full);
-    world.cluster.start(full);
+    world.cluster.kill(host);
+    world.cluster.start(host);
     world.cluster[full].disk.set_full(is_full);
     world.run_for(Duration::from_secs(10))?;
     Ok(world.call(Request::Get(key()), CALL_TIMEOUT)? == Response::Row(None))

@@ -6,33 +6,34 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use kore_local::{Options, network};
+use kore_local::Options;
 use kore_model::{Batch, NotAttempted, Outcome};
 
-use crate::support::{Kore, committed, until};
+use crate::stored_data::{archive, unpack};
+use crate::support::{Kore, committed, until, volumes};
 
-/// A file system of 200 MiB, which only the test's own mount namespace has.
+/// A file system that only the test's own mount namespace has.
 const VOLUME: &str = "/run";
+const VOLUME_BYTES: u64 = 200 << 20;
 
 /// Starts a cluster whose last node has the volume. Returns `None` once it has run the test in
 /// namespaces of its own.
 async fn on_a_small_volume(test: &str, nodes: usize, log_size: &str) -> Option<Kore> {
-    if !network::is_enclosed() {
-        network::run_test_enclosed(&format!("full_disks::{test}"));
-        return None;
-    }
-    let script = format!("ip link set lo up; mount -t tmpfs -o size=200m none {VOLUME}");
-    assert!(Command::new("sh").args(["-ec", &script]).status().unwrap().success());
+    volumes::enclose(&format!("full_disks::{test}"))?;
+    volumes::mount(VOLUME.as_ref(), VOLUME_BYTES);
     let flags = vec![format!("--log-size={log_size}")];
     let mut kore = Kore::start_with(Options { flags, ..Kore::options(nodes) }).await;
     kore.settle().await;
     kore.nodes.stop(nodes - 1).unwrap();
-    let dir = kore.nodes.data_dir(nodes - 1);
-    assert!(Command::new("mv").arg(&dir).arg(data_dir()).status().unwrap().success());
-    std::os::unix::fs::symlink(data_dir(), dir).unwrap();
+    move_to_volume(&kore.nodes.data_dir(nodes - 1));
     kore.nodes.restart(nodes - 1).unwrap();
     kore.settle().await;
     Some(kore)
+}
+
+fn move_to_volume(dir: &Path) {
+    assert!(Command::new("mv").arg(dir).arg(data_dir()).status().unwrap().success());
+    std::os::unix::fs::symlink(data_dir(), dir).unwrap();
 }
 
 fn data_dir() -> PathBuf {
@@ -127,4 +128,39 @@ async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections()
     kore.nodes.restart(2).unwrap();
     kore.nodes.restart(0).unwrap();
     assert_eq!(kore.value(&key).await.unwrap(), "paid");
+}
+
+/// The log alone would take all that the other program has left.
+#[tokio::test]
+async fn a_log_keeps_to_the_room_that_its_disk_has() {
+    let test = "a_log_keeps_to_the_room_that_its_disk_has";
+    let Some(kore) = on_a_small_volume(test, 1, "1GiB").await else { return };
+    fs::write(Path::new(VOLUME).join("filler"), vec![1; 100 << 20]).unwrap();
+    let disk = async || kore.client.node_status(kore.nodes.address(0)).await.unwrap().disk;
+    for _ in 0..300 {
+        let put = Batch::new().put(kore.key_on(0, "order"), vec![7; 500_000]);
+        committed(kore.client.commit_outcome(put).await);
+    }
+    assert!(disk().await.limit < 100 << 20, "the limit counts room that the node cannot have");
+
+    let more = disk().await.limit as usize - (40 << 20);
+    fs::write(Path::new(VOLUME).join("more"), vec![1; more]).unwrap();
+    until("the log has shrunk", async || disk().await.used < 20 << 20).await;
+}
+
+#[tokio::test]
+async fn an_upgraded_node_starts_on_a_full_disk() {
+    let Some(()) = volumes::enclose("full_disks::an_upgraded_node_starts_on_a_full_disk") else {
+        return;
+    };
+    volumes::mount(VOLUME.as_ref(), VOLUME_BYTES);
+    let (mut nodes, _) = unpack(&archive("fixtures/7e9ce451-killed"));
+    move_to_volume(&nodes.data_dir(0));
+    fill_volume();
+    nodes.restart(0).unwrap();
+    until("it has started", async || {
+        nodes.check().unwrap();
+        fs::read_to_string(nodes.log_file(0)).unwrap().contains("replayed the log")
+    })
+    .await;
 }

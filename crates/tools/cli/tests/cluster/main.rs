@@ -10,6 +10,7 @@ mod tier_image;
 mod tier_recovery;
 
 mod added_partitions;
+mod at_limits;
 mod backup;
 mod backup_choice;
 mod backup_faults;

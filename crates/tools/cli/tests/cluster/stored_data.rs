@@ -105,7 +105,7 @@ async fn streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore
     }
 }
 
-fn archive(name: &str) -> PathBuf {
+pub fn archive(name: &str) -> PathBuf {
     format!("{}/../../testing/stored/{name}.tar.zst", env!("CARGO_MANIFEST_DIR")).into()
 }
 

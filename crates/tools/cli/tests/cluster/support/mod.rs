@@ -8,6 +8,7 @@ pub mod load;
 mod slow_link;
 pub mod tool;
 pub mod users;
+pub mod volumes;
 
 use std::time::{Duration, Instant};
 
