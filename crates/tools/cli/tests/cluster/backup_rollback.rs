@@ -42,9 +42,11 @@ async fn backs_up_all_events_after_losing(
     pause: Duration,
     deletion: impl AsyncFnOnce(&Kore, Duration),
 ) {
-    let (mut kore, store) = (Kore::start(1).await, Store::new());
+    let (mut kore, store) = (Kore::start_uncompressed(Kore::options(1)).await, Store::new());
+    // Segments are small, so that the last event's is not the only one.
+    kore.run(&format!("stream alter {STREAM} --retention-bytes 12MiB")).text();
     for _ in 0..10 {
-        let batch = Batch::new().append(STREAM, kore.event_on(0, "paid"));
+        let batch = Batch::new().append(STREAM, kore.event_on(0, "x".repeat(500_000)));
         committed(kore.client.commit_outcome(batch).await);
     }
     let appended = Instant::now();
