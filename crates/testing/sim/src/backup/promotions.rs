@@ -57,7 +57,7 @@ struct Operator {
     /// The newest cut that had been reported at the first `promote` since the last `cancel` succeeded.
     asked_at: Option<Timestamp>,
     decided: Option<ChosenCut>,
-    /// Whether a fall-back has found no sound cut, while the store was well.
+    /// Whether a fall-back has found a damaged object in every base, while the store was well.
     has_no_sound_cut: bool,
 }
 
@@ -113,8 +113,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
             if operator.command.is_none() || round == FAULTY_ROUNDS {
                 operator.promote(&site, true, rng);
             }
-            operator.has_no_sound_cut |=
-                matches!(operator.go_on(&site)?, Some(Error::Damaged { .. }));
+            operator.has_no_sound_cut |= operator.go_on(&site)?.is_some_and(is_damage_in_base);
         }
         operator.check_record(&site)?;
         machines.retain_mut(|it| it.now_or_never().map(|done| promoted.push(done)).is_none());
@@ -231,6 +230,10 @@ async fn stand_by(
     }
 }
 
+fn is_damage_in_base(error: Error) -> bool {
+    matches!(error, Error::Damaged { backup, .. } if Repository::is_base(&backup))
+}
+
 async fn verify(repository: &Repository, cut: &Manifest) -> Result<(), Error> {
     let mut all = Vec::new();
     for group in cut.settings.layout().groups() {
@@ -317,9 +320,7 @@ impl FirstSite {
             let cursor = StandbyCursor::begin(&self.truth, &[]).await?;
             verify(&self.truth, cursor.at()).await
         };
-        let is_base =
-            |error| matches!(error, Error::Damaged { backup, .. } if Repository::is_base(&backup));
-        self.has_flipped_bit && decided.is_some() && block_on(restore).is_err_and(is_base)
+        self.has_flipped_bit && decided.is_some() && block_on(restore).is_err_and(is_damage_in_base)
     }
 }
 
