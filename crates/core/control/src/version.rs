@@ -43,6 +43,8 @@ impl ClusterVersion {
     pub const KEY_PLACEMENT: Self = Self(4);
     /// A secured node marks its data directory as such.
     pub const SECURED_MARK: Self = Self(4);
+    /// A backup says whether its cluster's clocks were synchronised.
+    pub const SYNCHRONISED_CLOCKS: Self = Self(4);
     /// A stream's revision rises at each change, though it may be from the map of a cluster that was backed up.
     pub const RISING_REVISIONS: Self = Self(7);
     /// A stream records that its keys were once placed otherwise than by Kore's hash.

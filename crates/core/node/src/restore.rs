@@ -27,7 +27,10 @@ pub fn restored_log(
     term_of: impl Fn(RaftGroupId) -> Term,
 ) -> Option<Bytes> {
     let (mut wal, LogIndex(commit)) = (WorkerWal::default(), RESTORED_INDEX);
-    if let Some((origin, version)) = time {
+    if let Some((mut origin, version)) = time {
+        if version < ClusterVersion::SYNCHRONISED_CLOCKS && origin.behind.is_zero() {
+            origin.behind = TimeOrigin::UNSYNCHRONISED;
+        }
         let record = match version < ClusterVersion::LIFETIMES {
             true => WalRecord::Clock(SavedClock::from(origin).of_version_2().into()),
             false => WalRecord::TimeOrigin(origin),

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use kore_control::ClusterVersion;
 use kore_local::{Cluster, Options};
+use kore_model::ClockState;
 use kore_stored::{BACKUPS, Brief, Contents, Fixture, NODES, ONCE_COMPACTED, PARTITIONS, Shell};
 use serde::de::DeserializeOwned;
 use test_each_file::test_each_path;
@@ -83,6 +84,30 @@ async fn a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore()
     shell.run("stream alter hold-changes --retention 1s").unwrap();
     until("retention has run", async || fetch("hold-changes").is_ok_and(|it| it.is_empty())).await;
     assert_eq!(fetch("payments").unwrap().len(), 16, "each era has eight");
+}
+
+/// It does not say whether its clocks were synchronised.
+#[tokio::test]
+async fn the_time_since_a_backup_of_the_first_release_is_in_doubt_as_far_as_the_clocks_show() {
+    let _room = Kore::room().await;
+    for has_ntp in [true, false] {
+        let (mut nodes, fixture) = unpack(&archive("fixtures/7e9ce451-stopped"));
+        let ntp = nodes.dir().join("ntp");
+        if has_ntp {
+            fs::write(&ntp, "").unwrap();
+        }
+        nodes.options_mut().flags.push(format!("--clock-sync-file={}", ntp.display()));
+        start_restored(&mut nodes, &fixture, "");
+        let shell = Shell::of(&mut nodes);
+        let page = shell.run("table scan holds --live --prefix first/long/2").unwrap();
+        assert!(page[0]["rows"][0]["expires"].is_string(), "{page:?}");
+        let client = backup::connect(&nodes).await;
+        until("every node doubts the stop", async || {
+            let mut statuses = client.status().await.members.into_iter().map(|it| it.status);
+            statuses.all(|it| it.is_ok_and(|it| it.clocks.state == ClockState::Unconfirmed))
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
