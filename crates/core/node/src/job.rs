@@ -6,7 +6,7 @@ use kore_model::forgetting::ForgetOrder;
 use kore_model::transaction::{TransactionRequest, TransactionTable};
 use kore_model::{
     Batch, Catalog, CopyDate, CutRequest, EventLogId, Invalid, Layout, NotAttempted, PartitionId,
-    RaftGroupId, Request, RequestId, Scan, TableId, limits,
+    RaftGroupId, Request, RequestId, Scan, ScanView, TableId, limits,
 };
 use kore_partition::{AddLocking, RequestIdPart, RowKey};
 
@@ -46,6 +46,8 @@ pub(crate) enum JobBody {
     Read(ReadQuery),
     /// A get that its client will confirm.
     UnconfirmedRead(ReadQuery),
+    /// A page of a snapshot that the leader lacks. Any replica that holds the snapshot answers it.
+    FollowerPage(TableId, Box<Scan>),
     /// Asks for the replica's term. A follower answers it too.
     Term,
     AlterCluster(MetadataProposal),
@@ -97,7 +99,7 @@ impl JobBody {
                 Self::Read(ReadQuery::Row(key)) | Self::UnconfirmedRead(ReadQuery::Row(key)) => {
                     key.bytes.len()
                 }
-                Self::Read(ReadQuery::Scan(_, scan)) => {
+                Self::Read(ReadQuery::Scan(_, scan)) | Self::FollowerPage(_, scan) => {
                     let keys = [&scan.prefix, &scan.cursor, &scan.from].into_iter().chain(&scan.to);
                     keys.map(|it| it.len()).sum()
                 }
@@ -224,6 +226,19 @@ impl Job {
         Self { body, ..self }
     }
 
+    /// If `is_wanted` and the job is a page of a snapshot, any replica that holds that serves it.
+    pub fn at_any_replica(mut self, is_wanted: bool) -> Self {
+        self.body = match self.body {
+            JobBody::Read(ReadQuery::Scan(table, scan))
+                if is_wanted && matches!(scan.view, ScanView::Snapshot(_)) =>
+            {
+                JobBody::FollowerPage(table, scan)
+            }
+            other => other,
+        };
+        self
+    }
+
     /// Asks the leader how far a replica must have come to serve readers. The read is linearizable,
     /// and fails if the stream with this ID has been dropped.
     pub fn published_end(layout: Layout, log: EventLogId) -> Self {
@@ -281,7 +296,7 @@ impl Job {
                 ReadQuery::EndOffset(..) | ReadQuery::PublishedEnd(..) | ReadQuery::StartOffset(_),
             ) => JobKind::EndOffset,
             JobBody::Read(ReadQuery::Outcome(_)) => JobKind::Inspect,
-            JobBody::Read(ReadQuery::Scan(..)) => JobKind::Scan,
+            JobBody::Read(ReadQuery::Scan(..)) | JobBody::FollowerPage(..) => JobKind::Scan,
             JobBody::AlterCluster(_) | JobBody::Cut(_) | JobBody::Snapshot(_) => JobKind::Admin,
         }
     }

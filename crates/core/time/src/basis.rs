@@ -23,7 +23,7 @@ pub struct TimeBasis {
     pub leaps_ms: i64,
     pub over_stops: Duration,
     pub over_pauses: Duration,
-    /// Only earlier releases used it.
+    /// How far the wall clocks have been put forward during the doubt. That may have been for a pause.
     pub walls_ahead: Duration,
     pub doubt: Option<TimeDoubt>,
     pub late: LateRanges,
@@ -56,6 +56,13 @@ pub struct LateRows {
 /// The latest such ranges, oldest first. They are kept apart so that the rows in between need not wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LateRanges([Option<LateRows>; 4]);
+
+impl StopLength {
+    /// The longest that the clocks show, or else the shortest, if they set no bound.
+    pub(crate) fn shown(self) -> Duration {
+        if self.max == Duration::MAX { self.min } else { self.max }
+    }
+}
 
 impl TimeDoubt {
     /// Whether the lifetime of the row with this version began before the stop.

@@ -37,6 +37,8 @@ pub struct Checkers {
 #[derive(Clone, Copy, Debug)]
 struct Checker {
     elapsed: ClockReading,
+    /// What that time was as it answered.
+    answered: Timestamp,
     steady_since: Timestamp,
     woke: Timestamp,
     /// It has counted towards every round since our elapsed time was this, and was never ahead.
@@ -106,12 +108,24 @@ impl Checkers {
         let earlier = self.last.iter().find(|(node, _)| *node == from).and_then(|(_, it)| *it);
         let checker = theirs.filter(|&it| !ours.is_behind(it, now)).map(|it| Checker {
             elapsed: ClockReading::new(it.elapsed, now),
+            answered: it.elapsed,
             steady_since: it.steady_since,
             woke: it.woke,
             checks_since: earlier.map_or(ours.for_leader(now).elapsed, |it| it.checks_since),
         });
         self.open.retain(|(node, _)| *node != from);
         self.open.push((from, checker));
+    }
+
+    /// The latest elapsed time at which a follower of our quorum answered.
+    pub(crate) fn answered(&self) -> Timestamp {
+        self.last.iter().filter_map(|(_, it)| *it).map(|it| it.answered).max().unwrap_or_default()
+    }
+
+    /// Whether no node of our quorum is known to have gained time since then that it had not measured.
+    pub(crate) fn are_steady(&self, since: Timestamp, ours: &NodeTime) -> bool {
+        let theirs = self.last.iter().filter_map(|(_, it)| *it).map(|it| it.steady_since);
+        theirs.chain([ours.steady_since]).all(|it| it <= since)
     }
 
     /// For each node of our quorum, whether it has found since then that it had been paused.

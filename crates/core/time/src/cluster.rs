@@ -16,7 +16,7 @@ use crate::lone_clock::lag_in_doubt;
 use crate::rival::RivalMajority;
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
-    NodeTime, StopLength, TOLERANCE, TimeBounds, millis, span,
+    NodeTime, PAUSE_MIN, StopLength, TOLERANCE, TimeBounds, millis, span,
 };
 
 /// Cluster time loses a millisecond in each of these periods while the wall clocks are a little behind.
@@ -44,10 +44,11 @@ type Uptime = Option<(u64, Duration)>;
 pub struct ClusterClock {
     /// It is `None` on a disk that has never known the time.
     ours: Option<Estimate>,
-    /// Our elapsed time at its last leap, and the instant of that.
+    /// Our elapsed time when it last gained time that we had not measured.
     steady_since: Timestamp,
+    /// When it last gained so much that this was a leap.
     leapt: Instant,
-    /// The same for the last leap of a time that we knew, which shows a pause and not a reboot.
+    /// Our elapsed time at the last leap of a time that we knew, which shows a pause and not a reboot.
     woke: Timestamp,
     boot: u64,
     companions: Companions,
@@ -189,6 +190,10 @@ impl ClusterClock {
             if before.source >= Source::Copy {
                 self.woke = self.steady_since;
             }
+        } else if ours.elapsed.earliest - before.elapsed.latest > PAUSE_MIN
+            && heard.since() >= self.leapt
+        {
+            self.steady_since = ours.elapsed.earliest.at(now);
         }
         // Readings from before a pause of our machine lack it, as our time did.
         let are_fresh = heard.since() >= self.leapt;

@@ -37,6 +37,8 @@ pub(crate) enum UnconfirmedKeys {
     Delayed,
     /// The log has had no time yet, so no lifetime has begun.
     Absent,
+    /// As `Moved`, where a doubt ends. Only so much of that part is known to have been the stop.
+    MovedPastStop(Duration),
 }
 
 /// Says that a majority of the nodes has agreed with the times at which some lifetimes began.
@@ -188,12 +190,14 @@ impl Leap {
             UnconfirmedKeys::Delayed => (0, unchecked_ms),
             UnconfirmedKeys::Absent => (0, 0),
             UnconfirmedKeys::Aged if !is_disputed => (0, 0),
-            UnconfirmedKeys::Aged | UnconfirmedKeys::Moved => (unchecked_ms, 0),
+            UnconfirmedKeys::Aged | UnconfirmedKeys::Moved | UnconfirmedKeys::MovedPastStop(_) => {
+                (unchecked_ms, 0)
+            }
         };
         let confirmed = starts.confirmed.version;
 
         let mut late = Vec::from_iter(basis.late.iter());
-        let mut unplaced_ms = unchecked_ms;
+        let (mut unplaced_ms, mut walls_ahead) = (unchecked_ms, Duration::ZERO);
         // A node saves its time at each heartbeat, so the log's can be a little later.
         let is_new_stop = doubt.is_none() || self.stopped + 2 * LEAP_MIN > starts.doubted;
         if let Some(TimeDoubt { since, stop }) = doubt {
@@ -205,7 +209,15 @@ impl Leap {
             range.by_ms = range.by_ms.saturating_add(by_ms);
             late.push(if is_new_stop { LateRows { through: version, ..range } } else { range });
             if self.stop.is_none() && confirmed >= since && !is_disputed {
-                unplaced_ms = unplaced_ms.saturating_sub(millis(stop.max));
+                let known = match self.keys {
+                    UnconfirmedKeys::MovedPastStop(known) => known,
+                    _ => stop.max,
+                };
+                unplaced_ms = unplaced_ms.saturating_sub(millis(known));
+            } else if let Some(new) = self.stop {
+                let jump_ms =
+                    if is_new_stop { 0 } else { millis(new.shown()) - millis(stop.shown()) };
+                walls_ahead = span(millis(basis.walls_ahead).saturating_add(jump_ms));
             }
         }
         if is_new_stop {
@@ -219,7 +231,7 @@ impl Leap {
             leaps_ms: self.leaps.total_ms(),
             over_stops: self.leaps.believed,
             over_pauses: self.leaps.disputed,
-            walls_ahead: Duration::ZERO,
+            walls_ahead,
             doubt: self
                 .stop
                 .map(|stop| TimeDoubt { since: doubt.map_or(version, |it| it.since), stop }),

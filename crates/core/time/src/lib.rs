@@ -49,9 +49,10 @@ pub use logged::LoggedTime;
 pub use node_time::NodeTime;
 pub use timekeeper::Timekeeper;
 
-/// Clocks that are read over a network differ by less than this with no leap. Lifetimes are only
-/// this exact.
+/// Clocks that are read over a network differ by less than this with no leap.
 pub const LEAP_MIN: Duration = Duration::from_millis(100);
+/// A vote that puts a node's time forward by more than this makes up for a pause, and not for drift.
+const PAUSE_MIN: Duration = Duration::from_millis(10);
 /// A shorter gap in time is taken for no pause, and is worth no wait.
 const GAP_MIN: Duration = Duration::from_secs(1);
 /// The nodes of one majority learn within this time of each other that they agree.

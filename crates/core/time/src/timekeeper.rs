@@ -11,8 +11,8 @@ use kore_model::{Instant, Timestamp};
 use crate::bounds::{ClockBounds, ClockReading};
 use crate::leap::UnconfirmedKeys;
 use crate::{
-    AGREEMENT_SPREAD, Checkers, Confirm, GAP_MIN, LEAP_MIN, Leap, Leaps, NodeTime, Starts,
-    StopLength, TimeBasis, TimeBounds, millis,
+    AGREEMENT_SPREAD, Checkers, Confirm, GAP_MIN, LEAP_MIN, Leap, Leaps, NodeTime, PAUSE_MIN,
+    Starts, StopLength, TimeBasis, TimeBounds, millis,
 };
 
 /// A busy log gets a [`Confirm`] this often.
@@ -27,8 +27,12 @@ const WAITING_MAX: usize = 8;
 pub struct Timekeeper {
     leaps: Leaps,
     stop: Option<StopLength>,
+    /// The least that the wall clocks have shown of that stop.
+    least_stop: Option<Duration>,
     /// The slowest clock by which we may have begun a lifetime. It is `None` until a quorum has answered.
     clock: Option<ClockReading>,
+    /// Since when our node's time had been steady then.
+    steady_since: Timestamp,
     /// When that quorum had answered, if we then waited for the other replicas.
     answered: Option<Instant>,
     /// What is to be confirmed once a majority has agreed with this elapsed time.
@@ -43,7 +47,9 @@ impl Timekeeper {
         Self {
             leaps: basis.leaps(),
             stop,
+            least_stop: stop.map(|it| it.shown().saturating_sub(basis.walls_ahead)),
             clock: None,
+            steady_since: Timestamp::default(),
             answered: None,
             waiting: VecDeque::new(),
             newest: None,
@@ -53,6 +59,7 @@ impl Timekeeper {
     /// Whether entries may be stamped. If not, [`Self::settle`] must come first.
     pub fn is_settled(&self, node: &NodeTime) -> bool {
         self.clock.is_some_and(|clock| self.date(node).earliest - clock <= LEAP_MIN)
+            && self.steady_since == node.steady_since
             && !self.has_news(node)
     }
 
@@ -61,10 +68,18 @@ impl Timekeeper {
         self.is_settled(node).then(|| self.date(node).at(now))
     }
 
-    /// The time for any entry.
-    pub fn stamp(&mut self, node: &NodeTime, now: Instant) -> Option<TimeBounds> {
+    /// The time for any entry. A follower passes our time even if that lacks a pause of up to
+    /// [`LEAP_MIN`], so lifetimes begin no earlier than by the follower's own.
+    pub fn stamp(
+        &mut self,
+        checkers: &Checkers,
+        node: &NodeTime,
+        now: Instant,
+    ) -> Option<TimeBounds> {
         self.clock = self.clock.min(Some(self.date(node).latest));
-        self.time(node, now)
+        let TimeBounds { earliest, latest } = self.time(node, now)?;
+        let checked = checkers.answered().moved(self.leaps.set_ms);
+        Some(TimeBounds { earliest, latest: checked.clamp(latest, latest + LEAP_MIN) })
     }
 
     /// Whether [`Self::settle`] should wait, though a quorum has answered. That quorum lacks some time, and
@@ -108,7 +123,13 @@ impl Timekeeper {
             is_unchallenged && !woken().all(|it| it)
                 || node.ours.was_synchronised && !woken().any(|it| it)
         };
-        let are_dates_likely = leaps.epoch == self.leaps.epoch && starts.is_some_and(are_likely);
+        // A clock that ran throughout has ended the doubt, so the dates of that lack the stop.
+        let is_stop_measured = self.stop.is_some()
+            && node.stop.is_none()
+            && (leaps.believed, leaps.disputed) == (self.leaps.believed, self.leaps.disputed)
+            && !is_disputed;
+        let are_dates_likely =
+            leaps.epoch == self.leaps.epoch && !is_stop_measured && starts.is_some_and(are_likely);
         // One paused node can cause a brief leap, which is not worth changing a date that callers have seen.
         let unmeasured_ms = date.latest.ahead_of(measured);
         let is_brief = unmeasured_ms - (leaps.set_ms - self.leaps.set_ms) <= millis(GAP_MIN);
@@ -122,6 +143,8 @@ impl Timekeeper {
                 UnconfirmedKeys::Absent
             } else if are_dates_likely || is_brief {
                 UnconfirmedKeys::Delayed
+            } else if let (Some(known), None) = (self.least_stop, node.stop) {
+                UnconfirmedKeys::MovedPastStop(known)
             } else {
                 UnconfirmedKeys::Moved
             },
@@ -129,11 +152,17 @@ impl Timekeeper {
         };
         // A new leader in a doubt may follow a second stop, though the clocks show none.
         let may_follow_stop = self.clock.is_none() && node.stop.is_some();
+        // A small gap is only the delay of an answer, unless a node has made up for a pause.
+        let is_steady = |it: Starts| checkers.are_steady(it.unconfirmed_since(), node);
+        let gap_max = if starts.is_some_and(is_steady) { LEAP_MIN } else { PAUSE_MIN };
         let is_due =
-            has_news || may_follow_stop || starts.is_none() || date.earliest - measured > LEAP_MIN;
+            has_news || may_follow_stop || starts.is_none() || date.earliest - measured > gap_max;
         (self.clock, self.waiting, self.newest) = (Some(date.latest), VecDeque::new(), None);
+        self.steady_since = node.steady_since;
         is_due.then(|| {
             (self.leaps, self.stop) = (leaps, node.stop);
+            self.least_stop =
+                node.stop.map(|it| it.shown().min(self.least_stop.unwrap_or(Duration::MAX)));
             leap
         })
     }

@@ -151,8 +151,9 @@ impl Client {
     }
 
     /// Asks one node's own replica for a page, with no retry. Returns `None` if it gives no answer in time.
+    /// That replica may lag, so the caller must know that the table has not been dropped.
     pub async fn scan_at(&self, node: NodeId, scan: Scan, timeout: Duration) -> Option<Response> {
-        let options = CallOptions { direct: true, ..CallOptions::new(timeout) };
+        let options = CallOptions { direct: true, unconfirmed: true, ..CallOptions::new(timeout) };
         let page = async { self.driver.grpc(node).await?.scan(scan, options).await.ok() };
         tokio::time::timeout(timeout, page).await.ok()?
     }

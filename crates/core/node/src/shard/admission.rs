@@ -94,7 +94,10 @@ impl AdmissionQueue {
     ) -> Option<QueuedRequest> {
         let key = QueueKey {
             partition: to,
-            is_read: matches!(request.body, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
+            is_read: matches!(
+                request.body,
+                JobBody::Read(_) | JobBody::UnconfirmedRead(_) | JobBody::FollowerPage(..)
+            ),
         };
         if self.queues.is_empty() && self.has_room(cx) && self.is_unblocked(key, replicas, cx) {
             self.started += 1;

@@ -1,9 +1,10 @@
 //! Serves the pages of a table snapshot at a replica that does not lead.
 //!
-//! A snapshot never changes, so any replica that holds it gives the same rows, and needs no quorum. A
-//! leader that has restarted or loaded a peer's state has none, and its node asks the others.
+//! A snapshot never changes, so any replica that holds it gives the same rows. A leader that has
+//! restarted or loaded a peer's state has none, and its node asks the others. Only its own confirmed
+//! read shows that the table has not been dropped, so a client's pages go to the leader first.
 
-use kore_model::{Instant, ScanView};
+use kore_model::{Instant, NotAttempted, Scan, ScanView, TableId};
 use kore_partition::ReadTime;
 
 use super::leader_state::BUSY;
@@ -12,28 +13,28 @@ use super::reads::PendingRead;
 use super::scans::{PendingScan, SCANS_MAX};
 use crate::Caller;
 use crate::context::Context;
-use crate::job::{JobBody, ReadQuery};
+use crate::job::ReadQuery;
 
 impl PartitionReplica {
-    /// Whether the job asks for a page of a snapshot that we can read.
-    pub fn holds_snapshot_for(&self, body: &JobBody) -> bool {
-        let JobBody::Read(ReadQuery::Scan(table, scan)) = body else { return false };
-        let partition = &self.applier.partition;
-        matches!(scan.view, ScanView::Snapshot(id) if partition.can_read_snapshot((id, *table)))
-    }
-
     pub fn admit_follower_page(
         &mut self,
         caller: Caller,
-        query: ReadQuery,
+        table: TableId,
+        scan: Box<Scan>,
         deadline: Instant,
         cx: &mut Context,
     ) {
+        let partition = &self.applier.partition;
+        if !matches!(scan.view, ScanView::Snapshot(id) if partition.can_read_snapshot((id, table)))
+        {
+            return cx.refuse(caller, NotAttempted::not_leader(self.id(), self.raft.leader()));
+        }
         if self.follower_pages.len() >= SCANS_MAX {
             return cx.refuse(caller, BUSY);
         }
+        let query = ReadQuery::Scan(table, scan);
         let read = PendingRead { caller, query, deadline, is_unconfirmed: false };
-        let page = PendingScan::new(read, &self.applier.partition, ReadTime::default());
+        let page = PendingScan::new(read, partition, ReadTime::default());
         self.follower_pages.push(page);
         self.serve_follower_pages(cx);
     }

@@ -157,7 +157,7 @@ impl LeaderState {
                 let read = PendingRead { caller, query, deadline, is_unconfirmed };
                 self.reads.push(read, commit, &mut self.rounds)
             }
-            JobBody::Term | JobBody::Cut(_) | JobBody::Snapshot(_) => {
+            JobBody::Term | JobBody::FollowerPage(..) | JobBody::Cut(_) | JobBody::Snapshot(_) => {
                 unreachable!("the shard answers it, whoever leads")
             }
             JobBody::AlterCluster(_) => unreachable!("metadata changes are for the control group"),
@@ -346,7 +346,12 @@ impl LeaderState {
 
     /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
     /// or a batch may be waiting for it.
-    pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
+    pub fn next_entry(
+        &mut self,
+        partition: &Partition,
+        raft: &RaftGroup,
+        cx: &Context,
+    ) -> Option<Vec<u8>> {
         if cx.state.is_mid_round || cx.now.instant < self.paused_until {
             return None;
         }
@@ -358,7 +363,7 @@ impl LeaderState {
                 || self.reads.is_waiting()
                 || partition.has_queue());
         let round = self.rounds.confirmed();
-        if is_wanted { self.entries.pop(self.time.stamp(cx)?, round) } else { None }
+        if is_wanted { self.entries.pop(self.time.stamp(raft, cx)?, round) } else { None }
     }
 
     /// The time for an entry that is proposed apart from the others. It is zero, which leaves the

@@ -47,14 +47,12 @@ impl PartitionReplica {
         let is_open = self.is_open();
         if deadline <= cx.now.instant || is_open && self.has_foreign_map(cx) {
             cx.refuse(caller, BUSY);
+        } else if let JobBody::FollowerPage(table, scan) = body {
+            self.admit_follower_page(caller, table, scan, deadline, cx);
         } else if is_open && let Some(leader_state) = &mut self.leadership.state {
             self.leadership.requests += 1;
             let commit = self.raft.commit_index();
             leader_state.submit(caller, body, deadline, commit, &self.applier.partition, cx);
-        } else if self.holds_snapshot_for(&body)
-            && let JobBody::Read(query) = body
-        {
-            self.admit_follower_page(caller, query, deadline, cx);
         } else if self.raft.is_leader() || self.raft.is_candidate() {
             self.hold(LeaderInput::Job { caller, body, deadline }, cx);
         } else {
@@ -132,7 +130,7 @@ impl PartitionReplica {
             leader_state.advance_rounds(partition, &mut self.raft, cx);
         }
         while self.raft.can_propose()
-            && let Some(entry) = leader_state.next_entry(partition, cx)
+            && let Some(entry) = leader_state.next_entry(partition, &self.raft, cx)
         {
             assert_eq!(leader_state.term, self.raft.term(), "a command outlived its term");
             self.raft.propose(entry, cx);

@@ -237,11 +237,11 @@ impl LeaderTime {
     }
 
     /// The time for the next entry, unless that must wait.
-    pub fn stamp(&mut self, cx: &Context) -> Option<TimeBounds> {
+    pub fn stamp(&mut self, raft: &RaftGroup, cx: &Context) -> Option<TimeBounds> {
         if node_time(cx).is_in_doubt() {
             rare!("a leader stamped an entry while a stop was in doubt");
         }
-        self.keeper.stamp(node_time(cx), cx.now.instant)
+        self.keeper.stamp(raft.checkers(), node_time(cx), cx.now.instant)
     }
 
     /// The present time, unless the log's lifetimes may be about to move.

@@ -246,6 +246,7 @@ impl SystemWorker {
                 JobBody::Batch(_)
                 | JobBody::Read(_)
                 | JobBody::UnconfirmedRead(_)
+                | JobBody::FollowerPage(..)
                 | JobBody::Term
                 | JobBody::Cut(_)
                 | JobBody::Snapshot(_) => {

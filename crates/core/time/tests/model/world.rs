@@ -217,7 +217,9 @@ impl World {
             && (is_unchecked || self.is_answered(leader.machine, &node, began))
         {
             leader.round = None;
-            if let Some(time) = leader.keeper.stamp(&node, now) {
+            if let Some(time) =
+                leader.keeper.stamp(&self.machines[leader.machine].checkers, &node, now)
+            {
                 self.read(time.earliest, asked)?;
                 self.put(time, asked, measured);
             } else if leader.is_settling {
@@ -227,7 +229,8 @@ impl World {
                 leap.into_iter().for_each(|leap| self.leap(leap));
             }
         }
-        if let Some(time) = leader.keeper.stamp(&node, now) {
+        if let Some(time) = leader.keeper.stamp(&self.machines[leader.machine].checkers, &node, now)
+        {
             self.confirm(leader, &node, time);
             self.sweep(time)?;
         }

@@ -122,7 +122,7 @@ impl Api {
         &self,
         owner: &Principal,
         request: &mut Request,
-        CallOptions { timeout, direct, date, .. }: CallOptions,
+        CallOptions { timeout, direct, date, unconfirmed, .. }: CallOptions,
         generated_id: &mut Option<RequestId>,
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
@@ -143,6 +143,7 @@ impl Api {
         let given_id = owner.make_id_private(request);
         let plan = |map: &Arc<ClusterMap>| {
             let job = Job::dated(map, request, date.filter(|_| direct))?;
+            let job = job.at_any_replica(direct && unconfirmed);
             Ok(self.key_claims.admit(map, request)?.then_some(job))
         };
         let planned = loop {

@@ -12,6 +12,7 @@ use kore_model::{EventAges, Instant, PartitionId, TimeOrigin, Timestamp};
 use tracing::info;
 
 use super::{Cluster, HostId, Observation};
+use crate::oracle::SKEW;
 use crate::{Time, wall_clock};
 
 /// A sound clock is right to within this many milliseconds.
@@ -65,7 +66,6 @@ impl Cluster {
         self[host].pauses.total += now - since;
         self[host].pauses.unfound.push(since..now);
         self[host].clock_error_ms -= (now - since).as_millis() as i64;
-        self.observations.push_back(Observation::Woke(now - since));
         self.note_return(host, true);
         self.excuse_pauses(None);
     }
@@ -155,9 +155,8 @@ impl Cluster {
 
     /// Checks what a node says of the time: no event has aged by more than has been measured since.
     pub(super) fn check_time(&mut self, host: HostId, date: Timestamp, age: Option<Timestamp>) {
-        let paused = self.hosts.iter().map(|it| it.pauses.total).sum();
-        let (truth, skew) = (wall_clock(self.now()), crate::oracle::skew(paused));
-        assert!(date <= truth + skew, "{host} says that {date} has come, at {truth}");
+        let truth = wall_clock(self.now());
+        assert!(date <= truth + SKEW, "{host} says that {date} has come, at {truth}");
         if date + self.true_times.unseen() + CAUGHT_UP >= truth {
             self[host].pauses.unfound.clear();
         }
@@ -165,7 +164,7 @@ impl Cluster {
         let measured = self.now() - self.true_times.unmeasured;
         for (partition, ages) in process.event_ages.iter().filter(|_| !self.has_lost_writes) {
             for (&date, &at) in self.true_times.commits.get(partition).into_iter().flatten() {
-                let most = measured - at + skew;
+                let most = measured - at + SKEW;
                 let is_right = !is_older(ages, date, most, age);
                 assert!(
                     is_right,

@@ -139,8 +139,6 @@ pub enum Observation {
     },
     /// The pauses that no majority saw now add up to this.
     Unseen(Duration),
-    /// A machine's clocks have stood still for this long.
-    Woke(Duration),
     Elected(HostId),
     Stopped(HostId),
 }

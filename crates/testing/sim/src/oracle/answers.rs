@@ -76,7 +76,7 @@ fn check_age(
         .map(|created| history.lags.in_doubt(created..=decided));
     let unseen = history.lags.unseen(decided) + in_doubt.unwrap_or_default();
     let may_be_closed =
-        |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.lags.skew(at) >= closes);
+        |at: Time| closes.is_some_and(|closes| wall_clock(at) + super::SKEW >= closes);
     let is_closed =
         |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX + unseen);
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {

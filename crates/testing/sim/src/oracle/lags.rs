@@ -8,6 +8,10 @@ use crate::Time;
 /// A node that doubts a stop says so again within this time: a second, and its longest tick.
 const DOUBT_PERIOD: Duration = Duration::from_millis(1250);
 
+/// How much sooner than it should a lifetime may end. That is twice what sound clocks differ by. Neither
+/// a pause nor one wrong clock adds to it.
+pub const SKEW: Duration = Duration::from_millis(20);
+
 /// The allowed lags, each with the time from which it holds.
 #[derive(Debug, Default)]
 pub struct Lags {
@@ -15,22 +19,9 @@ pub struct Lags {
     pub unseen: Vec<(Time, Duration)>,
     /// How far behind a node's date was, in each span in which it doubted a stop.
     pub doubts: Vec<(RangeInclusive<Time>, Duration)>,
-    /// When each machine's pause ended, and its length.
-    pub pauses: Vec<(Time, Duration)>,
-}
-
-/// How much sooner than it should a lifetime may end, once machines have been `paused` for so long.
-/// That is twice what sound clocks differ by, and one wrong clock adds nothing to it. Up to 100 ms of
-/// a pause are not noticed.
-pub fn skew(paused: Duration) -> Duration {
-    Duration::from_millis(20) + paused.min(Duration::from_millis(100))
 }
 
 impl Lags {
-    pub fn skew(&self, by: Time) -> Duration {
-        skew(self.pauses.iter().filter(|&&(at, _)| at <= by).map(|&(_, span)| span).sum())
-    }
-
     pub fn unseen(&self, by: Time) -> Duration {
         self.unseen.iter().rfind(|&&(at, _)| at <= by).map_or(Duration::ZERO, |&(_, sum)| sum)
     }

@@ -27,7 +27,7 @@ use thiserror::Error;
 
 pub use backup::RestoredState;
 pub use history::{CopyId, History, OperationId};
-pub(crate) use lags::skew;
+pub(crate) use lags::SKEW;
 
 /// A broken promise.
 #[derive(Clone, Debug, Error)]

@@ -234,8 +234,7 @@ impl<'a> Search<'a> {
                 }
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
                     || self.history.is_drop_requested(&touch.key.table, transaction.to);
-                let (lags, began) = (&self.history.lags, transaction.began);
-                let born = began.saturating_sub(lags.skew(transaction.to));
+                let born = transaction.began.saturating_sub(super::SKEW);
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
             })

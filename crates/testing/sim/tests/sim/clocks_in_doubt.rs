@@ -274,6 +274,38 @@ fn pause_until_the_doubt_ends(seeds: u64, at_first: fn(&mut World, HostId)) -> J
     Ok(())
 }
 
+/// Wall clocks that are put right make the pause look like a part of the stop. Those that had NTP
+/// before the stop do not bound it at all.
+#[test]
+fn a_pause_in_doubt_prolongs_no_key_once_a_machine_that_ran_throughout_is_heard() -> Judgement {
+    for (had_ntp, restarts) in [(false, false), (false, true), (true, false)] {
+        let mut world = leases::reboot_beside_a_stopped_node(0, had_ntp)?;
+        let both = |world: &mut World, act: fn(&mut Cluster, HostId), then: Duration| {
+            (0..2).for_each(|host| act(&mut world.cluster, HostId(host)));
+            world.run_for(then)
+        };
+        let end = world.now() + MINUTE;
+        put(&mut world, "lease", MINUTE)?;
+        world.run_for(3 * SECOND)?;
+        both(&mut world, Cluster::pause_machine, 20 * SECOND)?;
+        both(&mut world, Cluster::resume, Duration::ZERO)?;
+        set_clocks(&mut world, if had_ntp { 0 } else { 2 }, 0);
+        world.run_for(5 * SECOND)?;
+        if restarts {
+            both(&mut world, Cluster::kill, SECOND)?;
+            both(&mut world, Cluster::start, 6 * SECOND)?;
+        }
+        world.cluster.start(HostId(2));
+        let get = || Request::Get(Key::new(TABLE, "lease"));
+        world.run_for(end - SECOND - world.now())?;
+        assert_ne!(world.call(get(), SECOND / 10)?, Response::Row(None), "the key went early");
+        world.run_for(3 * SECOND)?;
+        let lease = world.call(get(), SECOND / 10)?;
+        assert!(!matches!(lease, Response::Row(Some(_))), "the key outlived its TTL");
+    }
+    Ok(())
+}
+
 /// The woken node hears one peer's time before the others' clocks, and the difference is a short stop.
 #[test]
 fn one_paused_machine_does_not_end_the_doubt() -> Judgement {

@@ -1,11 +1,9 @@
 //! No clock shows some of the time that has passed. Most of these are open bugs.
 
-use std::time::Duration;
-
-use kore_model::{ClockState, Key, RaftGroupId, Request, Response};
+use kore_model::{ClockState, Key, Request, Response};
 use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Ntp, Shape, TABLE, World};
 
-use crate::leases::{MINUTE, SECOND, claim, has, put, restart_all, set_clocks};
+use crate::leases::{MINUTE, SECOND, claim, has, lasts_a_minute, put, restart_all, set_clocks};
 
 fn lease(world: &mut World) -> Judgement<Response> {
     world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)
@@ -60,22 +58,30 @@ fn no_expired_key_is_shown_after_a_stop_that_the_wall_clocks_leave_out() {
     assert!(!matches!(story().unwrap(), Response::Row(Some(_))), "known issue 1610");
 }
 
+/// Only the keys from before an outage may be deleted later by it.
 #[test]
-#[should_panic(expected = "known issue 1612")]
-fn a_pause_of_under_a_tenth_of_a_second_ends_no_key_early() {
-    let story = |seed| {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+fn a_put_that_waits_for_a_rebooted_replica_to_be_trusted_expires_on_time() -> Judgement {
+    for seed in 0..3 {
+        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(5, 1) }, seed)?;
         world.run_for(3 * SECOND)?;
-        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        world.cluster.pause_machine(leader);
-        world.run_for(Duration::from_millis(90))?;
-        world.cluster.resume(leader);
+        let holders = Vec::from_iter(world.cluster.map().placements[0].holders());
+        let [frozen, rebooted, lost] =
+            [0, 1, 2].map(|it| world.cluster.host_of(holders[(it + seed as usize) % 3]));
+        put(&mut world, "before", MINUTE)?;
+        world.accept_loss();
+        world.cluster.pause(frozen);
+        [rebooted, lost].into_iter().for_each(|host| world.cluster.cut_power(host));
+        world.run_for(3 * SECOND)?;
+        world.cluster.resume(frozen);
+        world.call(claim(), 4 * SECOND)?;
+        world.cluster.start(rebooted);
+        world.run_for(15 * SECOND)?;
+        world.cluster.trust_disk(rebooted);
+        let answer = world.call(claim(), CALL_TIMEOUT)?;
         let made = world.now();
-        world.ask(leader, claim(), CALL_TIMEOUT)?;
-        world.run_for(made + MINUTE - Duration::from_millis(30) - world.now())?;
-        lease(&mut world).map(|it| it == Response::Row(None) && world.now() < made + MINUTE)
-    };
-    assert!(!(0..10).any(|seed| story(seed).unwrap()), "known issue 1612");
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -70,6 +70,23 @@ pub fn reboot_two_of_three(world: &mut World, down: Duration) -> Judgement {
     world.run_for(5 * SECOND)
 }
 
+/// Two of three machines are off for 30 s, and serve again with no NTP. The third runs throughout, but
+/// its node is down.
+pub fn reboot_beside_a_stopped_node(seed: u64, had_ntp: bool) -> Judgement<World> {
+    let (mut world, rebooted) = (World::new(Shape::plain(3, 1), seed)?, [HostId(0), HostId(1)]);
+    synchronise(&mut world, had_ntp);
+    world.run_for(3 * SECOND)?;
+    world.cluster.kill(HostId(2));
+    rebooted.into_iter().for_each(|host| world.cluster.cut_power(host));
+    synchronise(&mut world, false);
+    world.run_for(30 * SECOND)?;
+    for host in rebooted {
+        world.cluster.start(host);
+        world.cluster.trust_disk(host);
+    }
+    world.run_for(8 * SECOND).map(|()| world)
+}
+
 /// The lifetimes so far are confirmed, so their rows never wait. The partition then gets a new leader.
 pub fn confirm_lifetimes(world: &mut World) -> Judgement {
     world.run_for(SECOND)?;

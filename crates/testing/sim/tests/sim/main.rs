@@ -10,6 +10,7 @@ mod clocks;
 mod clocks_accepted;
 mod clocks_after_a_stop;
 mod clocks_at_founding;
+mod clocks_briefly_paused;
 mod clocks_checked;
 mod clocks_in_doubt;
 mod clocks_outvoted;

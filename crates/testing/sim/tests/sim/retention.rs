@@ -490,6 +490,14 @@ fn an_event_that_commits_in_a_doubt_is_dated_early_by_no_more_than_the_stop() ->
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "known issue 2603")]
+fn an_event_that_commits_in_a_doubt_has_the_date_of_its_commit() {
+    let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND).unwrap();
+    reboot.heal(8 * SECOND).unwrap();
+    assert!(reboot.seeming_age() < 30 * SECOND, "known issue 2603");
+}
+
 const LEADER: usize = 0;
 const FOLLOWER: usize = 2;
 type Fault = fn(&mut World, [HostId; 3]);

@@ -1,10 +1,12 @@
 //! A cursor continues the scan that made it, or is refused.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use kore_client::{Error, ScanCursor};
 use kore_model::{Batch, Invalid, Scan, ScannedRow, limits};
-use kore_wire::pb;
 use kore_wire::pb::call_response::Response;
+use kore_wire::{CallOptions, pb};
 
 use crate::support::{Kore, STREAM, TABLE, key};
 
@@ -108,6 +110,22 @@ async fn a_page_across_partitions_ends_with_the_row_that_fills_it() {
 #[tokio::test]
 async fn a_snapshot_is_read_from_a_follower_once_its_leaders_have_restarted() {
     scan_after_restarts(2).await.unwrap();
+}
+
+/// For all that it knows, the others have dropped the table.
+#[tokio::test]
+async fn a_replica_with_no_majority_serves_no_page_of_a_snapshot() {
+    let mut kore = with_two_merchants(3).await;
+    let scan = kore.client.snapshot(Scan::new(TABLE)).await.unwrap();
+    kore.settle().await;
+    (1..3).for_each(|node| kore.nodes.kill(node));
+    let options = CallOptions { direct: true, ..CallOptions::new(Duration::from_secs(1)) };
+    let request = pb::ScanRequest { scan: Some(scan.into()), options: Some(options.into()) };
+    // A leader takes a moment to step down.
+    for _ in 0..3 {
+        let answer = kore.plain(0).await.scan(request.clone()).await;
+        assert!(answer.unwrap_err().message().starts_with("not attempted"));
+    }
 }
 
 #[tokio::test]
