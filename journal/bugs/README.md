@@ -450,7 +450,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1605-proven-before-it-is-saved](bug-1605-proven-before-it-is-saved.md) | A node reported the end of its probation before its disk had it. | A node now reports that only once the mark is synced. | Fixed. |
 | [bug-1610-clocks-come-back-behind](bug-1610-clocks-come-back-behind.md) | Clocks that come back behind after a stop keep expired keys alive. | Older keys wait for NTP, if the machines had it. | Open. |
 | [bug-1611-restart-hides-a-resume](bug-1611-restart-hides-a-resume.md) | A restart just after a resume hides it, and writes are lost. | None. | Open. |
-| [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms can end a key early by as much. | None. | Open. |
+| [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms ended a key early. | A lifetime begins no earlier than by its checker's time, and a small correction is a leap too. | Open only for a majority that nobody corrects. |
 | [bug-1613-deleted-late-after-a-reboot](bug-1613-deleted-late-after-a-reboot.md) | A key that is put just before its replicas reboot is deleted late. | None. | Open. |
 | [bug-1431-many-small-tier-objects](bug-1431-many-small-tier-objects.md) | With a distant store, the backup failed with "no replica has offset 0". | A node answers within two seconds. | Fixed. |
 | [bug-1150-late-retry-gets-another-batchs-receipt](bug-1150-late-retry-gets-another-batchs-receipt.md) | A late retry of a different batch under a used ID was called committed. | A copy that cannot run checks the fingerprint. | Fixed. |
@@ -578,3 +578,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2002-burst-overruns-the-log](bug-2002-burst-overruns-the-log.md) | A burst of writes overran the log, and filled the disk. | The log's growth drives checkpoints, and writers wait before it passes its size. | Fixed. |
 | [bug-2003-log-too-large-for-the-disk](bug-2003-log-too-large-for-the-disk.md) | A log that was too large for its disk filled it for good. | The log keeps to a quarter of the usable disk. | Fixed. |
 | [bug-2004-upgrade-on-a-full-disk](bug-2004-upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk. | The identity's second copy gives up its room. | Fixed. |
+| [bug-2600-old-backup-counts-as-synchronised](bug-2600-old-backup-counts-as-synchronised.md) | A backup of 0.1.0 counted as one of synchronised clocks, so with no NTP every restored key with a TTL waited. | It counts as one with no NTP. | Fixed. |
+| [bug-2601-cut-off-follower-reads-a-dropped-table](bug-2601-cut-off-follower-reads-a-dropped-table.md) | A replica that was cut off served a dropped table's pages. | A follower serves a page only to its leader. | Fixed. |
+| [bug-2602-pause-in-a-doubt-shows-keys-late](bug-2602-pause-in-a-doubt-shows-keys-late.md) | A majority's pause during a doubt showed keys late, even once it had heard another node. | What the wall clocks gain in a doubt is no known part of the stop. | Fixed. |
+| [bug-2603-events-of-a-doubt-are-dated-early](bug-2603-events-of-a-doubt-are-dated-early.md) | An event that commits in a doubt is dated early by the stop. | None is possible. | Open. |
+| [bug-2604-expiry-stays-early-after-a-doubt](bug-2604-expiry-stays-early-after-a-doubt.md) | A key that was put in a doubt kept its early expiry, if a machine that ran throughout ended the doubt. | Such keys move by the stop. | Fixed. |

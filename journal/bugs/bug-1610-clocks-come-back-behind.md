@@ -9,9 +9,11 @@
 **Cause.** The stop is in doubt, but only for as long as the wall clocks say.
 
 **Fix, in part.** If the clocks were synchronised before the stop, they now bound nothing until they are again. Every older key with a TTL waits until NTP answers, or an operator accepts the clocks. That wait is the cost.
-A backup of `7e9ce451` does not say whether its clocks were synchronised, and counts as if they were. So after its restore on machines with no NTP, those keys wait for the operator too.
 
 **What was tried.** The same rule for all clusters. Without NTP, every power cut then blocks every key with a TTL until an operator comes. That failed 11 of the 56 stories of stops, which require such a cluster to serve its keys.
-A count of stops in generated IDs was not built: libraries make those with no answer from the cluster.
+
+**Why the rest cannot be fixed.** A stop of an hour, after which the clocks are an hour behind, reads the same as a stop of a second. Without NTP, Kore promises to serve after that one, and to hold only the keys that the clocks put in doubt.
+So it shows the key in both. An ID that was generated early in that hour has the bytes of one that is made just after the short stop, and writes must go on during a doubt. So it runs in both.
+A count of stops in the ID would not help, since libraries make IDs with no answer from the cluster, and a batch that is retried across the short stop must still run.
 
 **Test.** `clocks_that_come_back_behind_show_no_expired_key_before_ntp_answers` passes. `no_expired_key_is_shown_after_a_stop_that_the_wall_clocks_leave_out` is expected to fail.

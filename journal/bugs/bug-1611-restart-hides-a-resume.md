@@ -11,6 +11,15 @@
 **What was tried.** A process that starts over 5 s after the last one heard a peer took that for lost time, as after a reboot. The simulator's story then kept the write. But nine of the 83 other stories of restarts and old disks failed,
 among them `a_restart_while_another_node_is_down_needs_no_operator`. A plain kill beside a dead node would need an operator.
 
-**What is left to try.** Another process could hold the counting socket across the restart, such as systemd's store of file descriptors. A container has none. Quorums that overlap in two nodes need five replicas, or give up writes while one of three is down.
+**Why it cannot be fixed.** C is cut off in both of these runs. In the first, A's memory is saved, A and B commit a write, B dies, and A is resumed and its node is restarted. In the second, A's node freezes at the moment of the snapshot, B dies,
+and a supervisor kills A's node and starts it. The new process has the same disk, flush record, boot ID, clocks and messages in both. In the second run it must serve: a node that is killed and started while another is down needs no operator.
+The runs differ only in whether the kernel ran meanwhile, and nothing that a node can rely on records that.
+
+| lead | why it fails |
+|---|---|
+| A second process holds the counting socket. | A container's restart, or a kill of its control group, ends both. And a snapshot can be taken while neither runs. |
+| The kernel's time of the old process's death, as System V's shared memory keeps it. | It is the same in both runs. |
+| The kernel's counts of interrupts or context switches. | An idle kernel has no least rate, and the restart itself adds to them. |
+| Quorums that overlap in two nodes. | They need five replicas, or give up writes while one of three is down. |
 
 **Test.** `a_resumed_machine_undoes_no_write_if_its_process_is_killed_before_it_runs` is expected to fail.

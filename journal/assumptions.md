@@ -1,0 +1,83 @@
+# Why six assumptions stay
+
+**An assumption stays only if a run that breaks it reads the same, to every node that must answer, as a run in which another promise dictates the answer. What Kore could prevent at a price is a known issue.**
+
+[The guarantees](../docs/guarantees.md#assumptions) list the six. Each argument below gives two runs. A node acts on its memory, its disk, its clocks and its messages, so it acts alike where those are alike.
+All is for three replicas, and is argued unless it names a prototype or a test.
+
+## A majority's disks do not forget
+
+1. All three disks are copied. A write commits. The power goes, and the copies are put back.
+2. The power goes at the moment of the copies.
+
+In the second run the cluster must serve with no operator, so in the first it serves without the write. If only two disks go back, the third may have missed the write, and the runs are alike again.
+A sync that lies is the same case. Other nodes or clients could hold log positions, and so report some such losses. They lack the data, and a cluster of three has no other node.
+
+## No machine is resumed without a sign
+
+C is cut off in both runs.
+
+1. A's memory is saved. A and B commit a write, and B dies. A is resumed, with its clocks moved on, and meets C.
+2. A is paused at that moment for as long, and B dies. A wakes, and meets C.
+
+A and C must serve in the second run, as a sound majority. Kore gives that up where a clock, a peer or the hypervisor shows over about 5 s of lost time: see [bug 23](bugs/bug-023-resumed-machine.md).
+Any such bound leaves the shorter resumes, and with no bound every delay of a thread would count. A write that waits for all three replicas survives, but then one dead node stops all writes.
+A sign that a restart wipes out is [bug 1611](bugs/bug-1611-restart-hides-a-resume.md).
+
+## An operator's word is true
+
+1. The other replicas are cut off, and have later writes.
+2. They are destroyed.
+
+`trust-disk` and `recover` exist so that the second run can go on. A node that refused them in the first would refuse them in both.
+
+For `init`, the runs are three seeds whose volumes are not mounted, and three new machines with the same settings. Only something off the volume tells them apart. `--cluster-id` is that, and
+[refuses `init`](bugs/bug-1109-init-founds-a-second-cluster.md). Kore cannot write it there itself, since a container keeps nothing but its volume. Nor can it require the flag: a new cluster's settings would have it too, and `init` must work there.
+No shipped file runs `init` by itself.
+
+## Clocks are right at founding, and do not run fast
+
+A cluster that is founded with wrong clocks reads the same as one that is founded at that time. If all monotonic clocks run fast, it reads the same as one with slower hardware.
+
+The assumption is wider than that: it covers most of any *one node's* neighbours. Take seven nodes, of which three are each other's neighbours.
+
+1. The three have fast clocks.
+2. The other four are paused again and again, with their clocks.
+
+In both, the three gain on the four. In the second run a partition on the three has had no fault, so it must not show expired keys. It must go by its own time, whatever most of the cluster says, and it must also do so while cut off from the four.
+So its keys end early in the first run. A partition with two replicas among the three has had only a paused minority, so the same holds there, and for the node outside that may come to lead it. That node has one time for all its partitions.
+A time for each partition would confine the harm and not remove it, and a batch's TTLs would no longer count from one commit.
+
+Synchronised wall clocks are no second source. On Linux the wall clock *is* the monotonic clock plus an offset, and NTP corrects the rate of both. So a machine that is truly synchronised has no fast monotonic clock, and keeps the assumption already.
+On any other, the two clocks differ only by steps. To age by the slower of them would stop all expiry for an hour when the wall clocks are stepped back by an hour, and a key must go soon after its TTL even if every wall clock jumps.
+
+## Synchronised clocks were right at both ends of a stop
+
+1. All machines are off for a second, and NTP then tells them that a weekend has passed.
+2. They are off for a weekend.
+
+A key had a day left. In the second run Kore promises that it is gone, and that its timer fires, with no operator. So it is gone in the first.
+
+| lead | why it is no fix |
+|---|---|
+| Hide the key, and delete it only by measured time. | If a hidden key reads as absent, it has ended early: another caller takes the lease. If requests wait, then after every real weekend the key, each scan of its table and its timer wait for a day. A prototype did that, and failed `a_weekend_ages_keys_with_no_operator`. |
+| Ask an operator after a long stop. | It only bounds the error, and the operator's word is the other half of this assumption. It also breaks the promise that such a stop is believed however long it is. |
+
+Events and request IDs need no such belief, because keeping them longer gives no wrong answer.
+
+## No majority is paused with all its clocks
+
+1. Two replicas are paused for a minute, with their clocks. A get arrives as they wake, before any other node's message.
+2. Nothing is paused, the other nodes fail, and the get arrives at once.
+
+In the second run they must show the key, since a healthy majority serves whatever has become of the others. [Bug 162](bugs/bug-162-paused-majority.md#dates-on-reads-were-tried) tried the client's clock, which plain gRPC, HTTP and Kafka do not send.
+If all machines are paused and their wall clocks are then put right, that reads as a jump of every wall clock, which must expire nothing.
+
+## What left the table
+
+| case | now |
+|---|---|
+| Clocks come back behind. | [Bug 1610](bugs/bug-1610-clocks-come-back-behind.md). New boot IDs show that there was a stop. |
+| A reader needs the date of an event from a doubt. | [Bug 2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md). |
+| A chosen ID is sent after its time. | [Bug 1111](bugs/bug-1111-late-retry-runs-again.md). |
+| An image of the nodes' memory runs on their tier. | [Bug 2210](bugs/bug-2210-image-of-memory-deletes-objects.md). |
