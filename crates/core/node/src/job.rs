@@ -209,8 +209,11 @@ impl Job {
     }
 
     /// Reads a page of the rows of consumer groups, which no client may name.
-    pub fn scan_of_groups(layout: Layout, scan: Scan) -> Self {
-        let (partition, table) = (scan.partition, kore_model::GroupTable::Groups.id());
+    pub fn scan_of_groups(layout: Layout, group: RaftGroupId, mut scan: Scan) -> Self {
+        // These rows are not placed by their keys, so a key may have any rank of the largest Raft group.
+        let largest = layout.groups().max_by_key(|&it| layout.partitions_of(it).count());
+        scan.partition = largest.unwrap_or(group).first_partition();
+        let (partition, table) = (group.first_partition(), kore_model::GroupTable::Groups.id());
         Self::for_partition(layout, partition, JobBody::Read(ReadQuery::Scan(table, scan.into())))
     }
 

@@ -46,12 +46,12 @@ impl Api {
         deadline: Instant,
     ) -> Vec<Name> {
         let scan = Scan::new("").live().with_prefix(DORMANT_PREFIX).with_detail(ScanDetail::Keys);
-        let mut scan =
-            Scan { partition: group.first_partition(), span: ScanSpan::RaftGroup, ..scan };
+        let mut scan = Scan { span: ScanSpan::RaftGroup, ..scan };
         let mut names = Vec::new();
         while names.len() < most && clock::instant() < deadline {
             let job = Job::scan_of_groups(
                 self.node.layout,
+                group,
                 scan.clone().with_limit((most - names.len()) as u32),
             );
             let Response::Scanned(page) = self.node.run(job, RequestCost::of(0), deadline).await

@@ -424,12 +424,24 @@ async fn an_unused_group_keeps_its_offset_while_an_event_is_past_it() {
 
 #[tokio::test]
 async fn throwaway_groups_neither_lock_out_a_new_group_nor_cost_an_old_one_its_offsets() {
-    let options = kore_local::Options { partitions: 256, has_kafka: true, ..Kore::options(1) };
+    let options = kore_local::Options {
+        partitions: 256,
+        raft_groups: Some(192),
+        has_kafka: true,
+        ..Kore::options(1)
+    };
     let mut kore = Kore::start_with(options).await;
+    let layout = kore.client.map().layout();
+    let alone = layout
+        .groups()
+        .find(|&it| layout.partitions_of(it).count() == 1)
+        .unwrap()
+        .first_partition();
     let catalog = kore.client.map().catalog.clone();
     let names = (0..).map(|n| format!("cache-{n}"));
-    // A partition has slots for 64.
-    let groups = Vec::from_iter(names.filter(|it| catalog.partition_of_group(it).0 == 0).take(150));
+    // A Raft group of one partition has slots for 64.
+    let groups =
+        Vec::from_iter(names.filter(|it| catalog.partition_of_group(it) == alone).take(150));
     let first = StreamPartitionRef { stream: STREAM.into(), partition: StreamPartition(0) };
     let offsets = |n| BTreeMap::from([(first.clone(), Offset(n))]);
     for (n, group) in (0..).zip(&groups) {
