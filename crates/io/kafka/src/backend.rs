@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use kore_control::{ClusterMap, MetadataChange, Permission};
 use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
@@ -146,13 +147,37 @@ pub trait BrokerBackend: Send + Sync + 'static {
         timestamp: Timestamp,
     ) -> impl Future<Output = Offset> + Send;
 
-    /// Reads from this node's replica. The page has at least one record batch, if there is any.
+    /// Reads from this node's memory or disk, unless they lack the events. The page has at least one
+    /// record batch, if there is any.
+    fn read_local(
+        &self,
+        topic_partition: &TopicPartition,
+        from: Start,
+        max_bytes: usize,
+    ) -> impl Future<Output = Option<Page>> + Send;
+
+    /// Reads from the tier or from a peer what [`Self::read_local`] lacks. It may take seconds.
+    fn read_lacking(
+        &self,
+        topic_partition: &TopicPartition,
+        from: Start,
+        max_bytes: usize,
+    ) -> BoxFuture<'static, Result<Page, NotAttempted>>;
+
+    /// Reads a page from wherever it is.
     fn read(
         &self,
         topic_partition: &TopicPartition,
         from: Start,
         max_bytes: usize,
-    ) -> impl Future<Output = Result<Page, NotAttempted>> + Send;
+    ) -> impl Future<Output = Result<Page, NotAttempted>> + Send {
+        async move {
+            match self.read_local(topic_partition, from, max_bytes).await {
+                Some(page) => Ok(page),
+                None => self.read_lacking(topic_partition, from, max_bytes).await,
+            }
+        }
+    }
 
     /// Returns the page at `from` from the tail cache of the watcher's `nth` partition, or `None`
     /// if `from` is too far behind.

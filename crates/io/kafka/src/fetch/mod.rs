@@ -5,12 +5,15 @@
 //! not the client uses Kafka's incremental fetch sessions. A client that does use them sends only
 //! what has changed, and is sent only the partitions with something to report.
 
+mod lacking;
 mod partition;
 mod partition_set;
 mod response;
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::FetchRequest;
 use kore_budget::{FairPermit, MemoryClaim};
@@ -18,6 +21,7 @@ use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
 
+use self::lacking::LackingReads;
 use self::partition::FetchContext;
 use self::partition_set::PartitionSet;
 use self::response::FetchResponse;
@@ -47,6 +51,7 @@ pub struct FetchSession<H: BrokerBackend> {
     /// The session's ID and the epoch of its next request, if the client knows of it.
     id_and_epoch: Option<(i32, i32)>,
     partitions: PartitionSet<H>,
+    lacking_reads: LackingReads,
 }
 
 /// The part of a request that is kept while the fetch waits.
@@ -59,7 +64,11 @@ struct FetchParams {
 
 impl<H: BrokerBackend> Default for FetchSession<H> {
     fn default() -> Self {
-        Self { id_and_epoch: None, partitions: PartitionSet::default() }
+        Self {
+            id_and_epoch: None,
+            partitions: PartitionSet::default(),
+            lacking_reads: LackingReads::default(),
+        }
     }
 }
 
@@ -141,6 +150,8 @@ impl<H: BrokerBackend> FetchSession<H> {
             bytes_read: 0,
             has_errors,
             catch_up_deadline,
+            lacking_reads: &self.lacking_reads,
+            deadline_if_empty: params.deadline,
             bytes_held: 0,
             permits,
         };
@@ -152,10 +163,15 @@ impl<H: BrokerBackend> FetchSession<H> {
             {
                 return cx.bytes_read;
             }
-            let deadline =
-                if cx.has_errors { params.deadline.min(error_deadline) } else { params.deadline };
+            let deadline = match cx.bytes_read {
+                _ if cx.has_errors => params.deadline.min(error_deadline),
+                0 => cx.deadline_if_empty,
+                _ => params.deadline,
+            };
             let may_have_more = cx.bytes_read > before && Instant::now() < deadline;
-            if !may_have_more && timeout_at(deadline, self.partitions.changed()).await.is_err() {
+            let (changed, ended) =
+                (pin!(self.partitions.changed()), pin!(self.lacking_reads.ended()));
+            if !may_have_more && timeout_at(deadline, select(changed, ended)).await.is_err() {
                 return cx.bytes_read;
             }
         }

@@ -11,6 +11,7 @@ use kore_records::RecordBatch;
 use kore_wire::{Page, Start};
 use tokio::time::Instant;
 
+use super::lacking::{LackingRead, LackingReads, ReadBasis};
 use super::response::{PartitionResponse, TopicRef};
 use crate::leaders::live_replicas;
 use crate::response::UNCOUNTED_BYTES;
@@ -36,6 +37,9 @@ pub struct SessionPartition {
     was_leader: bool,
     /// Where the client's last page ended. A read from anywhere else is a new reader's.
     goes_on_from: Option<Offset>,
+    lacking_read: Option<Box<LackingRead>>,
+    /// Whether the last such read failed.
+    has_failed: bool,
     data: PartitionData,
 }
 
@@ -68,6 +72,9 @@ pub struct FetchContext<'a, H> {
     pub has_errors: bool,
     /// After this, the fetch waits for no more replicas to catch up.
     pub catch_up_deadline: Instant,
+    pub lacking_reads: &'a LackingReads,
+    /// How long the fetch waits while it has nothing to say.
+    pub deadline_if_empty: Instant,
     /// How much of `bytes_read` the permits cover.
     pub bytes_held: usize,
     pub permits: &'a mut Vec<FairPermit>,
@@ -116,6 +123,8 @@ impl SessionPartition {
             last_reported: None,
             was_leader,
             goes_on_from: None,
+            lacking_read: None,
+            has_failed: false,
             data: PartitionData::default(),
         }
     }
@@ -169,6 +178,8 @@ impl SessionPartition {
     pub fn take_response(&mut self, is_full: bool) -> Option<PartitionResponse> {
         let PartitionData { batches, error, preferred_replica, .. } =
             std::mem::take(&mut self.data);
+        self.lacking_read
+            .take_if(|_| !self.is_requested || error.is_some() || preferred_replica.is_some());
         let has_content = !batches.is_empty() || error.is_some() || preferred_replica.is_some();
         // Read again next time: only the client's next offset shows whether it has consumed these
         // records.
@@ -236,21 +247,29 @@ impl SessionPartition {
         let cached =
             backend.cached_page(watcher, self.index_in_watcher, &self.topic_partition, from);
         let mut page = match cached {
-            Some(page) if page.batches.len() <= room => page,
+            Some(page) if page.batches.len() <= room => Some(page),
             // The future is boxed because it is large, and few reads need it.
-            _ => Box::pin(self.read_page(backend, from, room)).await?,
+            _ => Box::pin(self.read_page(cx, from, room)).await?,
         };
         // KafkaJS does not advance past a response that has no records, so read on to the next one.
-        while !page.is_empty() && page.next < page.end && is_compacted_away(&page) {
-            from = page.next;
-            page = Box::pin(self.read_page(backend, from, room)).await?;
+        while let Some(passed) =
+            page.take_if(|it| !it.is_empty() && it.next < it.end && is_compacted_away(it))
+        {
+            from = passed.next;
+            let read =
+                Box::pin(backend.read(&self.topic_partition, Start::Offset(from), room)).await;
+            self.refresh(backend);
+            page = Some(read.map_err(code_of_failed_read)?);
         }
+        let Some(page) = page else { return Ok(true) };
+        let is_too_large = page.batches.len() > room && cx.bytes_read > 0;
+        self.lacking_read.take_if(|_| !is_too_large);
         self.retained.end = self.retained.end.max(page.end);
         if page.is_empty() {
             self.check_idle(cx.broker, from).await?;
             self.needs_read = false;
             return Ok(true);
-        } else if page.batches.len() > room && cx.bytes_read > 0 {
+        } else if is_too_large {
             return Ok(false);
         }
         self.needs_read = page.next < page.end;
@@ -261,18 +280,34 @@ impl SessionPartition {
         Ok(true)
     }
 
-    async fn read_page(
+    /// Returns `None` while the page is being read in the background.
+    async fn read_page<H: BrokerBackend>(
         &mut self,
-        backend: &impl BrokerBackend,
+        cx: &mut FetchContext<'_, H>,
         from: Offset,
         room: usize,
-    ) -> Result<Page, Code> {
-        let page = backend.read(&self.topic_partition, Start::Offset(from), room).await;
+    ) -> Result<Option<Page>, Code> {
+        let backend = &cx.broker.backend;
+        let local = backend.read_local(&self.topic_partition, Start::Offset(from), room).await;
         self.refresh(backend);
-        page.map_err(|reason| match reason {
-            NotAttempted::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
-            _ => Code::NotLeaderOrFollower,
-        })
+        if local.is_some() {
+            return Ok(local);
+        }
+        let is_retained = from >= self.retained.start;
+        let basis = ReadBasis { from, is_retained, changes: backend.change_count() };
+        self.lacking_read.take_if(|it| !it.is_valid(basis));
+        let read = self.lacking_read.get_or_insert_with(|| {
+            let (partition, bytes) = (&self.topic_partition, cx.room.min(self.requested.max_bytes));
+            cx.lacking_reads.start(cx.broker, partition, basis, bytes, self.has_failed).into()
+        });
+        let Some(page) = read.page() else {
+            let awaited_until = read.awaited_until.min(cx.catch_up_deadline);
+            cx.deadline_if_empty = cx.deadline_if_empty.max(awaited_until);
+            return Ok(None);
+        };
+        self.has_failed = page.is_err();
+        self.refresh(backend);
+        page.map(Some).map_err(code_of_failed_read)
     }
 
     /// Decides whether a read that found nothing should wait, or return an error.
@@ -297,6 +332,13 @@ impl SessionPartition {
             self.retained.end = Box::pin(broker.end_offset(&self.topic_partition)).await?;
         }
         if from > self.retained.end { Err(Code::OffsetOutOfRange) } else { Ok(()) }
+    }
+}
+
+fn code_of_failed_read(reason: NotAttempted) -> Code {
+    match reason {
+        NotAttempted::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
+        _ => Code::NotLeaderOrFollower,
     }
 }
 

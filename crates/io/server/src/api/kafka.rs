@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, Permission, Right};
 use kore_kafka::{BrokerBackend, QuotaClass, StagingRequest, TopicPartition};
 use kore_model::group::{GroupResult, GroupSummary};
@@ -294,26 +295,35 @@ impl BrokerBackend for KafkaBackend {
         self.0.fanout.cold_reader.search(skip).await
     }
 
-    async fn read(
+    async fn read_local(
         &self,
         partition: &TopicPartition,
         from: Start,
         max_bytes: usize,
-    ) -> Result<Page, NotAttempted> {
-        let mut cursor = cursor(partition, from);
-        if let Ok(Some(page)) = cursor.next_page(&self.0.fanout, max_bytes).await {
-            return Ok(page);
-        }
-        // The peers' word holds only for a hole that was found before they were asked.
-        let hole = self.0.node.events.leading_hole(partition.stream, partition.raft_partition);
-        let page = self.0.fanout.read_lacking(&cursor, max_bytes).await;
-        // Clients rely on the log start offset in every response, so advance it at once.
-        if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
-            && let Some(mut hole) = hole.filter(|it| it.offsets.start < first)
-        {
-            self.0.fanout.skip_dropped(&cursor, &mut hole, first).await?;
-        }
-        page
+    ) -> Option<Page> {
+        cursor(partition, from).next_page(&self.0.fanout, max_bytes).await.ok()?
+    }
+
+    fn read_lacking(
+        &self,
+        partition: &TopicPartition,
+        from: Start,
+        max_bytes: usize,
+    ) -> BoxFuture<'static, Result<Page, NotAttempted>> {
+        let (api, cursor) = (self.0.clone(), cursor(partition, from));
+        Box::pin(async move {
+            // The peers' word holds only for a hole that was found before they were asked.
+            let hole = api.node.events.leading_hole(cursor.stream, cursor.raft_partition);
+            // These futures are boxed because they are large, and many reads may wait to begin.
+            let page = Box::pin(api.fanout.read_lacking(&cursor, max_bytes)).await;
+            // Clients rely on the log start offset in every response, so advance it at once.
+            if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
+                && let Some(mut hole) = hole.filter(|it| it.offsets.start < first)
+            {
+                Box::pin(api.fanout.skip_dropped(&cursor, &mut hole, first)).await?;
+            }
+            page
+        })
     }
 
     fn cached_page(

@@ -25,8 +25,7 @@ pub enum StoreState {
 }
 
 impl Tier {
-    /// Whether a read is worth trying. A Kafka fetch reads its partitions in turn, and would otherwise
-    /// wait for each.
+    /// Whether a read is worth trying.
     pub fn may_answer(&self) -> bool {
         matches!(*self.state.lock(), StoreState::Unknown | StoreState::Usable)
     }

@@ -219,18 +219,22 @@ impl BrokerBackend for RigHost {
         from
     }
 
-    async fn read(
-        &self,
-        place: &TopicPartition,
-        from: Start,
-        _: usize,
-    ) -> Result<Page, NotAttempted> {
+    async fn read_local(&self, place: &TopicPartition, from: Start, _: usize) -> Option<Page> {
         let first = if let Start::Offset(offset) = from { offset } else { Offset(0) };
         let (end, rig) = (self.retained_offsets(place).end, self.rig.lock());
         let mut all =
             rig.published.get(&(place.stream, place.raft_partition)).into_iter().flatten();
         let (next, batches) = all.find(|(end, _)| *end > first).cloned().unwrap_or_default();
-        Ok(Page { partition: place.partition, first, next: next.max(first), end, batches })
+        Some(Page { partition: place.partition, first, next: next.max(first), end, batches })
+    }
+
+    fn read_lacking(
+        &self,
+        _: &TopicPartition,
+        _: Start,
+        _: usize,
+    ) -> std::pin::Pin<Box<dyn Future<Output = Result<Page, NotAttempted>> + Send>> {
+        unreachable!("the rig has every event")
     }
 
     fn cached_page(&self, _: &Mute, _: usize, _: &TopicPartition, _: Offset) -> Option<Page> {

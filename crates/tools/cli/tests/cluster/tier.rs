@@ -713,6 +713,18 @@ async fn a_reader_is_told_that_it_is_the_tier_which_does_not_answer() {
 }
 
 #[tokio::test]
+async fn a_kafka_fetch_gets_its_other_partitions_while_the_objects_of_one_hang() {
+    let (kore, _dir) = start_with_hanging_objects().await;
+    kore.client.append(STREAM, kore.event_on(1, "new")).await.unwrap();
+    let mut wire = Wire::to(&kore, 0).await;
+    until("it has the event, and the other read has yet to fail", async || {
+        let data = wire.fetch(&wire::fetch(&[(0, 0), (1, 0)])).await;
+        data.iter().all(|it| it.error_code == 0) && wire::records(&data[1]).len() == 1
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_cluster_stays_healthy_while_a_rolling_restart_turns_the_tier_on() {
     let (dir, mut kore) = (TempDir::new().unwrap(), Kore::start(3).await);
     kore.nodes.options_mut().flags.push(format!("--tier={}", dir.path().display()));
