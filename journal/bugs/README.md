@@ -583,3 +583,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2602-pause-in-a-doubt-shows-keys-late](bug-2602-pause-in-a-doubt-shows-keys-late.md) | A majority's pause during a doubt showed keys late, even once it had heard another node. | What the wall clocks gain in a doubt is no known part of the stop. | Fixed. |
 | [bug-2603-events-of-a-doubt-are-dated-early](bug-2603-events-of-a-doubt-are-dated-early.md) | An event that commits in a doubt is dated early by the stop. | None is possible. | Open. |
 | [bug-2604-expiry-stays-early-after-a-doubt](bug-2604-expiry-stays-early-after-a-doubt.md) | A key that was put in a doubt kept its early expiry, if a machine that ran throughout ended the doubt. | Such keys move by the stop. | Fixed. |
+| [bug-2201-throttled-tier-starves-a-fetch](bug-2201-throttled-tier-starves-a-fetch.md) | Throttled reads of the tier kept a Kafka consumer from a healthy topic. | A fetch reads in the background whatever its node lacks. | Fixed. |

@@ -52,6 +52,8 @@ impl NearLimits {
             // Up to cluster version 6, a limit counted objects uncompressed.
             let bytes = match stream {
                 "tiered" => EVENTS * (VALUE_BYTES as u64 + 100),
+                // It deleted only whole segments, so it also kept a stream that was a little over.
+                "on-disk" => size_of(&shell, stream)? * 3 / 4,
                 _ => size_of(&shell, stream)?,
             };
             let flag = if stream == "with-quota" { "--quota" } else { "--retention-bytes" };
