@@ -584,3 +584,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2603-events-of-a-doubt-are-dated-early](bug-2603-events-of-a-doubt-are-dated-early.md) | An event that commits in a doubt is dated early by the stop. | None is possible. | Open. |
 | [bug-2604-expiry-stays-early-after-a-doubt](bug-2604-expiry-stays-early-after-a-doubt.md) | A key that was put in a doubt kept its early expiry, if a machine that ran throughout ended the doubt. | Such keys move by the stop. | Fixed. |
 | [bug-2201-throttled-tier-starves-a-fetch](bug-2201-throttled-tier-starves-a-fetch.md) | Throttled reads of the tier kept a Kafka consumer from a healthy topic. | A fetch reads in the background whatever its node lacks. | Fixed. |
+| [bug-2250-rehearsed-upgrade-deletes-objects](bug-2250-rehearsed-upgrade-deletes-objects.md) | A copy that rehearsed an upgrade deleted the original's objects. | An earlier release's tier awaits an operator. | Fixed. |
+| [bug-2251-cloned-volume-deletes-objects](bug-2251-cloned-volume-deletes-objects.md) | A clone of the volumes deleted the original's objects. | A place includes its device. | Fixed. |
+| [bug-2252-laggard-vouches-for-a-checkpoint](bug-2252-laggard-vouches-for-a-checkpoint.md) | Two replicas discard an unreadable checkpoint, though the third is behind. | None. | Open. |
+| [bug-2253-bad-mirror-stops-a-lone-node](bug-2253-bad-mirror-stops-a-lone-node.md) | A bad sector in one copy of its map stopped a lone node. | It uses the other copy. | Fixed. |

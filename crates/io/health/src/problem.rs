@@ -355,7 +355,7 @@ impl Display for Problem {
                 write!(f, "Restart each with it.")
             }
             ProblemCause::TierAwaitsConfirmation => {
-                write!(f, "All nodes have been rebooted, moved or copied, ")?;
+                write!(f, "All nodes have been upgraded, rebooted, moved or copied, ")?;
                 write!(f, "so the tier deletes no object.\n  ")?;
                 write!(f, "If no other copy of this cluster will use the store again, delete ")?;
                 write!(f, "`places/` in the cluster's directory there.")

@@ -64,7 +64,12 @@ pub fn read(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u8>>> {
         (_, CopyState::Valid(bytes)) => (bytes, path.into()),
         (CopyState::Absent, CopyState::Absent) => return Ok(None),
         // Report an unreadable copy first: the device may merely be detached, with its data intact.
-        (_, CopyState::Damaged(error @ Error::Unreadable { .. }))
+        (
+            _,
+            CopyState::Damaged(
+                error @ (Error::Unreadable { .. } | Error::OnlyCopyUnreadable { .. }),
+            ),
+        )
         | (CopyState::Damaged(error), _)
         | (_, CopyState::Damaged(error)) => return Err(error),
     };
@@ -83,7 +88,9 @@ fn draft_path(path: &str) -> String {
 fn read_copy(disk: &dyn Disk, path: &str) -> Result<CopyState> {
     let encoded = match disk.open(path).and_then(|file| file.read(0, file.size()? as usize)) {
         Err(Error::Missing { .. }) => return Ok(CopyState::Absent),
-        Err(error) if error.is_damage() => return Ok(CopyState::Damaged(error)),
+        Err(error) if error.is_damage() || matches!(error, Error::OnlyCopyUnreadable { .. }) => {
+            return Ok(CopyState::Damaged(error));
+        }
         read => read?,
     };
     Ok(match checksummed::decode(path, &encoded)? {

@@ -69,6 +69,11 @@ impl TierRoot {
         self.directory().join("places")
     }
 
+    /// An empty object that says that no cluster uses this directory without one of those.
+    pub fn places_marker(&self) -> Path {
+        self.directory().join("has-places")
+    }
+
     pub fn log(self, stream: StreamId, partition: PartitionId) -> TierLog {
         TierLog { root: self, stream, partition }
     }

@@ -202,12 +202,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let ClusterMembership { node: id, map, is_single_node, revoked_keys, .. } = membership.clone();
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
-    directory.guard_unreadable(Some(other_copies::may_discard(
-        runtimes.peers.clone(),
-        security.clone(),
-        listener.node_info(),
-        map.clone(),
-    )));
     let generation = generation::read();
     let record = open_flush_record(options, identity.disk);
     let last_flush = record.as_ref().and_then(FlushRecordFile::read);
@@ -223,6 +217,12 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         is_single_node,
         ..node_config(options, id, &fence, disk_state(&wal, is_new))
     };
+    directory.guard_unreadable(Some(other_copies::may_discard(
+        runtimes.peers.clone(),
+        security.clone(),
+        listener.node_info(),
+        map.clone(),
+    )));
     let checkpoints = Checkpoints::open(disk.clone())?;
     let sizes = EventStoreConfig::within(options.memory_limit);
     let sizes = EventStoreConfig { compresses: options.compresses_events, ..sizes };
@@ -244,11 +244,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         (Arc::new(ResourceGauges::default()), ClientMemory::new(options.memory_limit));
     let tier = options.tier.as_ref().map(|tier| {
         let runtime = Box::leak(Box::new(runtime("kore-tier", TIER_THREADS, || {})?));
-        let named_no_place =
-            written_at.is_some_and(|it| it < kore_control::ClusterVersion::TIER_PLACES);
-        let may_have_moved =
-            map.tier.is_some() && (has_moved || (named_no_place && last_flush.is_none()));
-        let place = DiskPlace::read(identity.disk, &options.data_dir, may_have_moved);
+        let place = DiskPlace::read(identity.disk, &options.data_dir);
         tier.start(&node, &gauges, place, runtime.handle().clone(), options.memory_limit)
     });
     let fanout = Fanout::new(

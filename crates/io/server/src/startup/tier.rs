@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::StreamExt;
+use futures::future::join_all;
 use kore_control::{ClusterMap, MetadataChange, MetadataProposal, TierId};
 use kore_model::limits;
 use kore_objects::object_store::ObjectStore;
@@ -18,7 +19,7 @@ use super::joining::{Backoff, propose};
 use crate::Error;
 use crate::disk::gauges::ResourceGauges;
 use crate::shared::node::Node;
-use crate::tier::{DiskPlace, Tier};
+use crate::tier::{DiskPlace, Tier, places_marker};
 
 const OBJECT_SIZE_MIN: ByteSize = ByteSize::kib(4);
 const OBJECT_SIZE_MAX: ByteSize = ByteSize::mib(256);
@@ -103,13 +104,17 @@ impl TierConfig {
     async fn enable(self, node: Arc<Node>, tier: Arc<Tier>) {
         let (mut backoff, mut has_marker) = (Backoff::default(), false);
         let ours = TierRoot { cluster: node.view.map().cluster, tier: TierId(rand::random()) };
+        let markers = Vec::from_iter(
+            [ours.marker()].into_iter().chain(places_marker(&node.view.map(), ours)),
+        );
         while node.view.map().tier.is_none() {
             if let Some(map) = node.current_map().await.ok().filter(|it| it.tier.is_none())
                 && have_all_the_flag(&tier, &map).await
                 && self.exists(&tier).await
             {
                 has_marker = true;
-                if tier.put_marker(ours.marker()).await.is_some() {
+                let written = join_all(markers.iter().map(|it| tier.put_marker(it.clone()))).await;
+                if !written.contains(&None) {
                     let change = MetadataChange::EnableTier(ours.tier);
                     propose(
                         &node.security,
@@ -122,7 +127,7 @@ impl TierConfig {
             sleep(backoff.next(node.view.map().ring.len())).await;
         }
         if has_marker && node.view.map().tier != Some(ours.tier) {
-            tier.delete(vec![ours.marker()]).await;
+            tier.delete(markers).await;
         }
     }
 

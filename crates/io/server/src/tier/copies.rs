@@ -116,8 +116,7 @@ impl Tier {
             let put = self.store.put(&path, ours.clone().into());
             self.ask("write to the store", SMALL_REQUEST_TIMEOUT, put).await?;
         }
-        let is_first = self.watch.lock().is_confirmed.is_none();
-        let is_confirmed = self.confirm_place(root, is_first).await?;
+        let is_confirmed = self.confirm_place(root).await?;
         self.watch.lock().is_confirmed = Some(is_confirmed);
         Some(())
     }

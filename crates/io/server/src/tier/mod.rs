@@ -30,7 +30,7 @@ use tokio::sync::Semaphore;
 use self::copies::Watch;
 use self::failures::RecentFailure;
 use self::pacer::ReadPacer;
-pub use self::places::DiskPlace;
+pub use self::places::{DiskPlace, places_marker};
 use self::probe::StoreState;
 use self::requests::SMALL_REQUEST_TIMEOUT;
 use crate::shared::node::Node;

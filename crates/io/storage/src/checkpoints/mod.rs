@@ -68,6 +68,10 @@ impl Checkpoints {
         let mut state = State::default();
         for name in disk.list(DIRECTORY)? {
             let path = format!("{DIRECTORY}/{name}");
+            if name.ends_with(".draft") || name.ends_with(".spare") {
+                unless_full(disk.remove(&path))?;
+                continue;
+            }
             let header = disk.open(&path).and_then(|file| file.read(0, 512));
             let header = unless_damaged(header)?.unwrap_or_default();
             let header = checksummed::decode(&path, &header)?.and_then(frame::decode_header);

@@ -68,3 +68,47 @@ async fn a_checkpoint_that_no_replica_can_read_at_its_start_is_kept() {
     kore.settle().await;
     assert_kept(&kore, count).await;
 }
+
+#[tokio::test]
+async fn a_lone_node_starts_though_it_cannot_read_a_file_that_it_does_not_need() {
+    let mut bad_sectors = BadSectors::new().unwrap();
+    let mut kore = start(Kore::options(1), bad_sectors.env()).await;
+    write(&kore, 0).await;
+    let count = write_until_trimmed(&kore, 0, 1).await;
+    let (dir, spare) = (kore.nodes.data_dir(0), "checkpoints/0.spare");
+    for name in ["map", "map.copy", spare] {
+        kore.nodes.kill(0);
+        fs::write(dir.join(spare), [1; 4096]).unwrap();
+        bad_sectors.add(&dir.join(name), 0).unwrap();
+        kore.nodes.restart(0).unwrap();
+        kore.nodes.wait_ready().unwrap();
+        bad_sectors.remove(|_| true).unwrap();
+    }
+    assert_kept(&kore, count).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2252")]
+async fn a_checkpoint_is_kept_if_the_only_replica_that_can_read_its_own_is_behind() {
+    let mut bad_sectors = BadSectors::new().unwrap();
+    let mut kore = start(Kore::options(3), bad_sectors.env()).await;
+    kore.nodes.kill(2);
+    write(&kore, 0).await;
+    let mut count = 1;
+    for node in 0..2 {
+        count = write_until_trimmed(&kore, node, count).await;
+        until("it has a checkpoint", async || checkpoint(&kore, node).exists()).await;
+    }
+    kore.nodes.kill_all();
+    (0..2).for_each(|node| bad_sectors.add(&checkpoint(&kore, node), 0).unwrap());
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    let mut is_kept = false;
+    for node in 0..2 {
+        until("it stops, or deletes the file", async || {
+            is_kept |= kore.nodes.exit_status(node).is_some();
+            is_kept || !checkpoint(&kore, node).exists()
+        })
+        .await;
+    }
+    assert!(is_kept, "known issue 2252");
+}

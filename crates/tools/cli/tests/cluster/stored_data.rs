@@ -15,6 +15,7 @@ use test_each_file::test_each_path;
 use crate::backup;
 use crate::support::command::{command, finish};
 use crate::support::{Kore, until};
+use crate::tier::{confirm_places, objects};
 
 const YEARS: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 
@@ -128,6 +129,32 @@ async fn streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore
         backup::start(&mut nodes);
         stored.check(&Shell::of(&mut nodes)).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_copy_that_rehearses_an_upgrade_deletes_no_object_until_an_operator_confirms() {
+    let _room = Kore::room().await;
+    let options = Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
+    let (mut nodes, _): (_, kore_stored::NearLimits) =
+        unpack_for(&archive("near-limits/5e9d2a8b"), options);
+    // After this start, nothing on the disk or the machine shows that it is a copy.
+    backup::start(&mut nodes);
+    nodes.stop(0);
+    let store = nodes.dir().join(kore_stored::TIER);
+    let flags = [format!("--tier={}", store.display()), "--tier-after=1s".into()];
+    nodes.options_mut().flags.extend(flags);
+    let stored = objects(&store);
+    let are_all_kept = || stored.iter().all(|it| it.exists());
+    backup::start(&mut nodes);
+    let run = |line| finish(command(line).env("KORE_SERVERS", nodes.address(0)));
+    run("stream drop tiered --yes").text();
+    until("it awaits an operator", async || {
+        assert!(are_all_kept(), "the copy deleted an object");
+        run("cluster status").stdout.contains("deletes no object")
+    })
+    .await;
+    confirm_places(&store);
+    until("it deletes", async || !are_all_kept()).await;
 }
 
 pub fn archive(name: &str) -> PathBuf {

@@ -87,6 +87,30 @@ async fn an_image_of_a_stopped_clusters_machines_deletes_none_of_its_objects() {
     until("it deletes", async || objects(store.path()).is_empty()).await;
 }
 
+/// An overlay shows the same inodes on another device, as a clone of a volume does.
+#[tokio::test]
+async fn a_clone_of_a_volume_on_the_same_machine_deletes_no_object() {
+    let name = "a_clone_of_a_volume_on_the_same_machine_deletes_no_object";
+    let Some(_boot) = BootId::of_test(name) else { return };
+    let (mut kore, store) = start_with_an_object(1).await;
+    let (volume, data_dir) = (TempDir::new().unwrap(), kore.nodes.data_dir(0));
+    let run = |script| {
+        finish(Command::new("sh").args(["-ec", script]).arg(volume.path()).arg(&data_dir)).text();
+    };
+    kore.nodes.stop(0);
+    run(r#"mount -t tmpfs none "$0"; cp -a "$1" "$0/data"; mount --bind "$0/data" "$1""#);
+    confirm_places(store.path());
+    backup::start(&mut kore.nodes);
+    until_confirmed(&kore).await;
+    kore.nodes.stop(0);
+    run(r#"umount "$1"; cd "$0"; mkdir lower work
+           mount -t overlay none -o lowerdir=lower,upperdir=data,workdir=work "$1""#);
+    backup::start(&mut kore.nodes);
+    assert!(keeps_objects_of_dropped_stream(&kore, &store).await);
+    kore.nodes.stop(0);
+    run(r#"umount "$1" "$0""#);
+}
+
 #[tokio::test]
 async fn machines_that_reboot_in_turn_delete_objects_with_no_operator() {
     let name = "machines_that_reboot_in_turn_delete_objects_with_no_operator";
