@@ -437,7 +437,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1428-revision-repeats-after-restore](bug-1428-revision-repeats-after-restore.md) | Two changes that each required the same revision could both pass. | A revision always rises. | Fixed. |
 | [bug-1429-final-point-before-changes](bug-1429-final-point-before-changes.md) | A change event could get another offset on the standby than at the first site. | It waits for every write. | Fixed. |
 | [bug-1430-stuck-replica-fails-backup](bug-1430-stuck-replica-fails-backup.md) | With `--stall-timeout` under ten seconds, one hung or full disk failed every backup. | It goes on at the deadline. | Fixed. |
-| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time ran again. | One that says when it was first sent cancels the ID, on every interface. Libraries say so by themselves. | Open only for a retry with no time, which cannot be fixed. |
+| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time ran again. | One that says when it was first sent cancels the ID, on every interface. Libraries say so by themselves. | Open for a retry with no time. |
 | [bug-1112-export-copies-an-early-expiry](bug-1112-export-copies-an-early-expiry.md) | A key that is put between an unnoticed pause and a reboot is exported with an early expiry. | | Open. |
 | [bug-1113-rolling-restart-ends-scans](bug-1113-rolling-restart-ends-scans.md) | A scan ends once every replica of a partition has restarted. | | Open. |
 | [bug-1512-restart-forgets-revoked-keys](bug-1512-restart-forgets-revoked-keys.md) | A starting node believed a removed seed, even if it had known of the removal. | The identity file keeps the revocations. | Fixed. |
@@ -542,7 +542,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2215-restart-forgets-a-pass](bug-2215-restart-forgets-a-pass.md) | Live keys can still count more than they first took. | None. | Open. |
 | [bug-2400-waiting-retry-outlives-its-id](bug-2400-waiting-retry-outlives-its-id.md) | A retry that waited outlived its ID, and ran twice. | A retry's copies are dated no later than its first send allows. | Fixed. |
 | [bug-2401-future-first-send-runs](bug-2401-future-first-send-runs.md) | A first send in the future made a late retry look fresh. | Such a retry counts as late, by the rule of bug 1322. | Fixed. |
-| [bug-2402-inspect-says-too-old](bug-2402-inspect-says-too-old.md) | HTTP's inspection said `too_old`, and the batch then committed. | An ID with no outcome is reported as that, whatever its age. | Fixed. |
+| [bug-2402-inspect-says-too-old](bug-2402-inspect-says-too-old.md) | HTTP's inspection said `too_old`, and the batch then committed. | A doubt about its age does not make an ID with no outcome too old. | Fixed. |
 | [bug-2403-one-clock-cancels-retries](bug-2403-one-clock-cancels-retries.md) | One node's wrong clock cancelled fresh batches. | A node takes the age from cluster time or the vote of the wall clocks, whichever is later. | Fixed. |
 | [bug-2404-libraries-hide-doubtful-expiries](bug-2404-libraries-hide-doubtful-expiries.md) | Four libraries hid that a scan's expiry times were in doubt. | Each entry says whether its expiry is in doubt. | Fixed. |
 | [bug-2405-python-poll-during-commit](bug-2405-python-poll-during-commit.md) | A Python poll during a commit doubled an event. | A commit's answer marks only the offsets that it sent, and only if nothing has superseded it. | Fixed. |
@@ -588,3 +588,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2251-cloned-volume-deletes-objects](bug-2251-cloned-volume-deletes-objects.md) | A clone of the volumes deleted the original's objects. | A place includes its device. | Fixed. |
 | [bug-2252-laggard-vouches-for-a-checkpoint](bug-2252-laggard-vouches-for-a-checkpoint.md) | Two replicas discard an unreadable checkpoint, though the third is behind. | None. | Open. |
 | [bug-2253-bad-mirror-stops-a-lone-node](bug-2253-bad-mirror-stops-a-lone-node.md) | A bad sector in one copy of its map stopped a lone node. | It uses the other copy. | Fixed. |
+| [bug-2450-inspect-hides-a-forgotten-commit](bug-2450-inspect-hides-a-forgotten-commit.md) | HTTP's inspection said `no_outcome` of a forgotten commit. | It says `too_old` once cluster time is past the first send plus the time to keep. | Fixed. |
+| [bug-2451-far-import-with-expiries](bug-2451-far-import-with-expiries.md) | A distant import with expiries sent one batch at a time. | It sends more while its batches hardly wait for each other. | Fixed. |
+| [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that is set back makes a late retry run again. | None yet. A library could also keep a monotonic time. | Open. |

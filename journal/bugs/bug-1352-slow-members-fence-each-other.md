@@ -12,4 +12,4 @@
 
 **Cost.** Such a member still loses a call or two. It keeps the longer timeout until it restarts, so a later hang takes longer to notice.
 
-**Test.** The conformance case "slow members do not fence each other". It replaces the Python test, whose handler lasted until it was fenced, however long that took.
+**Test.** The conformance case "slow members do not fence each other". Python's `test_two_slow_members_do_not_fence_each_other_for_ever` has a handler of 300 release timeouts, so it fails if the timeout is raised only once. Its first version ended each call as soon as the member was fenced, which hid from the member how slow its handler was.

@@ -1,6 +1,6 @@
 # Bug 2402: HTTP's inspection said `too_old`, and the batch then committed
 
-**An ID with no outcome is reported as that, whatever its age.**
+**A doubt about its age does not make an ID with no outcome too old.**
 
 **Who found it.** A check of recorded histories.
 
@@ -8,7 +8,7 @@
 
 **Cause.** An inspection shared the rule of a cancellation, but had cancelled nothing.
 
-**Fix.** That case is deleted.
+**Fix.** An inspection goes by the age that cluster time shows. To delete the case caused [bug 2450](bug-2450-inspect-hides-a-forgotten-commit.md).
 
 **Cost.** None.
 

@@ -133,6 +133,16 @@ async fn an_inspection_over_http_does_not_call_an_id_too_old_that_can_still_comm
     assert_eq!(http.get("/v1/batch/outcome").await.json(404)["reason"], "no_outcome");
 }
 
+#[tokio::test]
+async fn an_inspection_over_http_calls_a_forgotten_commit_too_old() {
+    let kore = Kore::start_with_http(1).await;
+    let sent = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(60)).to_string();
+    pay_and_forget(&kore).await;
+    let http = kore.http(0).with("idempotency-key", "pay").with("idempotency-keep", "5s");
+    let asked = http.with("idempotency-first-sent", &sent).get("/v1/batch/outcome").await;
+    assert_eq!(asked.json(504)["reason"], "too_old");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id() {
     if !network::is_enclosed() {

@@ -30,13 +30,15 @@ pub struct Committer {
     at_once: usize,
     /// The least that a batch has taken. Any more is time spent behind other batches.
     quickest: Duration,
+    /// After a late batch, this many must be in time before a slow link is tried with more again.
+    probation: usize,
     /// Why some rows are left to expire too late. No more are corrected then.
     uncorrected: Option<String>,
 }
 
 impl Committer {
     pub fn new() -> Self {
-        Self { at_once: 1, quickest: Duration::MAX, uncorrected: None }
+        Self { at_once: 1, quickest: Duration::MAX, probation: 0, uncorrected: None }
     }
 
     /// After a failure it sends no new rows, and waits for the batches that are under way.
@@ -101,10 +103,14 @@ impl Committer {
     /// seems stalled. One that has times of expiry must even commit within that second.
     fn pace(&mut self, took: Duration, is_timed: bool) {
         self.quickest = self.quickest.min(took);
-        let delay = if is_timed { took } else { took - self.quickest };
-        if delay > LATENESS_MAX {
+        let waited = took - self.quickest;
+        let room = if is_timed { LATENESS_MAX.saturating_sub(self.quickest) } else { LATENESS_MAX };
+        if waited >= room {
             self.at_once = self.at_once.div_ceil(2);
-        } else if delay < LATENESS_MAX / 4 {
+            self.probation = BATCHES_AT_ONCE;
+        } else if is_timed && self.probation > 0 && took >= LATENESS_MAX / 4 {
+            self.probation -= 1;
+        } else if waited < room / 4 {
             self.at_once = BATCHES_AT_ONCE.min(self.at_once + 1);
         }
     }
@@ -178,4 +184,19 @@ fn batch_of(client: &Client, puts: &[Put], now: SystemTime) -> Batch {
 pub fn ttl(row: &Row, now: SystemTime) -> Option<Duration> {
     let left = row.expires?.duration_since(now).unwrap_or_default();
     (left <= limits::TTL).then(|| limits::TTL.min(left + ROUNDING))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distance_alone_holds_back_no_batch_with_expiries() {
+        let mut committer = Committer::new();
+        (0..BATCHES_AT_ONCE).for_each(|_| committer.pace(Duration::from_millis(300), true));
+        assert_eq!(committer.at_once, BATCHES_AT_ONCE);
+        committer.pace(Duration::from_millis(1100), true);
+        committer.pace(Duration::from_millis(300), true);
+        assert_eq!(committer.at_once, BATCHES_AT_ONCE / 2);
+    }
 }
