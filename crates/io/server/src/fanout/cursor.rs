@@ -75,8 +75,13 @@ impl ReadCursor {
                 CACHED_PAGE_BYTES,
             );
             Some(to_page(self.partition, first, found?.ok()?))
-        });
-        Some(node.readable_part(self.log(), page?))
+        })?;
+        let (cached_end, page) = (page.end, node.readable_part(self.log(), page));
+        // A reader that is told of more events asks again at once, and waits for no wake-up.
+        if page.end > cached_end {
+            tail_cache.mark_stale();
+        }
+        Some(page)
     }
 
     /// Like [`Self::next_stored_page`], but with no part of a transaction that is still being published.
