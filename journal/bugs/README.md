@@ -591,3 +591,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2450-inspect-hides-a-forgotten-commit](bug-2450-inspect-hides-a-forgotten-commit.md) | HTTP's inspection said `no_outcome` of a forgotten commit. | It says `too_old` once cluster time is past the first send plus the time to keep. | Fixed. |
 | [bug-2451-far-import-with-expiries](bug-2451-far-import-with-expiries.md) | A distant import with expiries sent one batch at a time. | It sends more while its batches hardly wait for each other. | Fixed. |
 | [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that is set back makes a late retry run again. | None yet. A library could also keep a monotonic time. | Open. |
+| [bug-2801-tail-spins-after-a-transaction](bug-2801-tail-spins-after-a-transaction.md) | A tail spun for ever on a partition that had had a Kafka transaction. | It marks the cache as stale. | Fixed. |

@@ -697,9 +697,10 @@ async fn start_with_hanging_objects() -> (Kore, TempDir) {
 #[tokio::test]
 async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up() {
     let (kore, _dir) = start_with_hanging_objects().await;
+    // At a follower. The leader lists the store, and stops reading an object once it sees a pipe there.
     until("the status shows a failed read", async || {
-        direct(&kore, 0, Start::Offset(Offset(0))).await;
-        let tier = kore.client.node_status(kore.nodes.address(0)).await.unwrap().tier;
+        direct(&kore, 1, Start::Offset(Offset(0))).await;
+        let tier = kore.client.node_status(kore.nodes.address(1)).await.unwrap().tier;
         tier.and_then(|it| it.failure).is_some_and(|it| it.contains("did not answer"))
     })
     .await;
