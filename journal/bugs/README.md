@@ -592,3 +592,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2451-far-import-with-expiries](bug-2451-far-import-with-expiries.md) | A distant import with expiries sent one batch at a time. | It sends more while its batches hardly wait for each other. | Fixed. |
 | [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that is set back makes a late retry run again. | None yet. A library could also keep a monotonic time. | Open. |
 | [bug-2801-tail-spins-after-a-transaction](bug-2801-tail-spins-after-a-transaction.md) | A tail spun for ever on a partition that had had a Kafka transaction. | It marks the cache as stale. | Fixed. |
+| [bug-2350-zombie-inherits-a-shared-id](bug-2350-zombie-inherits-a-shared-id.md) | A zombie that took a shared transactional ID paid twice after its successor had restarted. | Only the client that committed an offset may go back from it. | Fixed. |
+| [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
+| [bug-2352-owner-taken-for-a-zombie](bug-2352-owner-taken-for-a-zombie.md) | An owner that names no member is refused, though the group's offset has passed its events. | None. Its requests are a zombie's too. | Open. |

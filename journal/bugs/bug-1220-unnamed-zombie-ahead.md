@@ -22,7 +22,7 @@ TxnOffsetCommit has only the next offset. The owner's own next request, after ev
 
 No rule can do. Take a second history, in which the first process has died, and the owner has a pool of two producers, and uses the other for event 2. Kore gets the same requests in both, apart from the records' contents.
 
-Name the member, or use one transactional ID for each input partition.
+Name the member, or use one transactional ID for each input partition, and take it before reading the committed offset.
 
 ## The tests
 

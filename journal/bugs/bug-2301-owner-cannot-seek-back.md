@@ -12,12 +12,11 @@ That fix took any offset that had been reached for a zombie's.
 
 ## The fix
 
-The ID's row remembers the offsets that it has committed. Nobody has overtaken such an ID. A new client of the ID inherits that only if the partition has changed owner since, as in a restart.
-So a zombie that takes a shared ID late is still refused, unless the partition has meanwhile gone to a third member, which has committed nothing. That is [bug 1220](bug-1220-unnamed-zombie-ahead.md).
+The ID's row remembers the offsets that it has committed. Nobody has overtaken such an ID. A new client of the ID [does not inherit that](bug-2350-zombie-inherits-a-shared-id.md).
 
 ## The cost
 
-The row has up to 1,024 such offsets. An owner with a new transactional ID must commit its new position outside a transaction first.
+The row has up to 1,024 such offsets. An owner with a new producer must commit its new position outside a transaction first.
 
 ## The tests
 

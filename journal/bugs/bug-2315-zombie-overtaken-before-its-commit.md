@@ -12,7 +12,7 @@ Only TxnOffsetCommit compared them. The commit took a changed offset for that of
 
 ## The fix
 
-A transaction with records then aborts, if one of those partitions has an owner. With none, only the group's coordinator knows whether there were members, and that stays part of [bug 1220](bug-1220-unnamed-zombie-ahead.md).
+A transaction with records then aborts, if one of those partitions has an owner. With none, see [bug 2351](bug-2351-overtaken-zombie-with-no-owner.md).
 
 ## The cost
 

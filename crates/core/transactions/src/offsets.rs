@@ -14,6 +14,7 @@
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
 use std::cmp::Ordering::{Equal, Greater, Less};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
@@ -29,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordinator::{Loaded, TRIES_MAX};
 use crate::host::{Result, get_all, try_batch, unchanged};
-use crate::progress::overall;
+use crate::progress::{has_had_members, overall};
 use crate::{
     ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
     TransactionHost, limits,
@@ -249,6 +250,11 @@ impl Transaction {
             let owners = self.offsets.keys().map(|it| it.key(GroupOwners)).collect();
             if get_all(host, owners).await?.iter().any(Option::is_some) {
                 return Ok(None);
+            }
+            for group in BTreeSet::from_iter(self.offsets.keys().map(|it| &it.0)) {
+                if has_had_members(host, group).await? {
+                    return Ok(None);
+                }
             }
         }
         Ok(Some(batch))

@@ -7,7 +7,6 @@
 use std::cmp::Ordering::{self, Equal, Greater, Less};
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use kore_model::group::{GroupRequest, GroupResponse};
 use kore_model::{CommittedOffset, Generation, Name, Offset};
 use serde::{Deserialize, Serialize};
@@ -33,7 +32,6 @@ pub(crate) struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct OwnOffset {
     offset: Offset,
-    token: Bytes,
     /// The client that had the ID then.
     instance: i64,
 }
@@ -50,8 +48,8 @@ impl Progress {
         if commits && self.names_no_member {
             for (row, it) in &ended.offsets {
                 let offset = CommittedOffset::decode(&it.value).offset;
-                let (token, instance) = (it.token.clone(), ended.senders.instance);
-                committed.insert(row.clone(), OwnOffset { offset, token, instance });
+                let instance = ended.senders.instance;
+                committed.insert(row.clone(), OwnOffset { offset, instance });
             }
             let excess = committed.len().saturating_sub(COMMITTED_MAX);
             let mut rows = Vec::from_iter(committed.keys().filter(|_| excess > 0).cloned());
@@ -76,11 +74,13 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         if compared == Greater || found.iter().any(|it| it.owner.is_some()) {
             return Ok(compared);
         }
-        Ok(match self.host.call_group(group.clone(), GroupRequest::Describe).await? {
-            GroupResponse::Described(it) if it.generation == Generation(0) => Greater,
-            _ => compared,
-        })
+        Ok(if has_had_members(self.host, group).await? { compared } else { Greater })
     }
+}
+
+pub(crate) async fn has_had_members(host: &impl TransactionHost, group: &Name) -> Result<bool> {
+    let described = host.call_group(group.clone(), GroupRequest::Describe).await?;
+    Ok(!matches!(described, GroupResponse::Described(it) if it.generation == Generation(0)))
 }
 
 impl Transaction {
@@ -95,13 +95,10 @@ impl Transaction {
         overall(&each, self.progress.stands_still || is_first)
     }
 
-    /// An earlier client of the ID counts only if the partition has changed owner since, as in a restart.
-    /// Otherwise that client is the owner's, and this one has taken the ID from it.
+    /// An earlier client of the ID does not count, because a zombie may have taken the ID from it.
     fn has_committed(&self, rows: &GroupRows, offset: Offset) -> bool {
-        self.progress.committed.get(&rows.row).is_some_and(|own| {
-            let has_new_owner = rows.token.as_ref().is_none_or(|it| it.value != own.token);
-            own.offset == offset && (own.instance == self.senders.instance || has_new_owner)
-        })
+        let own = OwnOffset { offset, instance: self.senders.instance };
+        self.progress.committed.get(&rows.row) == Some(&own)
     }
 }
 

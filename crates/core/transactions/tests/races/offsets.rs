@@ -107,6 +107,41 @@ fn a_zombie_that_is_overtaken_after_it_has_sent_its_offset_publishes_nothing() {
 }
 
 #[test]
+fn a_zombie_that_was_overtaken_publishes_nothing_after_its_successor_has_stopped() {
+    let host = Host::new();
+    let (zombie, owner) = (overtake(&host), Producer::new(&host, "b"));
+    run(zombie.send_offset_of(3, false)).unwrap();
+    owner.add(0).and_then(|()| owner.put(0, "c")).unwrap();
+    run(owner.send_offset_of(3, false)).and_then(|()| run(owner.end(true))).unwrap();
+    host.rig().generation = Generation(3);
+    delete(&host, TransactionKey::of_group(TransactionTable::GroupOwners, "group", STREAM, INPUT));
+    assert_eq!((run(zombie.end(true)), &*letters(&host)), (Err(TransactionError::Fenced), "abc"));
+}
+
+#[test]
+fn a_zombie_that_takes_a_shared_id_after_its_successor_has_restarted_is_refused() {
+    let host = Host::new();
+    overtake(&host);
+    delete(&host, TransactionKey::of_group(TransactionTable::Tokens, "group", STREAM, INPUT));
+    let zombie = Producer::new(&host, "b");
+    zombie.add(0).and_then(|()| zombie.put(0, "a")).unwrap();
+    assert_eq!(run(zombie.send_offset_of(1, false)), Err(GroupError::StaleGeneration.into()));
+}
+
+#[test]
+#[should_panic(expected = "known issue 2352")]
+fn an_owners_pool_that_names_no_member_commits_out_of_order() {
+    let host = Host::new();
+    overtake(&host);
+    for (id, letter, offset) in [("d", "d", 4), ("c", "c", 3)] {
+        let producer = Producer::new(&host, id);
+        producer.add(0).and_then(|()| producer.put(0, letter)).unwrap();
+        _ = run(producer.send_offset_of(offset, false)).and_then(|()| run(producer.end(true)));
+    }
+    assert_eq!(letters(&host), "abdc", "known issue 2352");
+}
+
+#[test]
 fn records_that_follow_an_offset_which_the_owner_has_reached_commit_only_with_a_later_one() {
     let host = Host::new();
     overtake(&host);
@@ -140,15 +175,13 @@ fn an_owner_that_names_no_member_may_go_back_from_an_offset_that_it_committed() 
     // A zombie that shares the owner's ID may take it only now.
     assert_eq!(replay(&Producer::new(&host, "b"), 0, "x", 1), refused);
 
-    // The owner restarts, and so is a new member.
-    delete(&host, TransactionKey::of_group(TransactionTable::Tokens, "group", STREAM, INPUT));
     let owner = Producer::new(&host, "b");
     for (first, (letter, offset)) in
-        [("a", 1), ("b", 2), ("b", 2), ("a", 1)].into_iter().enumerate()
+        [("c", 3), ("a", 1), ("b", 2), ("b", 2), ("a", 1)].into_iter().enumerate()
     {
         assert_eq!(replay(&owner, first, letter, offset), Ok(()));
     }
-    assert_eq!((run(zombie.send_offset_of(1, false)), &*letters(&host)), (refused, "ababba"));
+    assert_eq!((run(zombie.send_offset_of(1, false)), &*letters(&host)), (refused, "abcabba"));
 }
 
 #[test]
