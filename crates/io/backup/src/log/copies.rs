@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use kore_control::{ClusterId, ClusterMap};
 use kore_model::{NodeId, PromotionId, SeriesId, Timestamp};
@@ -49,6 +50,7 @@ impl StandbyCopies {
 }
 
 impl Repository {
+    /// Stores the report, unless it is there.
     pub(super) async fn report_copy(
         &self,
         request: PromotionId,
@@ -57,8 +59,18 @@ impl Repository {
         at: &Manifest,
     ) -> Result<(), Error> {
         let (cluster, nodes) = (map.cluster, map.nodes().count());
-        let copy = NodeCopy { cluster, nodes, series: at.series(), taken: at.taken };
-        self.write(&directory(request).join(format!("{cluster}-{node}")), seal(&copy)).await
+        let copy = seal(&NodeCopy { cluster, nodes, series: at.series(), taken: at.taken });
+        let path = directory(request).join(format!("{cluster}-{node}"));
+        if self.read(&path).await?.is_none_or(|it| it != copy) {
+            self.write(&path, copy).await?;
+        }
+        Ok(())
+    }
+
+    /// Empties the reports, since a machine may have lost its copy since. One that has it reports again.
+    pub(super) async fn void_copies(&self, request: PromotionId) -> Result<(), Error> {
+        let paths = self.paths_in(&directory(request)).await?;
+        try_join_all(paths.iter().map(|it| self.write(it, Bytes::new()))).await.map(drop)
     }
 
     pub(super) async fn copies(&self, request: PromotionId) -> Result<StandbyCopies, Error> {

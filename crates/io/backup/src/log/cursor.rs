@@ -6,7 +6,7 @@
 //! - It gives up its copy only for a base that leads further, and that it has found sound or must load.
 
 use kore_control::ClusterMap;
-use kore_model::{LogEnd, Name, NodeId, PromotionId, Timestamp};
+use kore_model::{LogEnd, Name, NodeId, Timestamp};
 
 use super::hashes::CheckedObjects;
 use crate::{ChosenCut, Error, Manifest, Promotion, Repository};
@@ -19,8 +19,6 @@ pub struct StandbyCursor {
     /// A step that failed may have taken some groups as far as this.
     furthest: LogEnd,
     checked: CheckedObjects,
-    /// The last request that we have told how far we are.
-    answered: Option<PromotionId>,
 }
 
 /// What became of one step.
@@ -49,7 +47,7 @@ impl StandbyCursor {
             _ => checked.add_base(repository, base).await.map(|()| true),
         };
         let at = repository.find_cut_from(cut, is_fit).await?;
-        Ok(Self { furthest: at.position(), at, checked: CheckedObjects::default(), answered: None })
+        Ok(Self { furthest: at.position(), at, checked: CheckedObjects::default() })
     }
 
     pub fn at(&self) -> &Manifest {
@@ -73,11 +71,10 @@ impl StandbyCursor {
             Some(Promotion::Decided(_, cut)) => (Some(cut.taken), Some(cut)),
             Some(Promotion::Requested(id)) => {
                 // After a step that failed, we may need a base for any cut.
-                let is_due = self.answered != Some(id) && self.furthest == self.at.position();
+                let is_due = self.furthest == self.at.position();
                 for &node in nodes.iter().filter(|_| is_due) {
                     repository.report_copy(id, map, node, &self.at).await?;
                 }
-                self.answered = Some(id);
                 (None, None)
             }
             Some(Promotion::Cancelled(_)) | None => (newest, None),

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use futures::{StreamExt, stream};
-use kore_model::{LogEnd, LogIndex, Name, RaftGroupId, SeriesId, Timestamp};
+use kore_model::{LogEnd, LogIndex, Name, RaftGroupId, SeriesId, TimeOrigin, Timestamp};
 
 use super::point::{
     GroupLog, LogSinceBase, Metadata, Point, PointName, damaged, point_path, start_of_hour,
@@ -238,10 +238,12 @@ impl Manifest {
     fn is_later_than(&self, other: &Self) -> bool {
         let by_dates = self.taken > other.taken;
         let by_logs = self.position() > other.position();
+        // While the wall clocks are in doubt, cluster time has passed at least.
+        let clock = |time: TimeOrigin| wall_time(time).unwrap_or(time.reached);
         match self.time.zip(other.time).filter(|_| self.cluster == other.cluster) {
-            Some((ours, theirs)) if by_dates != by_logs => (wall_time(ours).zip(wall_time(theirs)))
-                .filter(|(ours, theirs)| ours != theirs)
-                .map_or(by_logs, |(ours, theirs)| ours > theirs),
+            Some((ours, theirs)) if by_dates != by_logs => {
+                (clock(ours), self.position()) > (clock(theirs), other.position())
+            }
             _ => by_dates,
         }
     }

@@ -104,6 +104,9 @@ impl Promoter {
             Promotion::Requested(id) | Promotion::Decided(id, _) => id,
             Promotion::Cancelled(_) => return Err(Error::PromotionEnded),
         };
+        if self.is_site_lost {
+            self.repository.void_copies(self.id).await?;
+        }
         Ok(())
     }
 

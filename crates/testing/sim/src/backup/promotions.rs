@@ -113,7 +113,10 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
             if operator.command.is_none() || round == FAULTY_ROUNDS {
                 operator.promote(&site, true, rng);
             }
-            operator.has_no_sound_cut |= operator.go_on(&site)?.is_some_and(is_damage_in_base);
+            if operator.go_on(&site)?.is_some_and(is_damage_in_base) {
+                require!(!site.has_sound_base(), "a fall-back has missed a sound base");
+                operator.has_no_sound_cut = true;
+            }
         }
         operator.check_record(&site)?;
         machines.retain_mut(|it| it.now_or_never().map(|done| promoted.push(done)).is_none());
@@ -313,6 +316,13 @@ impl FirstSite {
             }
         }
         Ok(())
+    }
+
+    fn has_sound_base(&self) -> bool {
+        let restore =
+            async |name: &str| verify(&self.truth, &self.truth.manifest(name).await?).await;
+        let names = block_on(self.truth.names()).expect("it is in memory");
+        names.iter().any(|name| block_on(restore(name)).is_ok())
     }
 
     fn has_only_damaged_base(&self, decided: Option<ChosenCut>) -> bool {

@@ -25,11 +25,16 @@ pub fn require_mounted(dir: &Path) -> Result<(), Failure> {
 }
 
 fn missing_volume(dir: &Path, expected: &str, mounted: &str) -> Option<PathBuf> {
-    let dir = dir.ancestors().find_map(|it| it.canonicalize().ok())?;
+    let dir = resolve(dir)?;
     let is_above = |point: &PathBuf| dir.starts_with(point);
     let on = mount_points(mounted).filter(is_above).max()?;
-    let mut expected = mount_points(expected).filter_map(|it| it.canonicalize().ok());
+    let mut expected = mount_points(expected).filter_map(|it| resolve(&it));
     expected.find(|it| is_above(it) && *it > on)
+}
+
+/// Follows the links in as much of the path as exists. A mount point may be made only at the mount.
+fn resolve(path: &Path) -> Option<PathBuf> {
+    path.ancestors().find_map(|it| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?)))
 }
 
 fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
@@ -58,6 +63,9 @@ mod tests {
         assert_eq!(missing("link", both, bare).as_ref(), Some(&point));
         assert_eq!(missing("link/kore", both, both), None);
         assert_eq!(missing("link/kore", commented, bare), None);
+        assert_eq!(missing("my backups 2", both, bare), None);
+        fs::remove_dir(&point).unwrap();
+        assert_eq!(missing("my backups/kore", both, bare).as_ref(), Some(&point));
         assert_eq!(missing("my backups 2", both, bare), None);
     }
 }

@@ -5,11 +5,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use kore_control::StreamChange;
-use kore_local::Cluster;
+use kore_local::{Cluster, Options};
 use kore_model::{Batch, Compaction, Retention};
 
 use crate::backup::{self, pay};
-use crate::backup_follow::{Store, events};
+use crate::backup_follow::{Running, Store, events};
+use crate::reboots::Machines;
 use crate::support::command::{command, finish};
 use crate::support::{Kore, STREAM, TABLE, committed, until};
 
@@ -24,7 +25,7 @@ async fn start_again(kore: &mut Kore) {
 }
 
 /// Loses all that `lost` does.
-async fn roll_back(kore: &mut Kore, lost: impl AsyncFnOnce(&Kore)) {
+async fn roll_back(kore: &mut Kore, lost: impl AsyncFnOnce(&mut Kore)) {
     let dir = kore.nodes.data_dir(0);
     let copy = dir.with_extension("old");
     kore.nodes.stop(0);
@@ -98,6 +99,48 @@ async fn the_latest_cut_is_no_backup_of_a_lost_history_in_which_the_clocks_were_
     let _follower = store.follow(&kore, "");
     store.next_point().await;
     assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
+}
+
+/// Loses a history that has a later term and a backup, and follows the next while its stop is in doubt.
+/// A long history has leapt by twenty minutes.
+async fn follow_in_doubt(machines: &Machines, store: &Store, is_long: bool) -> (Kore, Running) {
+    let options = Options { env: machines.clock.env(), ..machines.options(1) };
+    let mut kore = Kore::start_with(options).await;
+    kore.run(&format!("table put {TABLE} lease held --ttl 1h")).text();
+    roll_back(&mut kore, async |kore| {
+        kore.nodes.stop(0);
+        kore.nodes.options_mut().env.retain(|_| !is_long);
+        start_again(kore).await;
+        if is_long {
+            until("it accepts", async || kore.run("cluster accept-clocks --yes").code == 0).await;
+        }
+        kore.run(&format!("backup create {}", store.location())).text();
+        let options = kore.nodes.options_mut();
+        (options.binary, options.env) = (machines.rebooted_binary(), Vec::new());
+    })
+    .await;
+    pay(&kore, 0..10).await;
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    (kore, follower)
+}
+
+#[tokio::test]
+async fn in_a_doubt_the_latest_cut_is_no_backup_of_a_brief_lost_history() {
+    let (Some(machines), store) = (Machines::new(false), Store::new()) else { return };
+    let _running = follow_in_doubt(&machines, &store, false).await;
+    let is_found = async || store.run("verify", "--at latest --json").json()["events"] == 10;
+    until("the new history is the latest", is_found).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2554")]
+async fn in_a_doubt_the_latest_cut_is_no_backup_of_a_long_lost_history() {
+    let machines = Machines::new(false).expect("known issue 2554 cannot be shown here");
+    let store = Store::new();
+    let _running = follow_in_doubt(&machines, &store, true).await;
+    let latest = store.run("verify", "--at latest --json").json();
+    assert_eq!(latest["events"], 10, "known issue 2554: it is of the lost history");
 }
 
 /// With no synchronised clock, the time since a restored cluster's cut is a stop in doubt.

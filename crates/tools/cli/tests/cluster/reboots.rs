@@ -30,13 +30,13 @@ const BRIEF: Duration = Duration::from_secs(10 * 60);
 const NEW_BOOT: &str = "unshare --user --map-root-user --time --boottime=1";
 
 /// The machines of one cluster, before and after their stop.
-struct Machines {
-    clock: WallClock,
+pub struct Machines {
+    pub clock: WallClock,
     dir: TempDir,
 }
 
 impl Machines {
-    fn new(is_synchronised: bool) -> Option<Self> {
+    pub fn new(is_synchronised: bool) -> Option<Self> {
         if !Command::new("sh").args(["-c", &format!("{NEW_BOOT} true")]).status().unwrap().success()
         {
             kore_local::skip_test_without("`unshare`, and permission to make namespaces");
@@ -59,7 +59,7 @@ impl Machines {
         }
     }
 
-    fn options(&self, nodes: usize) -> Options {
+    pub fn options(&self, nodes: usize) -> Options {
         let flags = vec![format!("--clock-sync-file={}", self.sync_file().display())];
         Options { flags, ..Kore::options(nodes) }
     }
@@ -77,7 +77,7 @@ impl Machines {
     }
 
     /// The `kore` program, as it runs after the reboot.
-    fn rebooted_binary(&self) -> PathBuf {
+    pub fn rebooted_binary(&self) -> PathBuf {
         let (path, script) = (
             self.dir.path().join("rebooted"),
             format!("#!/bin/sh\nexec {NEW_BOOT} '{BINARY}' \"$@\"\n"),

@@ -28,7 +28,12 @@ fn damage_objects(path: &Path) {
     }
 }
 
-/// Leaves a request, and waits until the machine has answered it. On a busy host, `promote` alone may not.
+/// On a busy host, the machine may not answer while one run waits. That run then chooses no cut.
+async fn promote_with_answer(store: &Store, flags: &str) {
+    until("it is promoted", async || standby(store, "promote", flags).code == 0).await;
+}
+
+/// Leaves a request, and waits until the machine has answered it.
 async fn request_and_await_answer(store: &Store) {
     standby(store, "promote", "--yes --wait 1ms --on-damage ignore").failed(1, &["--site-is-lost"]);
     let files_in = |dir| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
@@ -58,7 +63,7 @@ async fn a_standby_keeps_its_copy_at_a_gap_if_the_new_base_is_damaged() {
 
     request_and_await_answer(&store).await;
     standby(&store, "promote", LOST).failed(1, &["--on-damage fall-back"]);
-    standby(&store, "promote", FALL_BACK).text();
+    promote_with_answer(&store, FALL_BACK).await;
     take_over(vec![machine], &mut second).await;
     assert_eq!(events(&second), 5);
 }
@@ -92,9 +97,23 @@ async fn a_lost_sites_promotion_reads_no_base_that_no_machine_needs() {
     drop(follower);
     damage_objects(manifests(&store)[0].parent().unwrap());
     request_and_await_answer(&store).await;
-    standby(&store, "promote", LOST).text();
+    promote_with_answer(&store, LOST).await;
     take_over(vec![machine], &mut second).await;
     assert_eq!(events(&second), 10);
+}
+
+#[tokio::test]
+async fn a_lost_sites_promotion_believes_no_old_answer_of_a_machine_that_is_down() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    drop(follower);
+    let second = Cluster::prepare(Kore::options(1)).unwrap();
+    let machine = stand_by(&store, &second, 0).await;
+    request_and_await_answer(&store).await;
+    drop(machine);
+    damage_objects(manifests(&store)[0].parent().unwrap());
+    standby(&store, "promote", LOST).failed(1, &["does not match its checksum"]);
 }
 
 async fn falls_back_from(damage: fn(&Store)) {

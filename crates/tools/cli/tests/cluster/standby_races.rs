@@ -1,8 +1,11 @@
 //! One command reaches the store through a slow server, while the others use its directory.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use kore_backup::Repository;
+use kore_model::{PromotionId, Timestamp};
+use kore_objects::IfMissing;
 use kore_s3::{S3Server, StoreCondition};
 use tempfile::TempDir;
 
@@ -34,6 +37,10 @@ impl SlowWay {
 
 /// While a `promote` waits for the answer about `path`, another leaves a request, which is cancelled.
 async fn cancel_while_promote_waits_for(path: &'static str) {
+    race_promote(path, async |store| _ = standby(store, "cancel", "").text(), "it goes on").await;
+}
+
+async fn race_promote(path: &'static str, cancel: impl AsyncFnOnce(&Store), otherwise: &str) {
     let (kore, (way, store)) = (Kore::start(1).await, SlowWay::new());
     let follower = store.follow(&kore, "");
     store.next_point().await;
@@ -42,10 +49,10 @@ async fn cancel_while_promote_waits_for(path: &'static str) {
     let mut slow = way.start(command("standby promote --yes --wait 1ms"));
     soon(answer.wait()).await;
     standby(&store, "promote", "--yes --wait 1ms").failed(1, &["kore standby cancel"]);
-    standby(&store, "cancel", "").text();
+    cancel(&store).await;
     answer.wait().await;
     until("it ends", async || slow.child.try_wait().unwrap().is_some()).await;
-    assert!(slow.log().contains("another command has ended this promotion"));
+    assert!(slow.log().contains("another command has ended this promotion"), "{otherwise}");
     let _follower = store.follow(&kore, "");
     store.next_point().await;
     assert!(!is_fenced(&kore.client).await);
@@ -64,6 +71,18 @@ async fn a_cancel_ends_a_promotion_that_has_yet_to_ask_for_confirmation() {
 #[tokio::test]
 async fn a_cancel_ends_a_promotion_that_has_yet_to_read_the_record() {
     cancel_while_promote_waits_for("").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2550")]
+async fn a_cancel_whose_clock_is_behind_ends_a_promotion_that_has_yet_to_read_the_record() {
+    let cancel = async |store: &Store| {
+        let objects = kore_objects::open(store.location(), IfMissing::Fail, Duration::ZERO);
+        let now = Timestamp(0) + UNIX_EPOCH.elapsed().unwrap();
+        let repository = Repository::new(objects.unwrap());
+        repository.cancel_promotion(PromotionId(1), now.moved(-3_600_000)).await.unwrap();
+    };
+    race_promote("", cancel, "known issue 2550: it goes on").await;
 }
 
 #[tokio::test]
