@@ -11,7 +11,7 @@ there was [refused as busy](bug-481-old-map-denies-a-new-table.md) until its tim
 that the control group's leader has. On the word of an older map, its advice could delete a table that has been made again. The problem's kind is `lost_drop`.
 It does not make the cluster unhealthy, since any node may still be stopped. It also shows [bug 477](bug-477-new-table-with-a-lost-number.md), which has the same remedy.
 
-The name [stays busy](bug-500-lost-drop-stays-busy.md), and Kore does not repeat the drop by itself. Partitions that lost the drop too may have acknowledged writes to the name since.
+The name [stays refused](bug-500-lost-drop-stays-busy.md), and Kore does not repeat the drop by itself. Partitions that lost the drop too may have acknowledged writes to the name since.
 
 **Test.** `a_name_whose_drop_the_map_has_lost_shows_until_it_is_dropped_again`, in `sim/tests/sim/health.rs`, fails without the fix.
 

@@ -98,7 +98,7 @@ impl DecideGate {
         // The coordinator may have been deposed, and have a map from before the name was made again.
         // After a few conflicts it sends its caller here.
         let meets_drop = matches!(decide.votes, Err(AbortReason::Dropped))
-            || cx.partition.has_dropped_part_of(&decide.sub_batch);
+            || cx.partition.dropped_part_of(&decide.sub_batch).is_some();
         let Some(remote) = self.remote(attempt).filter(|_| is_ours) else {
             return rare!("a remote Decide outlived its session");
         };

@@ -11,9 +11,9 @@ use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
 use kore_model::transaction::TransactionTable;
 use kore_model::{
-    Batch, Catalog, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Layout, Mutation, Name,
-    NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RaftGroupId, RequestId, StreamId,
-    StreamInfo, limits,
+    Batch, Catalog, Collection, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Layout,
+    Mutation, Name, NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RaftGroupId, RequestId,
+    StreamId, StreamInfo, limits,
 };
 use kore_partition::{
     AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
@@ -333,10 +333,10 @@ impl BatchPlan {
         }
     }
 
-    /// Whether it uses a table or stream whose drop is in this partition's log.
-    pub fn uses_dropped(&self, partition: &Partition) -> bool {
+    /// A table or stream that it uses, and whose drop is in this partition's log.
+    pub fn first_dropped(&self, partition: &Partition) -> Option<Collection> {
         let mut all = self.away.iter().chain([&self.own]);
-        all.any(|it| partition.has_dropped_part_of(&self.sub_batch(it)))
+        all.find_map(|it| partition.dropped_part_of(&self.sub_batch(it)))
     }
 
     /// A dropped stream of which this batch of a group's coordinator reads or sets a committed offset.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, ReadBudget};
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, NotAttempted, RaftGroupId, Resource, Response};
+use kore_model::{Collection, Instant, NodeId, NotAttempted, RaftGroupId, Resource, Response};
 use kore_partition::TimeBounds;
 use kore_time::NodeTime;
 use rand::SeedableRng;
@@ -37,6 +37,10 @@ pub(crate) struct WorkerState {
     pub config: NodeConfig,
     pub worker: WorkerId,
     pub map: Arc<ClusterMap>,
+    /// See [`LocalMessage::MapCurrent`].
+    pub map_current_as_of: Instant,
+    /// What a partition had dropped while the latest map still named it.
+    pub lost_drops: BTreeSet<Collection>,
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<NodeTime>,
     pub disk: DiskTrust,
@@ -88,6 +92,8 @@ impl WorkerState {
             config: config.clone(),
             worker,
             map,
+            map_current_as_of: Instant::default(),
+            lost_drops: BTreeSet::new(),
             clock: None,
             disk: DiskTrust::new(config),
             limits: Limits::new(config),
@@ -128,6 +134,7 @@ impl WorkerState {
                 self.disk.returned.extend(returned_groups(self.config.id, &self.map, map));
                 self.map = Arc::clone(map)
             }
+            LocalMessage::MapCurrent(as_of) => self.map_current_as_of = *as_of,
             LocalMessage::Clock(clock) => self.clock = Some(**clock),
             LocalMessage::BackupLogBytes(bytes) => self.backup_log_bytes = *bytes,
             LocalMessage::SiteLease(ends) => self.site_lease_ends = *ends,

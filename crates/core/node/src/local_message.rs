@@ -52,6 +52,8 @@ pub(crate) enum LocalMessage {
     MapConfirmed,
     /// The node's map has every move that began before this process did, as far as can be known.
     MapChecked,
+    /// Answers `CheckMap`: the node's map has every change that was acknowledged by this instant.
+    MapCurrent(Instant),
     /// Tells a shard to do nothing more after this iteration, and to answer with `Halted`.
     Halt,
     /// The node is near this limit, or is no longer near any.
@@ -98,6 +100,8 @@ pub(crate) enum LocalMessage {
     TrustApplied,
     /// Tells the system worker to list the partition in [`Pressure::full_partitions`] until then.
     NoRoomFor(RaftGroupId, Instant),
+    /// Asks the system worker for a `MapCurrent`. A lost question is not repeated.
+    CheckMap,
     /// Tells the system worker that a log is ahead of the node's time.
     LoggedTime(LoggedTime),
     /// Answers `Halt`.

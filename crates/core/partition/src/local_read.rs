@@ -28,7 +28,7 @@ pub enum LocalRead<T> {
     /// one. Or its row has expired, and such a batch deletes it.
     Lock,
     /// The table or stream has been dropped.
-    Dropped,
+    Dropped(Collection),
 }
 
 /// The leader's time, by which a read judges TTLs. The log may not have it yet.
@@ -71,7 +71,7 @@ impl Partition {
         if self.dropped.contains(&Collection::Table(key.table))
             || self.dropped_stream_of(key).is_some()
         {
-            return LocalRead::Dropped;
+            return LocalRead::Dropped(Collection::Table(key.table));
         }
         for (position, mode) in self.pending_writes(LockTarget::row(key)) {
             if mode.is_shared_add() {
@@ -110,7 +110,7 @@ impl Partition {
     pub fn end_offset(&self, log: EventLogId, began: ApplyPosition) -> LocalRead<Offset> {
         let (stream, lock) = (log.stream, LockTarget::event_log(log, self.layout));
         if self.dropped.contains(&Collection::Stream(stream)) {
-            LocalRead::Dropped
+            LocalRead::Dropped(Collection::Stream(stream))
         } else if self.pending_writes(lock).any(|(staged, _)| staged <= began) {
             LocalRead::Wait
         } else if self.is_publishing(log) {
@@ -128,7 +128,7 @@ impl Partition {
     /// Like [`Self::end_offset`], but it leaves out the events of batches that are not yet resolved.
     pub fn published_end(&self, log: EventLogId) -> LocalRead<Offset> {
         if self.dropped.contains(&Collection::Stream(log.stream)) {
-            return LocalRead::Dropped;
+            return LocalRead::Dropped(Collection::Stream(log.stream));
         }
         LocalRead::Found(self.next_offset(log))
     }
@@ -177,7 +177,7 @@ impl<T> LocalRead<T> {
             Self::Found(found) => LocalRead::Found(f(found)),
             Self::Wait => LocalRead::Wait,
             Self::Lock => LocalRead::Lock,
-            Self::Dropped => LocalRead::Dropped,
+            Self::Dropped(it) => LocalRead::Dropped(it),
         }
     }
 }

@@ -244,17 +244,19 @@ impl Partition {
         self.dropped.contains(&collection)
     }
 
-    /// Whether the sub-batch, which may be for any partition, uses something that this one has dropped.
-    pub fn has_dropped_part_of(&self, sub_batch: &SubBatch) -> bool {
-        !self.dropped.is_empty()
-            && sub_batch.open().parts().any(|(_, part)| match part {
-                BatchPart::Write(row, ChangeRef::Put { .. })
-                    if row.table == TransactionTable::Staged.id() =>
-                {
-                    self.dropped_stream_of(row).is_some()
-                }
-                _ => self.has_dropped(part.collection()),
-            })
+    /// Something that the sub-batch, which may be for any partition, uses and this one has dropped.
+    pub fn dropped_part_of(&self, sub_batch: &SubBatch) -> Option<Collection> {
+        if self.dropped.is_empty() {
+            return None;
+        }
+        sub_batch.open().parts().find_map(|(_, part)| match part {
+            BatchPart::Write(row, ChangeRef::Put { .. })
+                if row.table == TransactionTable::Staged.id() =>
+            {
+                self.dropped_stream_of(row).map(Collection::Stream)
+            }
+            _ => Some(part.collection()).filter(|&it| self.has_dropped(it)),
+        })
     }
 
     /// The stream that one of Kore's own rows is for, if it has been dropped.

@@ -415,7 +415,7 @@ impl Display for Problem {
                     f,
                     "The {kind} `{name}` is gone in {groups}, by a drop that the map lost."
                 )?;
-                writeln!(f, "  Requests for it there are refused as busy.")?;
+                writeln!(f, "  Requests for it there are refused.")?;
                 write!(f, "  Save what the other partitions have of it, and drop it again.")
             }
             ProblemCause::KeysInDoubt => {

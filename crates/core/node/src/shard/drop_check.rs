@@ -2,14 +2,21 @@
 //! only when one of the two has changed.
 
 use kore_control::ClusterMap;
-use kore_model::Collection;
+use kore_model::{Collection, Instant, Invalid, NotAttempted};
 use kore_partition::Partition;
+
+use super::leader_state::BUSY;
+use crate::WorkerId;
+use crate::context::Context;
+use crate::local_message::LocalMessage;
 
 /// Remembers a comparison that found nothing.
 #[derive(Default)]
 pub(super) struct DropCheck {
     /// The map's version and [`Partition::name_counts`] at that comparison.
     clear_at: Option<(u64, [usize; 3])>,
+    /// What the partition has dropped and the map names, and since when.
+    disputed: (Vec<Collection>, Instant),
 }
 
 impl DropCheck {
@@ -39,14 +46,44 @@ impl DropCheck {
 
     /// See [`crate::LocalReplicaStatus::refused_numbers`].
     pub fn refused_numbers(&self, partition: &Partition, map: &ClusterMap) -> Vec<u32> {
+        self.refused(partition, map).into_iter().map(Collection::number).collect()
+    }
+
+    /// Tells a map that is behind from one that has lost a drop. A drop is logged only after it has
+    /// committed, so a map that was current after we saw it would have it.
+    pub fn find_lost_drops(&mut self, partition: &Partition, cx: &mut Context) {
+        let refused = self.refused(partition, &cx.state.map);
+        if refused != self.disputed.0 {
+            self.disputed = (refused, cx.now.instant);
+        } else if cx.state.map_current_as_of > self.disputed.1 {
+            cx.state.lost_drops.extend(refused);
+        } else if !refused.is_empty() {
+            cx.send_local(WorkerId::SYSTEM, LocalMessage::CheckMap);
+        }
+    }
+
+    fn refused(&self, partition: &Partition, map: &ClusterMap) -> Vec<Collection> {
         if self.is_clear(partition, map) {
             return Vec::new();
         }
-        let refused = map.catalog.collections().filter(|&(_, it)| partition.has_dropped(it));
-        refused.map(|(_, it)| it.number()).collect()
+        map.catalog.collections().map(|it| it.1).filter(|&it| partition.has_dropped(it)).collect()
     }
 
     fn is_clear(&self, partition: &Partition, map: &ClusterMap) -> bool {
         self.clear_at == Some((map.version, partition.name_counts()))
     }
+}
+
+/// Refuses a request for what the partition has dropped. Unless the map has lost that drop, the name
+/// may have been made again since the map that resolved it.
+pub(super) fn refusal(dropped: Collection, cx: &Context) -> NotAttempted {
+    let name = || cx.state.map.catalog.collections().find(|it| it.1 == dropped);
+    let Some((name, _)) = cx.state.lost_drops.contains(&dropped).then(name).flatten() else {
+        return BUSY;
+    };
+    Invalid::Malformed(format!(
+        "`{name}` is gone on this partition, by a drop that `trust-disk` or `recover` lost; see \
+         `kore cluster status`"
+    ))
+    .into()
 }

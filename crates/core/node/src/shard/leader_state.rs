@@ -120,8 +120,9 @@ impl LeaderState {
             JobBody::Batch(plan) => {
                 match refusal_for_standby(&plan, partition, cx)
                     .or_else(|| cx.refusal_for_limits(&plan))
-                    // The plan's map is from before the drop, and the name may have been made again since.
-                    .or_else(|| plan.uses_dropped(partition).then_some(BUSY))
+                    .or_else(|| {
+                        Some(super::drop_check::refusal(plan.first_dropped(partition)?, cx))
+                    })
                     .or_else(|| {
                         let stream = plan.dropped_stream_of_offsets(partition)?;
                         Some(Invalid::UnknownStream(stream.to_string().into()).into())
@@ -293,6 +294,7 @@ impl LeaderState {
             self.actions.extend(commands.map(TxnAction::Propose));
             if !self.numbering.conflicts(partition, &cx.state.map) {
                 self.follow_drops(partition, cx);
+                self.drops.find_lost_drops(partition, cx);
             }
         }
         self.actions.extend(self.time.confirm(partition, cx).map(TxnAction::Propose));

@@ -523,6 +523,7 @@ impl Shard {
             | LocalMessage::PeerHeard(_)
             | LocalMessage::DiskEvidence(_)
             | LocalMessage::MapInDoubt
+            | LocalMessage::MapCurrent(_)
             | LocalMessage::Met(..)
             | LocalMessage::SlowNodes(_)
             | LocalMessage::RoundTrip(_)
@@ -536,6 +537,7 @@ impl Shard {
             LocalMessage::Proven { .. }
             | LocalMessage::ProbationEnded(_)
             | LocalMessage::TrustApplied
+            | LocalMessage::CheckMap
             | LocalMessage::NoRoomFor(..)
             | LocalMessage::LoggedTime(_)
             | LocalMessage::LoadReport { .. }

@@ -169,8 +169,9 @@ impl ReadQueue {
                     cx.reply(*caller, Response::Unconfirmed(raft.unconfirmed_read(row, cx).into()));
                 }
                 (LocalRead::Found(response), _) => cx.reply(*caller, response),
-                // The name may have been made again since the map that resolved it.
-                (LocalRead::Dropped, _) => cx.refuse(*caller, BUSY),
+                (LocalRead::Dropped(it), _) => {
+                    cx.refuse(*caller, super::drop_check::refusal(it, cx))
+                }
                 (LocalRead::Lock, ReadQuery::Row(key)) => {
                     rare!("a get met pending adds or an expired row, and locked");
                     locking.push((

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use kore_commit::Message;
 use kore_model::{
-    Instant, Invalid, NotAttempted, Resource, Response, Scan, ScanPage, ScanView, SnapshotId,
-    TableId,
+    Collection, Instant, Invalid, NotAttempted, Resource, Response, Scan, ScanPage, ScanView,
+    SnapshotId, TableId,
 };
 use kore_partition::{ApplyPosition, PageRead, Partition, ReadTime, TimeBasis};
 use rand::Rng;
@@ -187,8 +187,9 @@ impl Scanner {
                     return true;
                 }
                 PageRead::Expired => cx.refuse(*caller, Invalid::SnapshotExpired.into()),
-                // The name may have been made again since the map that resolved it.
-                PageRead::Dropped => cx.refuse(*caller, BUSY),
+                PageRead::Dropped => {
+                    cx.refuse(*caller, super::drop_check::refusal(Collection::Table(*table), cx))
+                }
             }
             false
         });

@@ -46,6 +46,7 @@ pub(super) struct MapCheck {
     unanswered_since: Option<Instant>,
     /// The question that we relay for each node, and when it came.
     relayed: BTreeMap<NodeId, (MapQuestion, Instant)>,
+    is_awaited_by_shards: bool,
 }
 
 /// A round of ReadIndex, with the questions that came before it began.
@@ -62,6 +63,11 @@ impl MapCheck {
         let now = cx.now.instant;
         let wants_relay = now - *self.unanswered_since.get_or_insert(now) >= RELAY_AFTER;
         Self::send_question(asked, wants_relay, cx);
+    }
+
+    pub fn ask_for_shards(&mut self, cx: &mut Context) {
+        self.is_awaited_by_shards = true;
+        self.ask(cx.now.instant, cx);
     }
 
     fn send_question(asked: Instant, wants_relay: bool, cx: &mut Context) {
@@ -107,6 +113,9 @@ impl MapCheck {
         let ours = cx.state.map.version;
         if let Some((as_of, _)) = self.answer.take_if(|&mut (_, version)| version <= ours) {
             cx.effects.push(Effect::MapCurrent { as_of });
+            if std::mem::take(&mut self.is_awaited_by_shards) {
+                cx.send_to_shards(&LocalMessage::MapCurrent(as_of));
+            }
             if !cx.state.disk.is_map_checked {
                 announce(LocalMessage::MapChecked, cx);
             }

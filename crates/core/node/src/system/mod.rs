@@ -327,6 +327,7 @@ impl SystemWorker {
                 }
                 LocalMessage::ProbationEnded(groups) => self.note_probation_ended(&groups),
                 LocalMessage::LoggedTime(logged) => self.clock.follow_log(logged, cx),
+                LocalMessage::CheckMap => self.map_check.ask_for_shards(cx),
                 LocalMessage::TrustApplied => self.trust.note_shard_done(),
                 LocalMessage::NoRoomFor(partition, until) => {
                     self.pressure.note_full_partition(partition, until)

@@ -217,7 +217,7 @@ impl Rig {
                 );
                 match state.get(&key, state.position(), ReadTime::default()) {
                     LocalRead::Found(row) => Ok(Response::Row(row)),
-                    LocalRead::Dropped => Err(NotAttempted::Contended),
+                    LocalRead::Dropped(_) => Err(NotAttempted::Contended),
                     other => panic!("{other:?}"),
                 }
             }
@@ -229,7 +229,7 @@ impl Rig {
         if self.is_full && plan.adds_to().next().is_some() {
             return Err(NotAttempted::DiskFull);
         }
-        if plan.uses_dropped(&self.groups[plan.home().0 as usize].0) {
+        if plan.first_dropped(&self.groups[plan.home().0 as usize].0).is_some() {
             return Err(NotAttempted::Contended);
         }
         let now = self.now;

@@ -65,11 +65,10 @@ fn no_number_that_a_partition_has_known_is_given_to_a_new_table() -> Judgement {
 
 /// The partition's checkpoint has the drop, and the map has lost it.
 #[test]
-#[should_panic(expected = "known issue 500")]
 fn a_table_whose_drop_the_map_has_lost_is_not_busy_for_ever() {
     let response = get_after_a_lost_drop().unwrap();
-    let is_busy = matches!(response, Response::NotAttempted(kore_model::NotAttempted::Busy { .. }));
-    assert!(!is_busy, "known issue 500: {response:?}");
+    let Response::NotAttempted(why) = response else { panic!("{response:?}") };
+    assert!(!why.is_retryable() && why.to_string().contains("is gone"), "{why}");
 }
 
 fn get_after_a_lost_drop() -> Judgement<Response> {

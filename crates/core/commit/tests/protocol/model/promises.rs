@@ -170,7 +170,7 @@ fn get(world: &World, key: &Key) -> Option<Option<Row>> {
         Default::default(),
     ) {
         LocalRead::Found(row) => Some(row),
-        LocalRead::Wait | LocalRead::Lock | LocalRead::Dropped => None,
+        LocalRead::Wait | LocalRead::Lock | LocalRead::Dropped(_) => None,
     }
 }
 

@@ -51,7 +51,7 @@ impl Story {
         let said = match lookup {
             LocalRead::Wait => return Some(read),
             LocalRead::Found(response) => format::response(&response),
-            LocalRead::Dropped => "was dropped".into(),
+            LocalRead::Dropped(_) => "was dropped".into(),
             LocalRead::Lock => {
                 let plan = BatchPlan::read(
                     notation::CATALOG.layout(),
