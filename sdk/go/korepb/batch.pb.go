@@ -52,7 +52,10 @@ type Batch struct {
 	// For a retry under a chosen ID: when the batch was first sent, in milliseconds since the Unix
 	// epoch. Near the end of the ID's `keep_ms` or past it, the node cancels the ID and does not run
 	// the batch. It then gets its first outcome, `cancelled` or `UNKNOWN_OUTCOME_TOO_OLD`.
-	FirstSentMs   *uint64 `protobuf:"varint,9,opt,name=first_sent_ms,json=firstSentMs,proto3,oneof" json:"first_sent_ms,omitempty"`
+	FirstSentMs *uint64 `protobuf:"varint,9,opt,name=first_sent_ms,json=firstSentMs,proto3,oneof" json:"first_sent_ms,omitempty"`
+	// For a `direct` call: refuse the batch if it commits an offset past its partition's end, as the node
+	// does for any other call. That takes a round trip, which an offset that was read does not need.
+	ChecksOffsets bool `protobuf:"varint,10,opt,name=checks_offsets,json=checksOffsets,proto3" json:"checks_offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +151,13 @@ func (x *Batch) GetFirstSentMs() uint64 {
 		return *x.FirstSentMs
 	}
 	return 0
+}
+
+func (x *Batch) GetChecksOffsets() bool {
+	if x != nil {
+		return x.ChecksOffsets
+	}
+	return false
 }
 
 // A batch is applied at most once, however often it is sent with the same ID. Every retry gets the
@@ -1307,7 +1317,7 @@ var File_kore_v1_batch_proto protoreflect.FileDescriptor
 
 const file_kore_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x13kore/v1/batch.proto\x12\akore.v1\"\x91\x03\n" +
+	"\x13kore/v1/batch.proto\x12\akore.v1\"\xb8\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.kore.v1.RequestIdR\x02id\x12\x17\n" +
 	"\x04home\x18\x02 \x01(\rH\x00R\x04home\x88\x01\x01\x122\n" +
@@ -1319,7 +1329,9 @@ const file_kore_v1_batch_proto_rawDesc = "" +
 	"\x06events\x18\x06 \x03(\v2\x0f.kore.v1.AppendR\x06events\x12<\n" +
 	"\x0eoffset_commits\x18\a \x03(\v2\x15.kore.v1.OffsetCommitR\roffsetCommits\x12 \n" +
 	"\vtraceparent\x18\b \x01(\tR\vtraceparent\x12'\n" +
-	"\rfirst_sent_ms\x18\t \x01(\x04H\x01R\vfirstSentMs\x88\x01\x01B\a\n" +
+	"\rfirst_sent_ms\x18\t \x01(\x04H\x01R\vfirstSentMs\x88\x01\x01\x12%\n" +
+	"\x0echecks_offsets\x18\n" +
+	" \x01(\bR\rchecksOffsetsB\a\n" +
 	"\x05_homeB\x10\n" +
 	"\x0e_first_sent_ms\"v\n" +
 	"\tRequestId\x124\n" +

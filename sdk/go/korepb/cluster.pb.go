@@ -2075,8 +2075,10 @@ type TierStatus struct {
 	// Those of its replicas' missing events that are in objects which it has yet to see, or to list in a
 	// checkpoint.
 	UnverifiedEvents uint64 `protobuf:"varint,9,opt,name=unverified_events,json=unverifiedEvents,proto3" json:"unverified_events,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the store records that this node is of the original cluster, and of no copy.
+	IsConfirmed   bool `protobuf:"varint,10,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TierStatus) Reset() {
@@ -2170,6 +2172,13 @@ func (x *TierStatus) GetUnverifiedEvents() uint64 {
 		return x.UnverifiedEvents
 	}
 	return 0
+}
+
+func (x *TierStatus) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 // The measurement that made a node give up its leaderships.
@@ -3408,7 +3417,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x0eCollectionSize\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
 	"\bis_table\x18\x02 \x01(\bR\aisTable\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xc8\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xeb\x02\n" +
 	"\n" +
 	"TierStatus\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12!\n" +
@@ -3421,7 +3430,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"read_bytes\x18\x06 \x01(\x04R\treadBytes\x12\x1d\n" +
 	"\afailure\x18\a \x01(\tH\x00R\afailure\x88\x01\x01\x12\x1b\n" +
 	"\tis_usable\x18\b \x01(\bR\bisUsable\x12+\n" +
-	"\x11unverified_events\x18\t \x01(\x04R\x10unverifiedEventsB\n" +
+	"\x11unverified_events\x18\t \x01(\x04R\x10unverifiedEvents\x12!\n" +
+	"\fis_confirmed\x18\n" +
+	" \x01(\bR\visConfirmedB\n" +
 	"\n" +
 	"\b_failure\"\xaf\x01\n" +
 	"\bSlowness\x12<\n" +

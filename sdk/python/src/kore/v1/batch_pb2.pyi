@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Batch(_message.Message):
-    __slots__ = ("id", "home", "conditions", "reads", "writes", "events", "offset_commits", "traceparent", "first_sent_ms")
+    __slots__ = ("id", "home", "conditions", "reads", "writes", "events", "offset_commits", "traceparent", "first_sent_ms", "checks_offsets")
     ID_FIELD_NUMBER: _ClassVar[int]
     HOME_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -16,6 +16,7 @@ class Batch(_message.Message):
     OFFSET_COMMITS_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     FIRST_SENT_MS_FIELD_NUMBER: _ClassVar[int]
+    CHECKS_OFFSETS_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     home: int
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
@@ -25,7 +26,8 @@ class Batch(_message.Message):
     offset_commits: _containers.RepeatedCompositeFieldContainer[OffsetCommit]
     traceparent: str
     first_sent_ms: int
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., home: _Optional[int] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[Key, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., events: _Optional[_Iterable[_Union[Append, _Mapping]]] = ..., offset_commits: _Optional[_Iterable[_Union[OffsetCommit, _Mapping]]] = ..., traceparent: _Optional[str] = ..., first_sent_ms: _Optional[int] = ...) -> None: ...
+    checks_offsets: bool
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., home: _Optional[int] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[Key, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., events: _Optional[_Iterable[_Union[Append, _Mapping]]] = ..., offset_commits: _Optional[_Iterable[_Union[OffsetCommit, _Mapping]]] = ..., traceparent: _Optional[str] = ..., first_sent_ms: _Optional[int] = ..., checks_offsets: bool = ...) -> None: ...
 
 class RequestId(_message.Message):
     __slots__ = ("generated", "chosen")

@@ -397,7 +397,7 @@ class CollectionSize(_message.Message):
     def __init__(self, id: _Optional[int] = ..., is_table: bool = ..., bytes: _Optional[int] = ...) -> None: ...
 
 class TierStatus(_message.Message):
-    __slots__ = ("objects", "stored_bytes", "pending_bytes", "overdue_ms", "uploaded_bytes", "read_bytes", "failure", "is_usable", "unverified_events")
+    __slots__ = ("objects", "stored_bytes", "pending_bytes", "overdue_ms", "uploaded_bytes", "read_bytes", "failure", "is_usable", "unverified_events", "is_confirmed")
     OBJECTS_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     PENDING_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -407,6 +407,7 @@ class TierStatus(_message.Message):
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     IS_USABLE_FIELD_NUMBER: _ClassVar[int]
     UNVERIFIED_EVENTS_FIELD_NUMBER: _ClassVar[int]
+    IS_CONFIRMED_FIELD_NUMBER: _ClassVar[int]
     objects: int
     stored_bytes: int
     pending_bytes: int
@@ -416,7 +417,8 @@ class TierStatus(_message.Message):
     failure: str
     is_usable: bool
     unverified_events: int
-    def __init__(self, objects: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., pending_bytes: _Optional[int] = ..., overdue_ms: _Optional[int] = ..., uploaded_bytes: _Optional[int] = ..., read_bytes: _Optional[int] = ..., failure: _Optional[str] = ..., is_usable: bool = ..., unverified_events: _Optional[int] = ...) -> None: ...
+    is_confirmed: bool
+    def __init__(self, objects: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., pending_bytes: _Optional[int] = ..., overdue_ms: _Optional[int] = ..., uploaded_bytes: _Optional[int] = ..., read_bytes: _Optional[int] = ..., failure: _Optional[str] = ..., is_usable: bool = ..., unverified_events: _Optional[int] = ..., is_confirmed: bool = ...) -> None: ...
 
 class Slowness(_message.Message):
     __slots__ = ("bottleneck", "measured", "usual")
