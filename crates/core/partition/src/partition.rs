@@ -249,7 +249,8 @@ impl Partition {
         if self.dropped.is_empty() {
             return None;
         }
-        sub_batch.open().parts().find_map(|(_, part)| match part {
+        let mut parts = sub_batch.open().parts();
+        parts.find_map(|(_, part)| match part {
             BatchPart::Write(row, ChangeRef::Put { .. })
                 if row.table == TransactionTable::Staged.id() =>
             {
