@@ -575,7 +575,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2315-zombie-overtaken-before-its-commit](bug-2315-zombie-overtaken-before-its-commit.md) | A zombie that was overtaken after it had sent its offsets paid twice. | The commit compares offsets that name no member again. | Fixed. |
 | [bug-2000-catch-up-stops-writes](bug-2000-catch-up-stops-writes.md) | A node that had caught up stayed near its memory limit. | All transfers but one must fit below 82%, and the old states' gaps are closed. | Fixed. |
 | [bug-2001-scan-stops-writes](bug-2001-scan-stops-writes.md) | A retried scan of one row stopped all writes. | A scan's index gives way at 82% of the memory limit. | Fixed. |
-| [bug-2002-burst-overruns-the-log](bug-2002-burst-overruns-the-log.md) | A burst of writes overran the log, and filled the disk. | The log's growth drives checkpoints, and writers wait before it passes its size. | Fixed. |
+| [bug-2002-burst-overruns-the-log](bug-2002-burst-overruns-the-log.md) | A burst of writes overran the log, and filled the disk. | The log's growth drives checkpoints, and writers wait before it passes its size. | Fixed, but for bug 2050. |
 | [bug-2003-log-too-large-for-the-disk](bug-2003-log-too-large-for-the-disk.md) | A log that was too large for its disk filled it for good. | The log keeps to a quarter of the usable disk. | Fixed. |
 | [bug-2004-upgrade-on-a-full-disk](bug-2004-upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk. | The identity's second copy gives up its room. | Fixed. |
 | [bug-2600-old-backup-counts-as-synchronised](bug-2600-old-backup-counts-as-synchronised.md) | A backup of 0.1.0 counted as one of synchronised clocks, so with no NTP every restored key with a TTL waited. | It counts as one with no NTP. | Fixed. |
@@ -600,3 +600,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |
 | [bug-2553-latest-goes-by-a-lost-log](bug-2553-latest-goes-by-a-lost-log.md) | In a doubt, `--at latest` went by the log of a lost history. | Cluster time settles it. | Fixed. |
 | [bug-2554-latest-of-a-long-lost-history](bug-2554-latest-of-a-long-lost-history.md) | In a doubt, `--at latest` gives a backup of a long lost history. | None yet. | Open. |
+| [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
+| [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |

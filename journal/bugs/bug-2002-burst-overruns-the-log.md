@@ -22,9 +22,7 @@ so the follower that they needed took none. Only new entries count now.
 With logs of 16 KiB, followers that refused entries needed one snapshot after another, and transfers that dropped every backlog never ended. So the two marks have floors,
 and a node with room drops a backlog at most three times for each sender.
 
-**What remains.** A follower that rewrites a partition larger than the log lets the log pass its size, while its disk has room. It would fall behind its leader's log, and each snapshot would end in the same rewrite.
-So does one whose transfer lasts three turnovers of the log, and one whose log is under 12 MiB.
-A replica that waits for a snapshot after a restart, or after losing its checkpoint, keeps its entries: a commit may have counted on them. Nothing waits on a full disk, where new data is refused.
+**What remains.** [Bug 2050](bug-2050-log-passes-its-size.md) has the cases in which the log still passes its size.
 
 **Cost.** A few comparisons for each batch, append and iteration. Writers go no faster than checkpoints. A follower that lags needs a snapshot sooner, by three quarters of the margin.
 

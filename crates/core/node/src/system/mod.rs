@@ -382,7 +382,8 @@ impl SystemWorker {
         if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > REWRITE_AGE) {
             self.write_map(&map.clone().unwrap_or_else(|| Arc::clone(&cx.state.map)), cx);
         }
-        let has_no_room = cx.state.limits.is_disk_full && self.marks == 1;
+        let has_no_room =
+            cx.state.limits.is_disk_full && (self.marks == 1 || cx.state.clock.is_none());
         if (self.unsynced_mark.is_none() || has_no_room)
             && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
         {

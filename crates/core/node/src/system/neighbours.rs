@@ -2,7 +2,7 @@
 //! cluster map's ring.
 //!
 //! A heartbeat carries a WAL mark, a clock reading, the sender's speed and the version of its map.
-//! It is sent only once its mark is synced, unless the node has had no room for one since it started.
+//! It is sent only once its mark is synced, unless the node's disk filled before it had learned the time.
 //!
 //! A control group that has lost entries can leave a *rival* map on some node: another map of the
 //! same version, which the digests in heartbeats show, or a later one that lacks a recovery's fence.

@@ -72,6 +72,24 @@ fn nothing_is_lost_in_a_crash_after_a_backlog_was_dropped() -> Judgement {
     })
 }
 
+/// B's disk has room, and its transfer outlasts eight logs of writes.
+#[test]
+#[should_panic(expected = "known issue 2050")]
+fn a_log_keeps_to_its_size_through_a_long_transfer() {
+    let mut story = Story::with_b_far_behind().unwrap();
+    let Story { b, c, .. } = story;
+    story.world.cluster.start(b);
+    story.run_until("B is restoring", |story| story.replica(b).restoring).unwrap();
+    story.slow_transfers();
+    for _ in 0..8 * LOG_BYTES as usize / ROW_BYTES {
+        story.write(1).unwrap();
+        story.world.run_for(Duration::from_millis(10)).unwrap();
+    }
+    assert!(story.replica(b).restoring);
+    let [ours, usual] = [b, c].map(|host| story.log_bytes(host));
+    assert!(ours < 2 * usual, "known issue 2050: it has {ours} bytes, and a healthy log {usual}");
+}
+
 /// B's log would otherwise grow until it is at its limit, where it fetches nothing.
 #[test]
 fn a_backlog_does_not_pin_the_log_of_a_node_that_is_short_of_disk() -> Judgement {

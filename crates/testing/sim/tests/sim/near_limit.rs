@@ -86,6 +86,28 @@ fn a_replica_with_no_room_for_its_log_still_helps_to_elect_a_leader() {
     assert!(is_read_after_a_restart(HostId(0), true).unwrap(), "known issue 478: the get waited");
 }
 
+/// The follower's log has room for its first marks, and is full before it has heard its leader's time.
+#[test]
+fn a_replica_that_restarts_with_little_room_still_helps_to_serve_reads() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(Duration::from_secs(10))?;
+    let (full, down) = (HostId(1), HostId(2));
+    world.cluster.kill(down);
+    world.run_for(Duration::from_secs(5))?;
+    world.cluster.kill(full);
+    world.cluster.network.intercept(|packet| {
+        if packet.envelope.is_heartbeat() { Delivery::Drop } else { Delivery::Pass }
+    });
+    world.cluster.start(full);
+    world.run_for(Duration::from_millis(500))?;
+    world.cluster[full].disk.set_full(true);
+    world.run_for(Duration::from_millis(500))?;
+    world.cluster.network.heal();
+    world.run_for(Duration::from_secs(10))?;
+    assert_eq!(world.call(Request::Get(key()), CALL_TIMEOUT)?, Response::Row(None));
+    Ok(())
+}
+
 fn is_read_after_a_restart(host: HostId, is_full: bool) -> Judgement<bool> {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     world.run_for(Duration::from_secs(10))?;
