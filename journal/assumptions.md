@@ -79,5 +79,31 @@ If all machines are paused and their wall clocks are then put right, that reads 
 |---|---|
 | Clocks come back behind. | [Bug 1610](bugs/bug-1610-clocks-come-back-behind.md). New boot IDs show that there was a stop. |
 | A reader needs the date of an event from a doubt. | [Bug 2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md). |
-| A chosen ID is sent after its time. | [Bug 1111](bugs/bug-1111-late-retry-runs-again.md). |
+| A chosen ID is sent after its time. | [Bug 1111](bugs/bug-1111-late-retry-runs-again.md), and [bug 2651](bugs/bug-2651-retry-after-a-late-cancel.md) if it was cancelled. |
 | An image of the nodes' memory runs on their tier. | [Bug 2210](bugs/bug-2210-image-of-memory-deletes-objects.md). |
+
+## An independent review
+
+The question was whether no fix is possible within three replicas and Kore's clocks. A fix that breaks another promise counts as none, and one that only has a price counts as possible.
+
+| case | verdict | why |
+|---|---|---|
+| A1: disks do not forget | Agreed. | No copy of the write is left, or its holder cannot be waited for. |
+| A2: no resume without a sign | Agreed. | Quorums of two in three overlap in one node, and that one has forgotten. |
+| A3: an operator's word | Agreed. | Dead peers read as cut-off ones, and missing volumes as new ones. `--cluster-id` protects only those who set it. |
+| A5: clocks at founding, and fast clocks | Agreed for founding, and for a partition whose majority is fast. **Not agreed for the other partitions.** | See below. |
+| A6: clocks across a stop | Agreed. | It rests on the promise that a synchronised stop is believed however long it is. Without that, waiting would prevent the early end. |
+| A7: no paused majority | Agreed. | The two must answer with no other clock. |
+| [1112](bugs/bug-1112-export-copies-an-early-expiry.md) | Agreed. | It reads as an ordinary reboot, after which expiry times must stay and exports must work. |
+| [1113](bugs/bug-1113-rolling-restart-ends-scans.md) | **Not agreed.** | Its entry shows a price. A replica could save or copy the old rows within a budget, and drop them only when room is short. It gives no wrong answer. |
+| [1610](bugs/bug-1610-clocks-come-back-behind.md) | Agreed for IDs. **Not agreed for keys.** | The rule that was tried prevents the wrong answer. Its price is that keys with a TTL wait for `accept-clocks`, which the manual already asks for after every such stop. |
+| [1611](bugs/bug-1611-restart-hides-a-resume.md) | Agreed. | It reads as a restart beside a dead node, which must serve. |
+| [1612](bugs/bug-1612-pause-under-a-tenth-of-a-second.md) | **Not shown.** | The stamp must be the same, but the deletion need not be. The two know that the third is silent, so a wait of 100 ms could cover only the keys that were confirmed without it. That was not tried. |
+| [1613](bugs/bug-1613-deleted-late-after-a-reboot.md) | Agreed. | Late is the safe side of two runs that read the same. |
+| [2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md) | Agreed. | Writes go on, a date never changes, and no clock is believed. |
+
+**Fast clocks on real processes.** Seven nodes had three partitions, and the clocks of three nodes ran 2% fast. All 24 keys with a TTL of 40 s ended early, by 0.25 to 0.77 s, in each of three runs. With no fast clock, none did.
+The run that recorded the placement had a partition with *no* fast replica, and its status was healthy. A partition whose majority has right clocks could hold such a key in doubt until its own clocks had measured the TTL. That is right in both runs of the argument above, and costs a late deletion in the second.
+So that part is a choice of design, and it has no test.
+
+**Brief pauses on real processes.** One of three nodes was stopped with its clocks for 85 ms, nine times, and 45 keys were put as it woke. Before the fix of bug 1612, 13 ended early, by up to 73 ms. With it none did, even if that node was then stopped until they had expired.

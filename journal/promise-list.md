@@ -58,7 +58,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 36. A failed condition reports what was really there, never an aborted batch's work. The loser of a race to create a key is shown the winner's value. A lock conflict is never reported as a failed condition. *(guarantees, Tables; commit, rule 10)*
 37. A key's versions only rise, across deletion and expiry too. *(guarantees, Tables)*
 38. A counter is the sum of its adds and keeps its bounds, for unbounded, bounded and escrow adds. An absent or expired key counts as 0, an add keeps the expiry, and overflow or a value that is no counter aborts. *(guarantees, Tables; api, Counters)*
-39. A key lives for at least its TTL, to within the delay between nodes, even if every wall clock jumps. Once seen gone, it stays gone. A put replaces the expiry. *(guarantees, Tables; clocks, The rule; api, TTL)*
+39. A key lives for at least its TTL, to within the delay between nodes, and at most 100 ms, even if every wall clock jumps. Once seen gone, it stays gone. A put replaces the expiry. *(guarantees, Tables; clocks, The rule; api, TTL)*
 40. A key goes soon after its TTL, however busy it is, and its memory is freed. No batch, get or scan finds it after its TTL: each waits until it is deleted. It can be shown for under a second of doubt. *(guarantees, Tables; commit, rule 9; clocks, The rule)*
 41. Wrong or jumping wall clocks, on a minority or on all nodes, expire nothing, delete no event and stop no write. Status names them. *(clocks, The rule)*
 42. After all machines reboot, a key ages by the stop only if the stop is believed, and no ID runs twice. No stop, restore or `accept-clocks` ages an event, a request ID, a Kafka producer or an idle group. *(clocks, The rule and Accepting the clocks)*

@@ -602,3 +602,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2554-latest-of-a-long-lost-history](bug-2554-latest-of-a-long-lost-history.md) | In a doubt, `--at latest` gives a backup of a long lost history. | None yet. | Open. |
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
+| [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |
+| [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | None yet. | Open. |

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kore_backup::{Manifest, Regrouping, Repository, Restore, claim_tier, mark_restored};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, ClusterVersion};
 use kore_model::NodeId;
 use kore_objects::IfMissing;
 use kore_objects::object_store::ObjectStore;
@@ -91,6 +91,12 @@ impl Args {
         output.print(&Restored { cluster: map.cluster.to_string(), directories, contents })?;
         other_machines.into_iter().for_each(note);
         note(advice);
+        if manifest.cluster_version < ClusterVersion::SYNCHRONISED_CLOCKS {
+            note(
+                "The time since this backup is in doubt, even with NTP. Before clients write, check \
+                 the clocks and see `kore cluster accept-clocks`, or their events are dated early.",
+            );
+        }
         Ok(())
     }
 }

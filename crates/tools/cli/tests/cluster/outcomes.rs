@@ -213,6 +213,17 @@ async fn a_cancel_never_denies_a_batch_that_committed_and_was_forgotten() {
     assert_eq!(over_http("pay-4", "1h", "noon").await.json(400)["outcome"], "unknown");
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 2651")]
+async fn a_retry_of_a_committed_batch_is_not_aborted_after_a_late_cancel() {
+    let kore = Kore::start(1).await;
+    let put = "table put orders order/1 paid --request-id pay-1 --keep 2s";
+    kore.run(put).text();
+    let cancel = "batch cancel pay-1 --keep 1h";
+    until("it is too old", async || kore.run(cancel).stderr.contains("It is cancelled")).await;
+    assert_ne!(kore.run(put).code, 3, "known issue 2651");
+}
+
 /// Earlier libraries send the same direct calls, and report an abort as it is.
 #[tokio::test]
 async fn a_node_reports_a_chosen_id_as_aborted_only_to_a_caller_that_checks_its_age() {

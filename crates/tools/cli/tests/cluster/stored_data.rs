@@ -87,6 +87,15 @@ async fn a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore()
     assert_eq!(fetch("payments").unwrap().len(), 16, "each era has eight");
 }
 
+#[test]
+fn a_restore_of_a_backup_of_the_first_release_asks_to_accept_the_clocks() {
+    let (nodes, fixture) = unpack(&archive("fixtures/7e9ce451-stopped"));
+    (0..NODES).for_each(|node| fs::remove_dir_all(nodes.data_dir(node)).unwrap());
+    let location = nodes.dir().join(BACKUPS).display().to_string();
+    let restored = finish(&mut command(&backup::restore(&location, &fixture.backup_name, &nodes)));
+    assert!(restored.stderr.contains("`kore cluster accept-clocks`"), "{restored:?}");
+}
+
 /// It does not say whether its clocks were synchronised.
 #[tokio::test]
 async fn the_time_since_a_backup_of_the_first_release_is_in_doubt_as_far_as_the_clocks_show() {
