@@ -604,3 +604,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
 | [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |
 | [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | None yet. | Open. |
+| [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
+| [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
+| [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |

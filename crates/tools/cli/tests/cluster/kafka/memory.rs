@@ -16,13 +16,14 @@ use tokio::io::AsyncReadExt;
 use super::kip848::{configure, join};
 use super::transactions::{init, insist, offset_commit, transactional};
 use super::wire::*;
-use crate::support::{Kore, STREAM, key, noise, soon};
+use crate::support::{Kore, STREAM, key, noise, soon, until};
 
 const PARTITIONS: i32 = 200;
 
 async fn start(memory_limit: &str) -> (Kore, Wire) {
     let (flags, partitions) = (vec![format!("--memory-limit={memory_limit}")], PARTITIONS as u32);
-    let kore = Kore::start_with(Options { flags, partitions, ..Kore::options(1) }).await;
+    let options = Options { flags, partitions, reserves_http: true, ..Kore::options(1) };
+    let kore = Kore::start_with(options).await;
     let wire = Wire::to(&kore, 0).await;
     (kore, wire)
 }
@@ -204,4 +205,61 @@ async fn open_transactions_stop_growing_before_a_replica_refuses_native_batches(
     }
     let code = |it: &ProduceResponse| it.responses[0].partition_responses[0].error_code;
     insist(&mut wire, 12, &refused, code).await.unwrap();
+}
+
+/// Creates topics that have nearly as many partitions as one group may read.
+async fn create_wide(wire: &mut Wire) -> Vec<TopicName> {
+    let mut request = create(160).with_timeout_ms(55_000);
+    request.topics.iter_mut().for_each(|it| it.num_partitions = PARTITIONS);
+    let created = wire.call(7, &request).await.topics;
+    assert!(created.iter().all(|it| it.error_code == 0));
+    created.into_iter().map(|it| it.name).collect()
+}
+
+async fn commit_last_partitions(wire: &mut Wire, group: &str, topics: &[TopicName]) {
+    let last = OffsetCommitRequestPartition::default().with_partition_index(PARTITIONS - 1);
+    let topic = OffsetCommitRequestTopic::default().with_partitions(vec![last]);
+    let topics = topics.iter().map(|it| topic.clone().with_name(it.clone())).collect();
+    let commit = OffsetCommitRequest::default().with_group_id(text(group)).with_topics(topics);
+    insist(wire, 8, &commit, |it| it.topics[0].partitions[0].error_code).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_scrape_of_wide_groups_takes_little_memory() {
+    let (kore, mut wire) = start("4GiB").await;
+    let topics = create_wide(&mut wire).await;
+    for group in 0..10 {
+        commit_last_partitions(&mut wire, &format!("{group:0249}"), &topics).await;
+    }
+    assert_takes_under(80, &kore, kore.http(0).get("/metrics")).await;
+}
+
+#[tokio::test]
+async fn groups_that_one_scrape_has_no_time_for_get_their_lag_from_later_ones() {
+    let (kore, mut wire) = start("4GiB").await;
+    let topics = create_wide(&mut wire).await;
+    let commit = async |writer| {
+        let mut wire = Wire::to(&kore, 0).await;
+        for nth in 0..50 {
+            commit_last_partitions(&mut wire, &format!("{writer}-{nth}"), &topics[..2]).await;
+        }
+    };
+    join_all((0..36).map(commit)).await;
+    until("one scrape has every group", async || {
+        let metrics = kore.http(0).get("/metrics").await.text;
+        metrics.matches("kore_group_members{").count() == 1800
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2152")]
+async fn a_join_of_a_wide_group_stays_within_the_memory_limit() {
+    let (kore, mut wire) = start("160MiB").await;
+    let topics = create_wide(&mut wire).await;
+    assert!(peak_mib(&kore).await < 120);
+    let join = join(&"g".repeat(249), "a").with_subscribed_topic_names(Some(topics));
+    insist(&mut wire, 1, &join, |it| it.error_code).await.unwrap();
+    let peak = peak_mib(&kore).await;
+    assert!(peak <= 160, "known issue 2152: the node took {peak} MiB");
 }
