@@ -69,9 +69,8 @@ type Batch struct {
 	events     []appended
 	offsets    *korepb.OffsetCommit
 	trace      string
-	// unsettled is when the first call under a chosen ID began whose outcome is still unknown, in
-	// Unix milliseconds, or 0.
-	unsettled *atomic.Int64
+	// unsettled is when the first call under a chosen ID began whose outcome is still unknown, or nil.
+	unsettled *atomic.Pointer[time.Time]
 	// onlyReplays gives every copy a date that is too old to run.
 	onlyReplays bool
 }
@@ -128,7 +127,7 @@ func NewBatch() *Batch { return new(Batch) }
 // WithID sets the request ID. A batch without one gets a new ID each time that it is committed.
 func (b *Batch) WithID(id RequestID) *Batch {
 	if id.isChosen && (!b.id.isChosen || id.name != b.id.name || id.routing != b.id.routing) {
-		b.unsettled = new(atomic.Int64)
+		b.unsettled = new(atomic.Pointer[time.Time])
 	}
 	b.id = id
 	return b

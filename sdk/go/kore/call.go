@@ -110,8 +110,8 @@ func (c *call) run() (result, error) {
 		} else if c.id.isChosen && !c.isRepeatable {
 			nowMs := router.clock.dateMs()
 			// No copy of a retry may outlive the ID, however long it waits.
-			if c.id.firstSentMs != 0 {
-				overdue := time.Since(time.UnixMilli(c.id.firstSentMs)) - max(c.id.keep-copyDelay, 0)
+			if !c.id.firstSent.IsZero() {
+				overdue := ageOf(c.id.firstSent) - max(c.id.keep-copyDelay, 0)
 				nowMs -= min(uint64(max(overdue.Milliseconds(), 0)), nowMs-noDateMs)
 			}
 			if c.unknown == "" || c.dateMs == noDateMs {

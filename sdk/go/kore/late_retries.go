@@ -1,7 +1,6 @@
 package kore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,21 +8,26 @@ import (
 
 // commitChosen commits a batch that has a chosen ID, unless it could run after the ID has been forgotten.
 func (c *Client) commitChosen(ctx context.Context, batch *Batch) (receipt *Receipt, err error) {
-	began, id := time.Now().UnixMilli(), batch.id
-	id.firstSentMs = cmp.Or(id.firstSentMs, batch.unsettled.Load())
+	began, id := time.Now(), batch.id
+	if own := batch.unsettled.Load(); own != nil && (id.firstSent.IsZero() || ageOf(*own) > ageOf(id.firstSent)) {
+		id.firstSent = *own
+	}
 	safeAge := id.keep - min(min(c.config.Timeout, id.keep)+copyDelay, id.keep/2)
-	if earlier := time.UnixMilli(id.firstSentMs); id.firstSentMs != 0 && ageOf(earlier) >= safeAge {
+	if earlier := id.firstSent; !earlier.IsZero() && ageOf(earlier) >= safeAge {
 		receipt, err = c.answerLateRetry(ctx, batch, earlier)
 	} else {
 		receipt, err = c.commitAs(ctx, batch, id)
 	}
 	switch it := err.(type) {
 	case *UnknownOutcomeError:
-		id.firstSentMs = cmp.Or(id.firstSentMs, began)
-		batch.unsettled.CompareAndSwap(0, id.firstSentMs)
-		it.ID = id
+		sent := id.firstSent
+		if sent.IsZero() {
+			sent = began
+		}
+		batch.unsettled.CompareAndSwap(nil, &sent)
+		it.ID = id.WithFirstSent(sent)
 	case nil, *AbortedError:
-		batch.unsettled.Store(0)
+		batch.unsettled.Store(nil)
 	}
 	return receipt, err
 }

@@ -45,9 +45,10 @@ func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
 	return id.isChosen && errors.Is(err, ErrAborted) && ageOf(firstSent) >= id.keep
 }
 
+// ageOf asks both clocks, because the wall clock can be set back, and the monotonic one stops in a suspend.
 func ageOf(firstSent time.Time) time.Duration {
-	if age := time.Since(firstSent); age >= -clockSkewMax {
-		return age
+	if age := time.Since(firstSent.Round(0)); age >= -clockSkewMax {
+		return max(age, time.Since(firstSent))
 	}
 	return math.MaxInt64
 }

@@ -16,8 +16,8 @@ type RequestID struct {
 	name      string
 	routing   string
 	keep      time.Duration
-	// firstSentMs is in Unix milliseconds, or 0 if it is not known.
-	firstSentMs int64
+	// firstSent has a monotonic reading too. It is zero if it is not known.
+	firstSent time.Time
 }
 
 // ChosenID returns an ID that the application picks, like an idempotency key. The cluster remembers
@@ -36,7 +36,11 @@ func (id RequestID) RoutedBy(routingKey string) RequestID {
 // not applied again. A [Batch] that has itself had an unknown outcome knows that already.
 func (id RequestID) WithFirstSent(firstSent time.Time) RequestID {
 	if !firstSent.IsZero() {
-		id.firstSentMs = max(firstSent.UnixMilli(), 1)
+		id.firstSent = firstSent
+		// A stored time has lost its monotonic reading, and gets a new one.
+		if now := time.Now(); firstSent == firstSent.Round(0) {
+			id.firstSent = now.Add(firstSent.Sub(now))
+		}
 	}
 	return id
 }

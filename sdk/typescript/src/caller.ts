@@ -18,6 +18,7 @@ import {
   type UnknownReason,
   unavailable,
 } from "./errors.js";
+import type { FirstSend } from "./first-send.js";
 import * as pb from "./messages.js";
 import type { Pipeline } from "./pipeline.js";
 import { RepeatPacer } from "./repeats.js";
@@ -38,7 +39,7 @@ type Failure = UnknownReason | NotAttemptedError;
 export interface CallOptions {
   id?: RequestId;
   /** When an earlier call may first have run this batch under its chosen ID. */
-  firstSentMs?: number;
+  firstSend?: FirstSend;
   /** How long the node may delay the response on purpose. */
   holdMs?: number;
   timeoutMs?: number;
@@ -224,10 +225,10 @@ class Call {
   }
 
   #nextDate(): number | undefined {
-    const { id, firstSentMs = Infinity } = this.options;
+    const { id, firstSend } = this.options;
     if (!(id instanceof ChosenId)) return undefined;
     // No copy of a retry may outlive the ID, however long it waits.
-    const overdue = Math.max(Date.now() - firstSentMs - Math.max(Math.floor(id.keepMs) - COPY_DELAY, 0), 0);
+    const overdue = Math.max((firstSend?.ageMs() ?? 0) - Math.max(Math.floor(id.keepMs) - COPY_DELAY, 0), 0);
     const now = Math.max(this.#router.clock.dateMs() - overdue, 0);
     // A copy that had no date cannot have run.
     if (!this.#unknown || !this.#dateMs) this.#dateMs = now;

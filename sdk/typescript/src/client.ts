@@ -10,6 +10,7 @@ import {
 } from "./config.js";
 import { Consumer } from "./consumer.js";
 import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
+import { FirstSend } from "./first-send.js";
 import * as pb from "./messages.js";
 import { Monitor } from "./monitor.js";
 import { type Handler, Processor } from "./processor.js";
@@ -122,7 +123,7 @@ export class Client {
    * cancelled, but the outcome is unknown, as `too_old`.
    */
   cancel(id: RequestId, { firstSent }: { firstSent?: Date } = {}): Promise<Receipt> {
-    return this.#requests.lookUp("cancel", id, firstSent);
+    return this.#requests.lookUp("cancel", id, firstSent && new FirstSend(firstSent));
   }
 
   /** Reads one key, linearizably. To read several at one instant, commit a batch of reads. */

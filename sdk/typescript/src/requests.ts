@@ -10,21 +10,21 @@ import {
   NotAttemptedError,
   UnknownOutcomeError,
 } from "./errors.js";
+import { FirstSend } from "./first-send.js";
 import * as pb from "./messages.js";
 import { ChosenId, GeneratedId, ifGiven, type Receipt, type RequestId, toPartition } from "./values.js";
 import { monotonic, SILENCE_TIMEOUT } from "./waiting.js";
 
 /** The most parts and headers that a node decodes. More would close the connection. */
 const ELEMENTS_MAX = 270_336;
-/** A first send that is further in the future is from a wrong clock, so the batch may have any age. */
-const CLOCK_SKEW_MAX = 10_000;
 
 /** When the first call began whose outcome is still unknown. */
-const unsettled = new WeakMap<ChosenId, number>();
+const unsettled = new WeakMap<ChosenId, FirstSend>();
 
-function ageMs(sentMs: number): number {
-  const age = Date.now() - sentMs;
-  return age >= -CLOCK_SKEW_MAX ? age : Infinity;
+/** Returns `send`, unless the ID has an older one that is unsettled. */
+function oldestSend(id: ChosenId, send: FirstSend): FirstSend {
+  const other = unsettled.get(id);
+  return other && other.ageMs() >= send.ageMs() ? other : send;
 }
 
 export interface CommitOptions {
@@ -85,24 +85,24 @@ export class Requests extends Caller {
 
   async #commitChosen(batch: pb.Batch, options: ChosenOptions, firstSent?: Date): Promise<Receipt> {
     const { id, timeoutMs } = options;
-    const [began, earlier] = [Date.now(), firstSent?.getTime() ?? unsettled.get(id)];
+    const began = new FirstSend(firstSent ?? undefined);
+    const earlier = firstSent ? oldestSend(id, began) : unsettled.get(id);
     const safeMs = id.keepMs - Math.min(timeoutMs + COPY_DELAY, id.keepMs / 2);
     try {
-      const receipt = await (earlier !== undefined && ageMs(earlier) >= safeMs
-        ? this.#answerLateRetry(batch, options, new Date(earlier))
-        : this.#commit(batch, { ...options, firstSentMs: earlier }));
+      const receipt = await (earlier !== undefined && earlier.ageMs() >= safeMs
+        ? this.#answerLateRetry(batch, options, earlier)
+        : this.#commit(batch, { ...options, firstSend: earlier }));
       unsettled.delete(id);
       return receipt;
     } catch (error) {
       if (error instanceof AbortedError) unsettled.delete(id);
-      if (error instanceof UnknownOutcomeError)
-        unsettled.set(id, Math.min(unsettled.get(id) ?? began, earlier ?? began));
+      if (error instanceof UnknownOutcomeError) unsettled.set(id, oldestSend(id, earlier ?? began));
       throw error;
     }
   }
 
   /** Cancels the ID in place of running the batch. It gives the first outcome if that is still known. */
-  async #answerLateRetry(batch: pb.Batch, options: ChosenOptions, firstSent: Date): Promise<Receipt> {
+  async #answerLateRetry(batch: pb.Batch, options: ChosenOptions, firstSent: FirstSend): Promise<Receipt> {
     const deadline = monotonic() + options.timeoutMs;
     await this.lookUp("cancel", options.id, firstSent, options.signal).catch((error) => {
       if (!(error instanceof AbortedError) || error.reason === "cancelled") throw error;
@@ -115,17 +115,21 @@ export class Requests extends Caller {
   }
 
   /** Never fails as not attempted, which a caller could take for the fate of the batch. */
-  async lookUp(kind: "inspect" | "cancel", id: RequestId, firstSent?: Date, signal?: AbortSignal): Promise<Receipt> {
+  async lookUp(
+    kind: "inspect" | "cancel",
+    id: RequestId,
+    firstSent?: FirstSend,
+    signal?: AbortSignal,
+  ): Promise<Receipt> {
     // Protobuf merges these options with those of each copy.
     const call = { [kind]: idMessage(id), options: pb.CallOptions.create({ checksIdAge: true }) };
-    const sentMs = firstSent?.getTime();
     const response = await this.call(call, (map) => map.groupOfId(id), { signal }).catch((error) => {
       if (!(error instanceof KoreError)) throw error;
       const reason = error instanceof NotAttemptedError && error.retryable ? "timed_out" : error.reason;
       throw new UnknownOutcomeError(reason, `the lookup failed as ${error.reason}`, id);
     });
     if (response.aborted && id instanceof ChosenId) {
-      const isRemembered = sentMs === undefined ? !response.aborted.cancelled : ageMs(sentMs) < id.keepMs;
+      const isRemembered = firstSent ? firstSent.ageMs() < id.keepMs : !response.aborted.cancelled;
       if (!isRemembered) throw new UnknownOutcomeError("too_old", "", id);
     }
     return receiptOf(response, id);

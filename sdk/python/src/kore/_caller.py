@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import secrets
 from collections.abc import Callable
-from time import monotonic, time
+from time import monotonic
 
 from ._cluster_map import CONTROL, ClusterMap
 from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
@@ -169,8 +169,8 @@ class _Call:
             now_ms = self.router.clock.date_ms()
             # No copy of a retry may outlive the ID, however long it waits.
             if sent := self.id._sent():
-                overdue = time() - sent.timestamp() - max(to_seconds(self.id.keep) - COPY_DELAY, 0)
-                now_ms = max(now_ms - max(int(overdue * 1000), 0), 0)
+                overdue = sent.age() - max(to_seconds(self.id.keep) - COPY_DELAY, 0)
+                now_ms -= int(min(max(overdue * 1000, 0), now_ms))
             # A copy that had no date cannot have run.
             if not self.unknown or not self.date_ms:
                 self.date_ms = now_ms

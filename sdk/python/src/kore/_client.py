@@ -14,6 +14,7 @@ from ._codec import read_of, row_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._errors import KoreError, NotAttemptedError, Reason, is_outage, unexpected_response
+from ._first_send import FirstSend
 from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
 from ._requests import Requests
@@ -116,7 +117,9 @@ class AsyncClient:
         time has passed, or with no `first_sent`, the batch may have committed and been forgotten. The ID is still
         cancelled, but the outcome is unknown, as `TOO_OLD`.
         """
-        return await self._requests.look_up(id, cancel=True, first_sent=first_sent)
+        return await self._requests.look_up(
+            id, cancel=True, first_sent=FirstSend.at(first_sent) if first_sent else None
+        )
 
     async def get(self, key: Key) -> Row | None:
         """Reads one key, linearizably. To read several at one instant, commit a batch of reads."""

@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import math
 import secrets
 from collections.abc import Iterable
-from datetime import UTC, datetime
-from time import monotonic, time
+from time import monotonic
 
 from ._batch import Batch
 from ._caller import COPY_DELAY, Caller
@@ -21,6 +19,7 @@ from ._errors import (
     is_outage,
     unexpected_response,
 )
+from ._first_send import FirstSend
 from ._values import ChosenId, GeneratedId, Receipt, RequestId, to_seconds
 from ._waiting import SILENCE_TIMEOUT
 from .v1 import batch_pb2
@@ -31,13 +30,6 @@ from .v1.stream_pb2 import StreamPartitionRef
 
 # The most parts and headers that a node decodes. More would close the connection.
 _ELEMENTS_MAX = 270_336
-# A first send that is further in the future is from a wrong clock, so the batch may have any age.
-_CLOCK_SKEW_MAX = 10.0
-
-
-def _age(first_sent: datetime) -> float:
-    age = time() - first_sent.timestamp()
-    return math.inf if age < -_CLOCK_SKEW_MAX else age
 
 
 class Requests(Caller):
@@ -97,14 +89,14 @@ class Requests(Caller):
         return receipt_of(response, id, batch)
 
     async def _commit_chosen(self, call: Call, id: ChosenId, timeout: float) -> Receipt:
-        began, earlier, keep = datetime.now(UTC), id._sent(), to_seconds(id.keep)
+        began, earlier, keep = FirstSend(), id._sent(), to_seconds(id.keep)
         try:
-            if earlier and _age(earlier) >= keep - min(timeout + COPY_DELAY, keep / 2):
+            if earlier and earlier.age() >= keep - min(timeout + COPY_DELAY, keep / 2):
                 receipt = await self._answer_late_retry(call, id, earlier, timeout)
             else:
                 receipt = await self._commit(call, id, timeout)
         except (UnknownOutcomeError, asyncio.CancelledError):
-            id._unsettled[:] = [min([*id._unsettled, began])]
+            id._unsettled[:] = [max([*id._unsettled, earlier or began], key=FirstSend.age)]
             raise
         except AbortedError:
             id._unsettled.clear()
@@ -112,7 +104,7 @@ class Requests(Caller):
         id._unsettled.clear()
         return receipt
 
-    async def _answer_late_retry(self, call: Call, id: ChosenId, first_sent: datetime, timeout: float) -> Receipt:
+    async def _answer_late_retry(self, call: Call, id: ChosenId, first_sent: FirstSend, timeout: float) -> Receipt:
         """Cancels the ID in place of running the batch. It gives the first outcome if that is still known."""
         deadline = monotonic() + timeout
         try:
@@ -129,7 +121,7 @@ class Requests(Caller):
                 raise UnknownOutcomeError(Reason.TOO_OLD, id=id) from None
             raise
 
-    async def look_up(self, id: RequestId, *, cancel: bool, first_sent: datetime | None = None) -> Receipt:
+    async def look_up(self, id: RequestId, *, cancel: bool, first_sent: FirstSend | None = None) -> Receipt:
         """Never fails as not attempted, which a caller could take for the fate of the batch."""
         call = Call()
         set_id(call.cancel if cancel else call.inspect, id)
@@ -146,7 +138,7 @@ class Requests(Caller):
             if first_sent is None:
                 may_be_forgotten = response.aborted.HasField("cancelled")
             else:
-                may_be_forgotten = _age(first_sent) >= to_seconds(id.keep)
+                may_be_forgotten = first_sent.age() >= to_seconds(id.keep)
             if may_be_forgotten:
                 raise UnknownOutcomeError(Reason.TOO_OLD, id=id)
         return receipt_of(response, id, None)

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import ClassVar, Literal, NamedTuple, TypeAlias
 
+from ._first_send import FirstSend
+
 Data: TypeAlias = bytes | str
 """Text is sent as UTF-8. What comes back is always bytes."""
 
@@ -77,7 +79,7 @@ class GeneratedId:
         return f"{self.high:016x}{self.low:016x}"
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class ChosenId:
     """An ID like an idempotency key, which the cluster forgets after `keep`.
 
@@ -89,11 +91,18 @@ class ChosenId:
     routing_key: Data | None = None
     first_sent: datetime | None = field(default=None, compare=False, kw_only=True)
     # When the first call began whose outcome is still unknown, if there is one.
-    _unsettled: list[datetime] = field(default_factory=list, init=False, compare=False, repr=False)
+    _unsettled: list[FirstSend] = field(default_factory=list, init=False, compare=False, repr=False)
 
-    def _sent(self) -> datetime | None:
+    def _sent(self) -> FirstSend | None:
         """When an earlier call may first have run the batch."""
-        return self.first_sent or min(self._unsettled, default=None)
+        given = [FirstSend.at(self.first_sent)] if self.first_sent else []
+        return max(given + self._unsettled, key=FirstSend.age, default=None)
+
+    def __setstate__(self, state: dict[str, object] | list[object]) -> None:
+        # An application's stored pickle may list only the first three fields.
+        if isinstance(state, list):
+            state = dict(zip(("name", "keep", "routing_key"), state, strict=True), first_sent=None, _unsettled=[])
+        vars(self).update(state)
 
     def __str__(self) -> str:
         return to_bytes(self.name).decode(errors="backslashreplace")

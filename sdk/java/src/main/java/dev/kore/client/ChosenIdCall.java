@@ -10,8 +10,8 @@ import java.time.Instant;
  * batch's.
  */
 final class ChosenIdCall extends BatchCall {
-  private final Instant began = Instant.now();
-  private final Instant earlier;
+  private final FirstSend began = new FirstSend(Instant.now());
+  private final FirstSend earlier;
   private final long keepMs;
   private final boolean isLate;
 
@@ -24,7 +24,7 @@ final class ChosenIdCall extends BatchCall {
     earlier = id.firstSent();
     keepMs = id.message.getChosen().getKeepMs();
     long safeMs = keepMs - Math.min(timeout / Time.MS + COPY_DELAY_MS, keepMs / 2);
-    isLate = earlier != null && RequestId.ageMs(earlier) >= safeMs;
+    isLate = earlier != null && earlier.ageMs() >= safeMs;
     cancel = isLate ? new OutcomeCall(router, id, true, earlier) : null;
   }
 
@@ -36,7 +36,7 @@ final class ChosenIdCall extends BatchCall {
   @Override
   long overdueMs() {
     long spareMs = Math.max(keepMs - COPY_DELAY_MS, 0);
-    return earlier == null ? 0 : Math.max(RequestId.ageMs(earlier) - spareMs, 0);
+    return earlier == null ? 0 : Math.max(earlier.ageMs() - spareMs, 0);
   }
 
   @Override

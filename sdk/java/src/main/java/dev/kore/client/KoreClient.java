@@ -250,11 +250,11 @@ public final class KoreClient implements AutoCloseable {
    *     been forgotten. The ID is still cancelled.
    */
   public Receipt cancelSince(RequestId id, Instant firstSent) {
-    return new OutcomeCall(router, id, true, Objects.requireNonNull(firstSent)).await(timeout);
+    return new OutcomeCall(router, id, true, new FirstSend(firstSent)).await(timeout);
   }
 
   public CompletableFuture<Receipt> cancelSinceAsync(RequestId id, Instant firstSent) {
-    var call = new OutcomeCall(router, id, true, Objects.requireNonNull(firstSent));
+    var call = new OutcomeCall(router, id, true, new FirstSend(firstSent));
     return call.start(timeout, executor);
   }
 

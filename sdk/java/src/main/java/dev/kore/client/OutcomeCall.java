@@ -2,7 +2,6 @@ package dev.kore.client;
 
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
-import java.time.Instant;
 import java.util.Objects;
 
 /**
@@ -13,13 +12,13 @@ final class OutcomeCall extends Call<Receipt> {
   private final boolean cancels;
 
   /** When the batch was first sent, or null. */
-  private final Instant firstSent;
+  private final FirstSend firstSent;
 
   OutcomeCall(Router router, RequestId id, boolean cancels) {
     this(router, id, cancels, null);
   }
 
-  OutcomeCall(Router router, RequestId id, boolean cancels, Instant firstSent) {
+  OutcomeCall(Router router, RequestId id, boolean cancels, FirstSend firstSent) {
     super(router);
     this.firstSent = firstSent;
     this.id = Objects.requireNonNull(id);
@@ -45,7 +44,7 @@ final class OutcomeCall extends Call<Receipt> {
       boolean mayBeForgotten =
           firstSent == null
               ? response.getAborted().hasCancelled()
-              : RequestId.ageMs(firstSent) >= id.message.getChosen().getKeepMs();
+              : firstSent.ageMs() >= id.message.getChosen().getKeepMs();
       if (mayBeForgotten) {
         throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
       }

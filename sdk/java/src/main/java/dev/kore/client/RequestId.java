@@ -17,21 +17,18 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class RequestId implements Serializable {
   private static final long serialVersionUID = 1;
 
-  /** A first send that is further in the future is from a wrong clock, and proves no age. */
-  private static final long CLOCK_SKEW_MS_MAX = 10_000;
-
   final dev.kore.proto.v1.RequestId message;
 
   /** When the first call under a chosen ID began whose outcome is still unknown, or null. */
-  final AtomicReference<Instant> unsettled = new AtomicReference<>();
+  final AtomicReference<FirstSend> unsettled = new AtomicReference<>();
 
-  private final Instant firstSent;
+  private final FirstSend firstSent;
 
   RequestId(dev.kore.proto.v1.RequestId message) {
     this(message, null);
   }
 
-  private RequestId(dev.kore.proto.v1.RequestId message, Instant firstSent) {
+  private RequestId(dev.kore.proto.v1.RequestId message, FirstSend firstSent) {
     this.message = message;
     this.firstSent = firstSent;
   }
@@ -61,17 +58,20 @@ public final class RequestId implements Serializable {
 
   /** Returns this chosen ID with the time at which its batch was first sent, for a retry. */
   public RequestId withFirstSent(Instant firstSent) {
-    return new RequestId(message, Objects.requireNonNull(firstSent));
+    var dated = new RequestId(message, new FirstSend(Objects.requireNonNull(firstSent)));
+    dated.unsettled.set(unsettled.get());
+    return dated;
   }
 
   /** Returns when an earlier call may first have run the batch, or null. */
-  Instant firstSent() {
-    return firstSent == null ? unsettled.get() : firstSent;
+  FirstSend firstSent() {
+    FirstSend own = unsettled.get();
+    return firstSent == null || own != null && own.ageMs() > firstSent.ageMs() ? own : firstSent;
   }
 
-  static long ageMs(Instant firstSent) {
-    long age = Duration.between(firstSent, Instant.now()).toMillis();
-    return age < -CLOCK_SKEW_MS_MAX ? Long.MAX_VALUE : age;
+  /** An application's stored ID may have only the message. */
+  private Object readResolve() {
+    return unsettled == null ? new RequestId(message) : this;
   }
 
   static RequestId generated(long timeMs, int home, long random) {
