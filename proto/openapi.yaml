@@ -67,7 +67,7 @@ paths:
       summary: Looks up a batch's outcome by its request ID, and changes nothing.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
-        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header, or an aborted one in its last 10 seconds.", schema: { type: string, format: date-time } }
         - { name: Idempotency-Keep, in: header, description: The time to keep that the batch was sent with., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
@@ -99,7 +99,7 @@ paths:
       summary: Aborts a request ID unless it has an outcome, and returns the batch's final outcome.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
-        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header, or an aborted one in its last 10 seconds.", schema: { type: string, format: date-time } }
         - { name: Idempotency-Keep, in: header, description: How long the key stays cancelled. Give what the batch was sent with., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"

@@ -590,7 +590,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2253-bad-mirror-stops-a-lone-node](bug-2253-bad-mirror-stops-a-lone-node.md) | A bad sector in one copy of its map stopped a lone node. | It uses the other copy. | Fixed. |
 | [bug-2450-inspect-hides-a-forgotten-commit](bug-2450-inspect-hides-a-forgotten-commit.md) | HTTP's inspection said `no_outcome` of a forgotten commit. | It says `too_old` once cluster time is past the first send plus the time to keep. | Fixed. |
 | [bug-2451-far-import-with-expiries](bug-2451-far-import-with-expiries.md) | A distant import with expiries sent one batch at a time. | It sends more while its batches hardly wait for each other. | Fixed. |
-| [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that is set back makes a late retry run again. | None yet. A library could also keep a monotonic time. | Open. |
+| [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that was set back made a late retry run again. | Each library also keeps a monotonic time. | Open for a time that the caller stores. |
 | [bug-2801-tail-spins-after-a-transaction](bug-2801-tail-spins-after-a-transaction.md) | A tail spun for ever on a partition that had had a Kafka transaction. | It marks the cache as stale. | Fixed. |
 | [bug-2350-zombie-inherits-a-shared-id](bug-2350-zombie-inherits-a-shared-id.md) | A zombie that took a shared transactional ID paid twice after its successor had restarted. | Only the client that committed an offset may go back from it. | Fixed. |
 | [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
@@ -607,3 +607,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
 | [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
 | [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |
+| [bug-2470-serialized-ids](bug-2470-serialized-ids.md) | An ID that an earlier Java or Python library had serialized could not be used. | It is read as an ID with no first send. | Fixed. |
+| [bug-2471-naive-first-send](bug-2471-naive-first-send.md) | Python took a first send with no zone for local time. | It counts as local time or UTC, whichever is earlier. | Fixed. |
+| [bug-2472-slightly-fast-caller](bug-2472-slightly-fast-caller.md) | A caller's clock that was a little fast made a late retry run again. | A node allows for the 10 seconds by which it lets that clock be fast. | Fixed. |

@@ -6,7 +6,7 @@
 - **It shows** when a caller gets "unknown", waits longer than the ID is kept, and sends the batch again. It is applied a second time.
 - **Cause.** A chosen ID has no date, and no bounded memory holds every ID. But a library knows when it first sent the batch that it hands back.
 - **Fix.** Near the ID's end, such a retry cancels the ID in place of running. It gets the first outcome while that is stored, and "too old" afterwards. Python, Java and TypeScript keep the time with the ID's object, and Go with the batch and the error's ID, until there is a final outcome. The command prints `--first-sent`. HTTP and gRPC share the node's code.
-- **Why each library judges for itself.** One clock then gives both ends of the age, so a steady error in it does no harm. A step back does, as [bug 2452](bug-2452-clock-set-back.md).
+- **Why each library judges for itself.** One clock then gives both ends of the age, so a steady error in it does no harm. For a step back, see [bug 2452](bug-2452-clock-set-back.md).
 - **Not built.** A client could remember every name whose outcome is unknown. But a program that uses a name again on purpose, after its time, would then be refused until it restarted. So a Rust program that resends its own copy of the batch is not protected, and nor is a Go program that puts its original ID in a new batch.
 - **Why the rest cannot be fixed.** Once the ID is forgotten, the cluster's state is the same whether or not it was used, and an undated retry has the same bytes as a first send. So the cluster must run both or neither. To require the time would refuse every existing caller.
 - **Cost.** A retry in the ID's last two minutes that has no outcome is cancelled, where it used to run. `Batch` has one more field. In Go, an unknown outcome's chosen ID is no longer `==` to the one that was given.

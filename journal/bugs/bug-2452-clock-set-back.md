@@ -1,15 +1,17 @@
 # Bug 2452: a clock that is set back makes a late retry run again
 
-**Open. A retry looks younger by as much as the caller's clock has been set back since the first send.**
+**Fixed for the time that a library keeps with an unknown outcome. Open for a time that the caller stores, or sends to a node.**
 
 **Who found it.** An independent test of the fix of [bug 1111](bug-1111-late-retry-runs-again.md).
 
 **How it showed.** A Python client's clock was 19 seconds fast. A payment whose ID was kept for 10 seconds ended as unknown, and committed. The clock was corrected, and a retry with the error's ID paid again, 17 seconds after the first send. With a longer time to keep, the step must be over the margin of 2 minutes and the timeout.
 
-**Cause.** All five libraries take the age from the wall clock alone.
+**Cause.** All five libraries took the age from the wall clock alone.
 
-**Fix.** None has been tried. Within one process, a library could also keep a monotonic time with the ID, and take the greater age. A time that the caller stores, or sends to a node, has no such second reading.
+**Fix.** Each library also keeps a monotonic reading with the ID or batch, and takes the greater age. The wall clock still counts, because the monotonic one stops in a suspend. That age decides whether the retry runs, dates its copies, and judges its cancellation.
+
+**What is left.** A stored time, or a serialized ID, has no second reading. Nor has a time that is given to a plain cancel, except in Go. After a step back, such a call has the same bytes and meets the same cluster as that of a young batch that never arrived. So Kore must run both or neither. The caller would have to store cluster time instead, which needs a new interface.
 
 **Cost.** None.
 
-**Test.** Python's `test_a_late_retry_runs_once_although_the_clock_was_set_back`, which is expected to fail.
+**Test.** The conformance case "a clock set back hides no age". libfaketime has no hold on Go, which has `TestAClockThatWasSetBackHidesNoAge`. Python's `test_a_late_retry_with_a_stored_time_runs_once_although_the_clock_was_set_back` is expected to fail.

@@ -124,6 +124,7 @@ impl<'a> Permission<'a> {
             first_sent: _,
             only_replays: _,
             date_max: _,
+            clock_origin: _,
             checks_offsets: _,
             bundle,
         } = batch;

@@ -34,6 +34,11 @@ pub struct Batch {
     /// run the batch. A node does the same for a caller that has no library.
     #[serde(skip)]
     pub first_sent: Option<crate::Timestamp>,
+    /// The wall clock less this process's monotonic one, when the first call with an unknown outcome began.
+    /// It shows how far the wall clock has been set back since.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub clock_origin: Option<crate::Timestamp>,
     /// Every copy gets [`crate::CopyDate::UNKNOWN`], so none runs. The response is the chosen ID's outcome,
     /// "reused" if that is another batch's, or "too old" if it has none.
     #[doc(hidden)]
@@ -199,7 +204,7 @@ impl Batch {
 
     pub fn with_id(mut self, id: RequestId) -> Self {
         if self.id.as_ref().is_some_and(|earlier| earlier.digest() != id.digest()) {
-            self.first_sent = None;
+            (self.first_sent, self.clock_origin) = (None, None);
         }
         self.id = Some(id);
         self

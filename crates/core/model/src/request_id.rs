@@ -76,6 +76,11 @@ impl RequestId {
         if first_sent - now > CLOCK_SKEW_MAX { Duration::MAX } else { now - first_sent }
     }
 
+    /// Like [`Self::age`], if `first_sent` is by another clock, which may be fast without that showing.
+    pub fn age_by_another_clock(first_sent: Timestamp, now: Timestamp) -> Duration {
+        Self::age(first_sent, now).max(now + CLOCK_SKEW_MAX - first_sent)
+    }
+
     /// Whether a batch that was first sent `age` ago may have committed and been forgotten, although a
     /// look-up of its ID finds this abort. With no age, any cancellation may have come too late. A
     /// generated ID holds its own age, so the cluster reports it as too old instead.

@@ -2,8 +2,8 @@
 
 use std::fmt;
 use std::ops::Deref;
-use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use futures::FutureExt;
 use kore_model::{
@@ -84,6 +84,7 @@ impl Client {
     async fn commit_as_is(&self, batch: Batch) -> Result<Committed, CommitError> {
         let is_chosen = matches!(batch.id, Some(RequestId::Chosen { .. }));
         let (earlier, now) = (batch.first_sent, is_chosen.then(wall_time));
+        let origin = batch.clock_origin.or_else(|| now.map(clock_origin));
         let retry = earlier.map(|_| Box::new(batch.clone()));
         let (id, mut request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
         let response = match retry {
@@ -101,7 +102,7 @@ impl Client {
             && is_chosen
             && let Request::Batch(batch) = Arc::make_mut(&mut request)
         {
-            batch.first_sent = earlier.or(now);
+            (batch.first_sent, batch.clock_origin) = (earlier.or(now), origin);
         }
         Err(CommitError { failure, request })
     }
@@ -117,7 +118,7 @@ impl Client {
 
     /// Sends a batch that says when it was first sent, so that no copy can outlive its ID.
     async fn send_retry(&self, batch: Batch) -> Response {
-        if batch.is_late_retry(wall_time(), self.timeout) {
+        if batch.is_late_retry(retry_time(&batch), self.timeout) {
             return self.answer_late_retry(batch).await;
         }
         let deadline = Instant::now() + self.timeout;
@@ -133,7 +134,7 @@ impl Client {
         let Ok(date) = date.await else {
             return Response::NotAttempted(NotAttempted::Unavailable { partition: None });
         };
-        let date_max = batch.last_safe_date(date, wall_time());
+        let date_max = batch.last_safe_date(date, retry_time(&batch));
         self.forward(Request::Batch(Batch { date_max, ..batch }), deadline - Instant::now()).await
     }
 
@@ -141,7 +142,7 @@ impl Client {
     async fn answer_late_retry(&self, batch: Batch) -> Response {
         let (id, sent) = batch.id.clone().zip(batch.first_sent).expect("a late retry has both");
         let deadline = Instant::now() + self.timeout;
-        match self.cancel_since(id, UNIX_EPOCH + (sent - Timestamp(0))).await {
+        match self.cancel_aged(id, || Some(RequestId::age(sent, retry_time(&batch)))).await {
             Ok(cancelled @ Err(AbortReason::Cancelled)) => Response::Replayed(cancelled),
             Ok(_) => {
                 let replay = Request::Batch(Batch { only_replays: true, ..batch });
@@ -155,6 +156,28 @@ impl Client {
     /// Like [`Self::commit`], for a caller that records or counts all four outcomes alike.
     pub fn commit_outcome(&self, batch: Batch) -> impl Future<Output = Outcome> {
         self.send_batch(batch).map(outcome)
+    }
+}
+
+fn monotonic_time() -> Duration {
+    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    START.elapsed()
+}
+
+/// See [`Batch::clock_origin`].
+fn clock_origin(now: Timestamp) -> Timestamp {
+    Timestamp(now.0.saturating_sub(monotonic_time().as_millis() as u64))
+}
+
+/// The present by the clock of the batch's first send, had that not been set back. The wall clock counts
+/// too, because the monotonic one stops in a suspend. So a first send in its future still has no known age.
+fn retry_time(batch: &Batch) -> Timestamp {
+    let now = wall_time();
+    match batch.first_sent.zip(batch.clock_origin) {
+        Some((sent, origin)) if RequestId::age(sent, now) < Duration::MAX => {
+            now.max(origin + monotonic_time())
+        }
+        _ => now,
     }
 }
 

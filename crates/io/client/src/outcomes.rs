@@ -87,7 +87,7 @@ impl Client {
     }
 
     /// The ID may be forgotten while the call is on its way, so its age is taken afterwards.
-    async fn cancel_aged(
+    pub(crate) async fn cancel_aged(
         &self,
         id: RequestId,
         age: impl FnOnce() -> Option<Duration>,

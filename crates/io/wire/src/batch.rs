@@ -44,6 +44,7 @@ impl TryFrom<pb::Batch> for Batch {
             first_sent: batch.first_sent_ms.map(Timestamp),
             only_replays: false,
             date_max: None,
+            clock_origin: None,
             checks_offsets: batch.checks_offsets,
             bundle: None,
         }

@@ -116,6 +116,7 @@ impl FieldWriter<'_> {
             first_sent: _,
             only_replays: _,
             date_max: _,
+            clock_origin: _,
             checks_offsets,
             bundle: _,
         }: &Batch,

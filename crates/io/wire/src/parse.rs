@@ -60,6 +60,7 @@ impl FieldReader<'_> {
             first_sent: None,
             only_replays: false,
             date_max: None,
+            clock_origin: None,
             checks_offsets: false,
             bundle: None,
         };

@@ -30,7 +30,7 @@ impl Api {
         match self.node.view.clocks().state {
             ClockState::Unconfirmed | ClockState::Behind => Duration::MAX,
             ClockState::Unknown | ClockState::Following | ClockState::Holding => {
-                RequestId::age(sent, self.callers_time())
+                RequestId::age_by_another_clock(sent, self.callers_time())
             }
         }
     }
@@ -44,16 +44,20 @@ impl Api {
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
         let deadline = clock::instant() + options.timeout;
+        let (id, sent) = batch.id.clone().zip(batch.first_sent).expect("a retry has both");
         loop {
             let (date, now) = (self.node.view.date(), self.callers_time());
             let timeout = deadline - clock::instant();
-            if batch.is_late_retry(now, timeout) {
+            let age_max = RequestId::age_by_another_clock(sent, now);
+            let may_be_forgotten = id.may_hide_a_commit(&AbortReason::Cancelled, Some(age_max));
+            if may_be_forgotten || batch.is_late_retry(now, timeout) {
                 return self.answer_late_retry(owner, batch, timeout, cost).await;
             }
             if let Some(date) = date {
                 // An odd date would say that it has moved on.
-                let date_max =
-                    batch.last_safe_date(date, now).map(|it| CopyDate(it.min(date).0 & !1));
+                let date_max = batch
+                    .last_safe_date(date, sent + age_max)
+                    .map(|it| CopyDate(it.min(date).0 & !1));
                 let mut copy = Request::Batch(Batch { date_max, ..batch.clone() });
                 let options = CallOptions { timeout, ..options };
                 let response = self.respond(owner, &mut copy, options, &mut None, cost).await?;

@@ -1,6 +1,6 @@
 //! A program sends a batch again when its chosen ID has been forgotten, or is about to be.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use kore_client::Inspection;
@@ -18,14 +18,56 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The first copy arrives only once its call has ended as unknown, and commits.
 pub async fn after_unknown_outcome(lab: &Relayed<'_>) -> Result<()> {
-    let (name, keep) = ("held-payment", Duration::from_secs(8));
-    let it = Payments::new(lab, "resent", keep).await?;
-    let held = lab.relay.hold(name);
+    let it = Payments::new(lab, "resent", Duration::from_secs(8)).await?;
+    retry_once_forgotten(it, "held-payment", async |_| Ok(())).await
+}
+
+/// As above, but the client's wall clock is set back to the first send. libfaketime has no hold on Go,
+/// which has a test of its own.
+pub async fn after_clock_is_set_back(lab: &Relayed<'_>) -> Result<()> {
+    let Some(faketime) = kore_local::libfaketime() else {
+        kore_local::skip_test_without("libfaketime");
+        return Ok(());
+    };
+    let dir = tempfile::tempdir()?;
+    let (clock, draft) = (dir.path().join("clock"), dir.path().join("draft"));
+    std::fs::write(&clock, "+0\n")?;
+    let mut library = lab.processors.library.clone();
+    let env = [
+        "env".into(),
+        format!("LD_PRELOAD={}", faketime.display()),
+        format!("FAKETIME_TIMESTAMP_FILE={}", clock.display()),
+        "FAKETIME_CACHE_DURATION=1".into(),
+        "FAKETIME_DONT_FAKE_MONOTONIC=1".into(),
+        // Or a JVM's timed waits return at once.
+        "FAKETIME_FORCE_MONOTONIC_FIX=0".into(),
+    ];
+    library.command.splice(..0, env);
+    lab.admin.create_table("set-back").await?;
+    let driver = Driver::start(&library, lab.processors.access).await?;
+    let it = Payments { lab, driver, table: "set-back", keep: Duration::from_secs(8) };
+    let set_back = async |age: Duration| {
+        std::fs::write(&draft, format!("-{}\n", age.as_secs() + 2))?;
+        std::fs::rename(&draft, &clock)?;
+        sleep(Duration::from_secs(2)).await;
+        Ok(())
+    };
+    retry_once_forgotten(it, "backdated-payment", set_back).await
+}
+
+/// `before_retry` is given the time since the first send.
+async fn retry_once_forgotten(
+    it: Payments<'_>,
+    name: &'static str,
+    before_retry: impl AsyncFnOnce(Duration) -> Result<()>,
+) -> Result<()> {
+    let (held, began) = (it.lab.relay.hold(name), Instant::now());
     let first = it.pay(name, 1, None).await?;
     ensure!(["timed_out", "interrupted"].contains(&&*first), "it first got {first}");
     drop(held);
-    sleep(keep).await;
+    sleep(it.keep).await;
     it.until_forgotten(name).await?;
+    before_retry(began.elapsed()).await?;
     let paid = it.paid().await?;
     for _ in 0..2 {
         let late = it.pay(name, 1, None).await?;

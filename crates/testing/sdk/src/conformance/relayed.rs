@@ -88,6 +88,7 @@ async fn failures(
         ("an update that read old rows starts again", it.stale_update().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
+        ("a clock set back hides no age", late_retries::after_clock_is_set_back(it).boxed_local()),
     ];
     let late = vec![
         ("a late retry is not run", late_retries::after_unknown_outcome(it).boxed_local()),

@@ -18,6 +18,11 @@ fn sent_ago(batch: Batch, age: Duration) -> Batch {
     Batch { first_sent: Some(Timestamp(0) + (UNIX_EPOCH.elapsed().unwrap() - age)), ..batch }
 }
 
+/// The present, by nearly the fastest clock that a node believes.
+fn by_a_fast_clock() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now() + Duration::from_secs(9)).to_string()
+}
+
 fn id() -> RequestId {
     RequestId::chosen("pay".into(), Duration::from_secs(5))
 }
@@ -126,6 +131,22 @@ async fn a_first_send_in_the_future_does_not_make_a_retry_fresh() {
 }
 
 #[tokio::test]
+async fn a_callers_clock_that_is_a_little_fast_does_not_make_a_retry_fresh() {
+    let kore = Kore::start_with_http(1).await;
+    let sent = by_a_fast_clock();
+    pay_and_forget(&kore).await;
+    let http = || {
+        let http = kore.http(0).with("idempotency-key", "pay").with("idempotency-keep", "5s");
+        http.with("idempotency-first-sent", &sent)
+    };
+    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
+    assert_eq!(http().batch(&json!({ "parts": [add] })).await.json(504)["reason"], "too_old");
+    let cancelled = http().send("POST", "/v1/batch/cancel", None).await.unwrap();
+    assert_eq!(cancelled.json(504)["reason"], "too_old");
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
 async fn an_inspection_over_http_does_not_call_an_id_too_old_that_can_still_commit() {
     let kore = Kore::start_with_http(1).await;
     let sent = humantime::format_rfc3339(SystemTime::now() + DAY).to_string();
@@ -153,7 +174,7 @@ async fn a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id() {
     let hosts = network::build(3).unwrap();
     let flags = vec!["--http-listen=0.0.0.0:8421".into()];
     let kore = Kore::start_with(Options { hosts, flags, ..Kore::options(3) }).await;
-    let sent = humantime::format_rfc3339(SystemTime::now()).to_string();
+    let sent = by_a_fast_clock();
     let address = format!("{}:8421", kore.nodes.address(0).split_once(':').unwrap().0);
     let http =
         || Http::new(&address).with("idempotency-key", "pay").with("idempotency-keep", "10s");
