@@ -687,6 +687,12 @@ async fn start_with_hanging_objects() -> (Kore, TempDir) {
         committed(kore.client.commit_outcome(put).await);
     }
     restart_all(&mut kore).await;
+    for node in 0..3 {
+        until("it has found its objects again", async || {
+            kore.replica(node, 0).await.missing_events == 0
+        })
+        .await;
+    }
     for path in objects(dir.path()) {
         fs::remove_file(&path).unwrap();
         assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
@@ -697,10 +703,9 @@ async fn start_with_hanging_objects() -> (Kore, TempDir) {
 #[tokio::test]
 async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up() {
     let (kore, _dir) = start_with_hanging_objects().await;
-    // At a follower. The leader lists the store, and stops reading an object once it sees a pipe there.
     until("the status shows a failed read", async || {
-        direct(&kore, 1, Start::Offset(Offset(0))).await;
-        let tier = kore.client.node_status(kore.nodes.address(1)).await.unwrap().tier;
+        direct(&kore, 0, Start::Offset(Offset(0))).await;
+        let tier = kore.client.node_status(kore.nodes.address(0)).await.unwrap().tier;
         tier.and_then(|it| it.failure).is_some_and(|it| it.contains("did not answer"))
     })
     .await;
