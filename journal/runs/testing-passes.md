@@ -1,0 +1,27 @@
+# The passes of independent testing since `5e9d2a8b`
+
+**Every pass has found new bugs, so testing is not finished. Most of the later ones were in a recent fix.**
+
+Each bug was shown on real processes, with a control that passed. Each has [an entry](../bugs/README.md). The kinds are model-labelled.
+
+| code | part | lost data | wrong answers | security | hangs and others |
+|---|---|--:|--:|--:|--:|
+| `5e9d2a8b` | The core, and the recorded check | 1 | 4 | 0 | 2 |
+| `5e9d2a8b` | Clients and connectors | 2 | 4 | 0 | 2 |
+| `5e9d2a8b` | The operator's tools. It also found one of the core's. | 2 | 4 | 1 | 2 |
+| `576f52b0` | The core, and the recorded check | 1 | 1 | 0 | 2 |
+| `576f52b0` | Clients and connectors | 0 | 2 | 1 | 1 |
+| `576f52b0` | The operator's tools. It also found the core's loss. | 1 | 3 | 0 | 2 |
+
+Others attacked each group of fixes, and found these in them or beside them.
+
+| fixes | before `576f52b0` | since |
+|---|---|---|
+| Deletion and the tier | 1050 to 1052, 1653 | 2250 to 2253 |
+| Scans, imports and retries | 1150, 1151 | 2450 to 2452 |
+| Kafka | 1250 to 1252 | 2350 to 2352 |
+| The libraries' consumers | 1350 to 1352 | None, but they were only read. |
+| Backups and standbys | 1450 to 1452 | 2550 to 2554 |
+| Security and the memory of requests | 1550 to 1552 | 2150 to 2152 |
+| Time | 1650 to 1652 | 2650, 2651 |
+| A node's memory and disk | | 2051 |
