@@ -36,7 +36,7 @@ async fn scattered_deletes_give_memory_back(value_bytes: usize) {
         let deletes = doomed.iter().map(key).fold(Batch::new(), Batch::delete);
         committed(kore.client.commit_outcome(deletes).await);
     }
-    until("the memory is back", async || percent_used(&kore).await < 80).await;
+    until("the memory is back", async || percent_used(&kore).await < 78).await;
     let put = async || kore.client.commit_outcome(Batch::new().put(key("again"), "x")).await;
     until("a put commits", async || matches!(put().await, Outcome::Committed(_))).await;
 }
@@ -44,6 +44,11 @@ async fn scattered_deletes_give_memory_back(value_bytes: usize) {
 #[tokio::test]
 async fn scattered_deletes_of_small_rows_give_memory_back() {
     scattered_deletes_give_memory_back(100).await
+}
+
+#[tokio::test]
+async fn scattered_deletes_of_medium_rows_give_memory_back() {
+    scattered_deletes_give_memory_back(1000).await
 }
 
 #[tokio::test]
