@@ -610,3 +610,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2470-serialized-ids](bug-2470-serialized-ids.md) | An ID that an earlier Java or Python library had serialized could not be used. | It is read as an ID with no first send. | Fixed. |
 | [bug-2471-naive-first-send](bug-2471-naive-first-send.md) | Python took a first send with no zone for local time. | It counts as local time or UTC, whichever is earlier. | Fixed. |
 | [bug-2472-slightly-fast-caller](bug-2472-slightly-fast-caller.md) | A caller's clock that was a little fast made a late retry run again. | A node allows for the 10 seconds by which it lets that clock be fast. | Fixed. |
+| [bug-2802-maps-written-without-end](bug-2802-maps-written-without-end.md) | In a small log, a node wrote its map again without end. | Its own writes call for no renewal before the next tick. | Fixed. |

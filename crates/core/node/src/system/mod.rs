@@ -64,6 +64,8 @@ pub(crate) struct SystemWorker {
     node: NodeId,
     control: ControlReplica,
     map_check: MapCheck,
+    /// What the node, and what this worker, had written to the WAL when we last kept up with it.
+    kept_up_at: (u64, u64),
     site_lease: SiteLease,
     /// For each shard.
     backup_log_bytes: Vec<usize>,
@@ -114,6 +116,7 @@ impl SystemWorker {
             node: config.id,
             control: ControlReplica::new(map.first()),
             map_check: MapCheck::default(),
+            kept_up_at: (0, 0),
             site_lease: SiteLease::default(),
             backup_log_bytes: vec![0; config.shards],
             map_log: MapLog::default(),
@@ -256,10 +259,7 @@ impl SystemWorker {
             Input::Peer { from, envelope } => self.receive(from, envelope.body, cx),
             Input::Link { peer, .. } => self.note_link(peer, cx),
             // A burst of writes could fill the log between two ticks.
-            Input::LogGrew { .. } => {
-                self.control.replica.iter_mut().for_each(|replica| replica.release_log_early(cx));
-                self.release_log(cx);
-            }
+            Input::LogGrew { .. } => self.keep_up_with_log(cx),
             Input::Written { position } => {
                 self.gauges.sync = cx.state.wal.oldest_unsynced_wait(cx.now.instant);
                 let (chunk, _) = cx.state.wal.synced(position);
@@ -523,6 +523,7 @@ impl SystemWorker {
     }
 
     fn tick(&mut self, cx: &mut Context) {
+        self.kept_up_at = (cx.state.wal.total_bytes(), cx.state.wal.written());
         self.failure_detector.tick(|node| self.neighbours.is_placed(node), cx);
         self.with_raft_group(|replica| _ = replica.tick_fast_election(cx));
         self.map_log.relay(self.control.replica.as_ref().is_some_and(RaftGroup::is_leader), cx);
@@ -589,6 +590,17 @@ impl SystemWorker {
         if let Some(positions) = ours.collect::<Option<Vec<_>>>() {
             let control = self.control.replica.as_ref().map(RaftGroup::needs_from);
             wal.trim(positions.into_iter().chain(control), cx.effects);
+        }
+    }
+
+    /// Releases the WAL between two ticks, if its growth is mostly the shards'. Releasing may write a map
+    /// again, so in a small log our own writes would call for each other without end.
+    fn keep_up_with_log(&mut self, cx: &mut Context) {
+        let (all, ours) = (cx.state.wal.total_bytes(), cx.state.wal.written());
+        if all - self.kept_up_at.0 > 2 * (ours - self.kept_up_at.1) {
+            self.kept_up_at = (all, ours);
+            self.control.replica.iter_mut().for_each(|replica| replica.release_log_early(cx));
+            self.release_log(cx);
         }
     }
 

@@ -1,0 +1,13 @@
+# Bug 2802: in a small log, a node wrote its map again without end
+
+**Between two ticks, the system worker releases the log only if its growth is mostly the shards'.**
+
+**Who found it.** The seeds of the fuzz targets, before any release. It was not seen on real processes.
+
+**How it showed.** The rig's nodes, whose log holds under four maps, never came to rest.
+
+**Cause.** The fix of [bug 2002](bug-2002-burst-overruns-the-log.md) renews old records whenever the log grows. The map and the control group's truncation point, which holds a map too, each made the other old.
+
+**Fix.** The worker's own writes no longer call for a renewal before the next tick.
+
+**Test.** `every_target_passes_on_its_seeds` hung without it.
