@@ -594,7 +594,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2801-tail-spins-after-a-transaction](bug-2801-tail-spins-after-a-transaction.md) | A tail spun for ever on a partition that had had a Kafka transaction. | It marks the cache as stale. | Fixed. |
 | [bug-2350-zombie-inherits-a-shared-id](bug-2350-zombie-inherits-a-shared-id.md) | A zombie that took a shared transactional ID paid twice after its successor had restarted. | Only the client that committed an offset may go back from it. | Fixed. |
 | [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
-| [bug-2352-owner-taken-for-a-zombie](bug-2352-owner-taken-for-a-zombie.md) | An owner that names no member is refused, though the group's offset has passed its events. | None. Its requests are a zombie's too. | Open. |
+| [bug-2352-owner-taken-for-a-zombie](bug-2352-owner-taken-for-a-zombie.md) | An owner that named no member was refused, though the group's offset had passed its events. | Only a transaction overtakes another, and only if one may be a zombie's. | Fixed. |
+| [bug-3200-new-pool-taken-for-a-zombie](bug-3200-new-pool-taken-for-a-zombie.md) | After a crash, a pool's new producer that names no member can be taken for a zombie. | None. Its requests are a zombie's too. | Open. |
 | [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlives a `cancel` whose clock is wrong. | None yet. | Open. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |

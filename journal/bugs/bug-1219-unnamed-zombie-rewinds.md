@@ -1,6 +1,6 @@
 # A paused member that named itself in no offset paid twice, and moved the offset back
 
-**An offset that names no member is refused if the partition's owner has reached it.**
+**An offset that names no member is refused if the partition's owner has reached it.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

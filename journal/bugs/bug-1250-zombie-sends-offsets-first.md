@@ -1,6 +1,6 @@
 # A paused member that sent its offsets before its records paid twice
 
-**A transaction with records cannot commit if its offsets name no member and their owners had reached them all.**
+**A transaction with records cannot commit if its offsets name no member and their owners had reached them all.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

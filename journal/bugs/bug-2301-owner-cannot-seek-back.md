@@ -1,6 +1,6 @@
 # An owner that named no member could not replay events in transactions
 
-**A transactional ID may go back from an offset that it committed itself.**
+**A transactional ID may go back from an offset that it committed itself.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A zombie that was behind paid twice while its successor was stopped
 
-**Offsets that name no member are compared in any group that has ever had a member.**
+**Offsets that name no member are compared in any group that has ever had a member.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A zombie that was overtaken after it had sent its offsets paid twice
 
-**The commit compares offsets that name no member again, if their rows have changed.**
+**The commit compares offsets that name no member again, if their rows have changed.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A zombie that took a shared transactional ID paid twice after its successor had restarted
 
-**Only the client that committed an offset may go back from it.**
+**Only the client that committed an offset may go back from it.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A zombie that had been overtaken paid twice once its successor had stopped
 
-**The commit compares offsets that name no member in any group that has ever had a member.**
+**The commit compares offsets that name no member in any group that has ever had a member.** [A later rule](bug-2352-owner-taken-for-a-zombie.md) has replaced this one.
 
 ## How it showed
 

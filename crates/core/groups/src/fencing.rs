@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use bytes::Bytes;
-use kore_model::transaction::{ThreadRow, TransactionKey, TransactionTable};
-use kore_model::{Key, Name};
+use kore_model::transaction::{
+    Departure, ID_LIFETIME, ThreadRow, TransactionKey, TransactionTable,
+};
+use kore_model::{Batch, Key, Mutation, Name};
 
 use crate::group::Group;
 use crate::streams::StreamPartitionId;
@@ -22,6 +24,8 @@ pub struct Fencing {
     last_owners: BTreeMap<StreamPartitionId, Name>,
     due: BTreeSet<StreamPartitionId>,
     threads: BTreeMap<ThreadRow, bool>,
+    /// The rows that are due, each with whether it is to exist.
+    departures: BTreeMap<Departure, bool>,
 }
 
 impl Fencing {
@@ -32,15 +36,29 @@ impl Fencing {
 
     /// Notes offsets that no member committed. An open transaction must not overwrite those.
     pub fn on_reset(&mut self, partitions: Vec<StreamPartitionId>) {
+        if !partitions.is_empty() {
+            self.forget_departures();
+        }
         self.due.extend(partitions);
+    }
+
+    pub fn on_departures(&mut self, departures: Vec<Departure>) {
+        self.departures.extend(departures.into_iter().map(|it| (it, true)));
+    }
+
+    /// Lets new producers process again what others' transactions have reached.
+    fn forget_departures(&mut self) {
+        self.departures.extend(Departure::ALL.map(|it| (it, false)));
     }
 
     /// Notes the owners that are about to be saved.
     pub fn on_change(&mut self, group: &Group) {
         self.last_owners.retain(|(stream, _), _| group.metadata.streams.has(*stream));
         for (partition, member) in Self::of_loaded(group).last_owners {
-            if self.last_owners.insert(partition, member.clone()) != Some(member) {
+            let last = self.last_owners.insert(partition, member.clone());
+            if last != Some(member) {
                 self.due.insert(partition);
+                self.departures.extend(last.and(Some((Departure::Released, true))));
             }
         }
         if group.members.is_empty() {
@@ -53,15 +71,26 @@ impl Fencing {
         self.threads.extend(rows);
     }
 
-    /// The rows that the next batch must write, or with `None` delete.
-    pub fn take_rows(&mut self, group: &str) -> impl Iterator<Item = (Key, Option<Bytes>)> {
-        let tokens = take(&mut self.due).into_iter().map(|(stream, partition)| {
-            (TransactionKey::of_group(TransactionTable::Tokens, group, stream, partition), None)
-        });
-        let threads = take(&mut self.threads).into_iter();
-        let threads = threads.map(|(row, exists)| (row.key(group), exists.then(Bytes::new)));
-        tokens
-            .chain(threads)
-            .map(|(key, value)| (Key::new(TransactionTable::TOKENS, key.stored()), value))
+    /// Adds what is due to the batch that saves the group, or that deletes it unless it `exists`.
+    pub fn write(&mut self, group: &str, exists: bool, mut batch: Batch) -> Batch {
+        let stored = |key: TransactionKey| Key::new(TransactionTable::TOKENS, key.stored());
+        if !exists {
+            self.threads.insert(ThreadRow::AllListed, false);
+            self.forget_departures();
+        }
+        for (stream, partition) in take(&mut self.due) {
+            let key = TransactionKey::of_group(TransactionTable::Tokens, group, stream, partition);
+            batch = batch.delete(stored(key));
+        }
+        let threads = take(&mut self.threads).into_iter().map(|it| (it.0.key(group), it.1, None));
+        let departures = take(&mut self.departures).into_iter();
+        let departures = departures.map(|it| (it.0.key(group), it.1, Some(ID_LIFETIME)));
+        for (key, is_kept, ttl) in threads.chain(departures) {
+            batch = match is_kept {
+                true => batch.write(stored(key), Mutation::Put { value: Bytes::new(), ttl }),
+                false => batch.delete(stored(key)),
+            };
+        }
+        batch
     }
 }

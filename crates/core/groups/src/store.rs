@@ -14,7 +14,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
-use kore_model::transaction::ThreadRow;
 use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name, Row};
 use rand_chacha::ChaCha8Rng;
 
@@ -437,10 +436,11 @@ impl GroupStore {
     /// saved.
     fn queue_changes(
         &mut self,
-        Changes { is_changed, offsets, resets, threads, replies }: Changes,
+        Changes { is_changed, offsets, resets, threads, departures, replies }: Changes,
     ) {
         self.fencing.on_threads(threads);
         self.fencing.on_reset(resets);
+        self.fencing.on_departures(departures);
         if is_changed {
             self.bytes = footprint::of_group(&self.group);
         }
@@ -482,9 +482,7 @@ impl GroupStore {
                 changed.map(|it| (self.row(GroupTable::Owners, *it), self.owners.get(it).cloned())),
             );
             self.fencing.on_change(&self.group);
-            self.fencing.on_threads((!self.exists).then_some((ThreadRow::AllListed, false)));
         }
-        rows.extend(self.fencing.take_rows(&self.group.name));
         for (stream_partition, offset) in offsets {
             rows.push((
                 self.row(GroupTable::Offsets, stream_partition),
@@ -495,6 +493,7 @@ impl GroupStore {
             Some(value) => batch.put(key, value),
             None => batch.delete(key),
         });
+        batch = self.fencing.write(&self.group.name, self.exists, batch);
         if !self.exists {
             batch = self.retired.retire(self.group.metadata.generation, batch);
         }
@@ -551,11 +550,11 @@ mod tests {
         for write in store.take_batch().unwrap().writes {
             *tables.entry(write.key.table).or_default() += 1;
         }
-        // One deletion's offsets and fencing tokens, the list of its threads, and the group.
+        // One deletion's offsets and fencing tokens, the list of its threads, its three departures, and the group.
         let (all, tokens) =
             (limits::STREAM_PARTITIONS, kore_model::transaction::TransactionTable::TOKENS);
         let expected =
-            [(GroupTable::Offsets.name(), all), (tokens, all + 1), (GroupTable::Groups.name(), 1)];
+            [(GroupTable::Offsets.name(), all), (tokens, all + 4), (GroupTable::Groups.name(), 1)];
         assert_eq!(tables, expected.into());
     }
 }

@@ -29,7 +29,7 @@ pub const SINGLE_PARTITION_EVENTS: usize = 16 * BATCH_PARTS;
 /// not split a record batch that is refused. This allows for headers of eight bytes.
 pub const BATCH_HEADERS: usize = 32 * BATCH_PARTS;
 /// The limit on parts, in place of [`BATCH_PARTS`], for a batch of a Kafka transaction.
-pub const TRANSACTION_PARTS: usize = 4 * BATCH_PARTS;
+pub const TRANSACTION_PARTS: usize = 5 * BATCH_PARTS;
 /// The most record batches that a Kafka transaction may have for one stream partition. One command
 /// checks that they all exist.
 pub const STAGED_ROWS: usize = 1 << 17;

@@ -15,6 +15,9 @@ use crate::{
     TableId, limits,
 };
 
+/// How long an unused transactional ID is remembered, as in Kafka. So are its groups' rows.
+pub const ID_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
 /// A [`TransactionRequest`] on its way to a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionStep {
@@ -95,7 +98,8 @@ pub enum TransactionTable {
     /// The record batches of open transactions. None expires while its head is locked.
     Staged,
     /// The fencing token of each group and stream partition. The group's coordinator deletes it when
-    /// the partition goes to another member. The table also has each [`ThreadRow`].
+    /// the partition goes to another member. The table also has each [`ThreadRow`], each
+    /// [`Departure`] and each [`TransactionKey::of_reached`].
     Tokens,
     /// For each group and stream partition, the transactional IDs that commit its offset.
     Committers,
@@ -121,10 +125,33 @@ impl ThreadRow {
             Self::AllListed => "all threads".into(),
             Self::Member { process, thread } => format!("{process:032x}/{thread}"),
         };
-        TransactionKey {
-            bytes: name.into(),
-            ..TransactionKey::of_id(TransactionTable::Tokens, group)
-        }
+        TransactionKey::beside_tokens(group, name)
+    }
+}
+
+/// A way in which a Kafka member loses partitions. The group's coordinator writes a row for each, which
+/// expires [`ID_LIFETIME`] after the last time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Departure {
+    /// A partition went to another member. An open transaction may have its events.
+    Released,
+    /// The member asked to leave. Some clients do so while their handler is stuck.
+    Left,
+    /// The member timed out, or another removed or replaced it. It may not know.
+    Removed,
+}
+
+impl Departure {
+    pub const ALL: [Self; 3] = [Self::Released, Self::Left, Self::Removed];
+
+    /// That of a request to leave. An operator's has no member ID.
+    pub fn asked_by(member: &str) -> Self {
+        if member.is_empty() { Self::Removed } else { Self::Left }
+    }
+
+    pub fn key(self, group: &str) -> TransactionKey {
+        let name = ["a release", "a leave", "a removal"][self as usize];
+        TransactionKey::beside_tokens(group, name)
     }
 }
 
@@ -172,6 +199,16 @@ impl TransactionKey {
         partition: StreamPartition,
     ) -> Self {
         Self { bytes: GroupTable::key("", stream, partition), ..Self::of_id(table, group) }
+    }
+
+    /// The key of the row that says how far transactions have got in a group's partition.
+    pub fn of_reached(group: &str, stream: StreamId, partition: StreamPartition) -> Self {
+        Self::beside_tokens(group, GroupTable::key("r", stream, partition))
+    }
+
+    /// No name may have the eight bytes of a token's.
+    fn beside_tokens(group: &str, name: impl Into<Bytes>) -> Self {
+        Self { bytes: name.into(), ..Self::of_id(TransactionTable::Tokens, group) }
     }
 
     /// What the keys of one transaction's staged rows begin with, if this is their head's.

@@ -30,10 +30,6 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
     ) -> Result<CommitResult> {
         let open = open.without_dropped_streams(self.host);
         self.host.authorize_commit(&open)?;
-        // The owners of its offsets have already published what these records are made from.
-        if open.progress.stands_still && !open.partitions.is_empty() {
-            return Ok(CommitResult::Impossible);
-        }
         let staged = open.read_staged(self.host).await?;
         if staged.iter().any(|it| it.is_disputed() || it.may_have_expired(self.host))
             || open.may_have_lost_records(self.host).await?

@@ -63,7 +63,7 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
                 let term_epoch = self.term_epoch().await?;
                 let mut new =
                     Transaction::new(self.host.new_producer_id(), timeout, now, term_epoch);
-                new.senders.name_instance(self.host);
+                new.name_client(self.host);
                 new.senders.name_coordinator(from);
                 if try_batch(self.host, self.batch(Expect::Absent, &new)).await? {
                     return Ok(new.producer);
@@ -82,7 +82,7 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
             let new = Transaction { timeout, ..old.closed(TransactionState::Empty) };
             let mut new = new.bumped(current.map(|_| Bump::Asked), self.host);
             if current.is_none() {
-                new.senders.name_instance(self.host);
+                new.name_client(self.host);
             }
             new.senders.name_coordinator(from);
             if self.abort(&loaded, &new).await? {

@@ -208,10 +208,6 @@ impl Senders {
         self.ended?.last_abort.filter(|_| self.coordinator != Some(connection.id))
     }
 
-    pub fn name_instance(&mut self, host: &impl TransactionHost) {
-        self.instance = host.new_producer_id();
-    }
-
     pub fn name_coordinator(&mut self, connection: &ProducerConnection) {
         self.coordinator = Some(connection.id);
     }

@@ -21,11 +21,11 @@ mod data_loss;
 mod host;
 mod late;
 mod offsets;
-mod progress;
 mod stability;
 mod staging;
 mod state;
 mod stream_threads;
+mod zombies;
 
 pub use self::coordinator::TransactionCoordinator;
 pub use self::host::{TransactionError, TransactionHost};
@@ -40,10 +40,10 @@ pub use self::state::{ProducerEpoch, Transaction, TransactionState};
 pub mod limits {
     use std::time::Duration;
 
+    pub use kore_model::transaction::ID_LIFETIME;
+
     /// The longest timeout. It is the default of Flink's sink, and four times Kafka's own limit.
     pub const TIMEOUT: Duration = Duration::from_secs(3600);
-    /// How long an unused transactional ID is remembered, as in Kafka.
-    pub const ID_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
     pub const ID_BYTES: usize = 1024;
     /// The most that one transaction may stage for one partition. It is in each replica's memory.
     pub const PARTITION_BYTES: usize = 1 << 30;
@@ -61,4 +61,5 @@ pub struct EncodedTypes {
     head: staging::Head,
     head_rest: staging::HeadRest,
     committers: stability::Committers,
+    reached: zombies::Reached,
 }

@@ -13,9 +13,6 @@
 //! A member may commit a later offset while the transaction is open, by itself or with another
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
-use std::cmp::Ordering::{Equal, Greater, Less};
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
 use kore_model::transaction::TransactionTable::{
@@ -29,8 +26,8 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::{Loaded, TRIES_MAX};
-use crate::host::{Result, get_all, try_batch, unchanged};
-use crate::progress::{has_had_members, overall};
+use crate::host::{Result, encode, get_all, try_batch, unchanged};
+use crate::zombies::{Reached, UnnamedOffset};
 use crate::{
     ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
     TransactionHost, limits,
@@ -62,6 +59,9 @@ pub(crate) struct PendingOffset {
     /// The version that the offset's row had then. A row from before cluster version 7 has none.
     #[serde(skip)]
     pub replaces: Option<Version>,
+    /// This is set if its request named no member.
+    #[serde(skip)]
+    pub unnamed: Option<UnnamedOffset>,
 }
 
 /// An [`OffsetRow`]'s rows as they were read.
@@ -93,22 +93,17 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             return Err(TransactionError::WrongState);
         }
         self.check_offsets(from, &loaded, &group)?;
-        let serial = current.opened(self.host.now()).serial;
+        let open = current.opened(self.host.now());
+        let serial = open.serial;
         let partitions = offsets.iter().map(|it| it.partition.clone()).collect();
         let prepare = GroupRequest::PrepareOffsets { identity: identity.clone(), partitions };
         let mut now = self.host.now();
         for _ in 0..TRIES_MAX {
             let found = self.read_rows(&group, offsets).await?;
-            let progress = if let Some(identity) = &identity {
-                self.check_owners(&group, identity, &found).await?;
-                None
-            } else {
-                Some(self.compare_offsets(current, &group, &found, offsets).await?)
+            let unnamed = match &identity {
+                Some(it) => self.check_owners(&group, it, &found).await.map(|()| Vec::new())?,
+                None => open.read_unnamed(self.host, &group, &found).await?,
             };
-            if progress == Some(Less) || (progress == Some(Equal) && !current.partitions.is_empty())
-            {
-                return Err(GroupError::StaleGeneration.into());
-            }
             self.host.call_group(group.clone(), prepare.clone()).await?;
             let mut missing =
                 TransactionBatch { is_cleanup: current.is_open(), ..TransactionBatch::default() };
@@ -130,16 +125,22 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 }
                 self.check_offsets(from, old, &group)?;
                 transaction.senders.name_for_group(group.clone(), from);
-                transaction.progress.note(progress);
+                let mut unnamed = unnamed.iter().copied();
                 for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
                     let first = PendingOffset {
                         value: Bytes::new(),
                         token,
                         replaces: offset.as_ref().map(|it| it.version),
+                        unnamed: None,
                     };
                     let pending = transaction.offsets.entry(row.clone()).or_insert(first);
-                    pending.value = it.offset.encode().into();
+                    (pending.value, pending.unnamed) = (it.offset.encode().into(), unnamed.next());
+                }
+                let all =
+                    transaction.offsets.values().map(|it| (valid_offset(&it.value), it.unnamed));
+                if transaction.is_overtaken(all) {
+                    return Err(GroupError::StaleGeneration.into());
                 }
                 Ok(())
             };
@@ -228,36 +229,34 @@ impl Transaction {
         mut batch: TransactionBatch,
         rereads: bool,
     ) -> Result<Option<TransactionBatch>> {
-        let keys = self.offsets.keys().filter(|_| rereads).map(|it| it.key(GroupOffsets));
-        let mut found = get_all(host, keys.collect()).await?.into_iter();
-        let mut compared = Vec::new();
-        for (row, PendingOffset { value, replaces, .. }) in &self.offsets {
-            let found = found.next();
-            let expect = match &found {
-                Some(None) => return Ok(None),
-                Some(found) => unchanged(found),
-                None => replaces.map_or(Expect::Absent, Expect::Version),
-            };
-            let rank = |value: &Bytes| CommittedOffset::decode(value).valid_offset();
-            let changed = found.flatten().filter(|it| Some(it.version) != *replaces);
-            compared.push(changed.as_ref().map(|it| rank(value).cmp(&rank(&it.value))));
-            let greater = changed.map(|it| it.value).filter(|it| rank(it) > rank(value));
-            let (key, value) = (row.key(GroupOffsets), greater.unwrap_or_else(|| value.clone()));
-            batch = batch.expect(key.clone(), expect).put(key, value);
-        }
-        let may_repeat_events = self.progress.names_no_member && !self.partitions.is_empty();
-        if may_repeat_events && overall(&compared, true) != Greater {
-            let owners = self.offsets.keys().map(|it| it.key(GroupOwners)).collect();
-            if get_all(host, owners).await?.iter().any(Option::is_some) {
-                return Ok(None);
-            }
-            for group in BTreeSet::from_iter(self.offsets.keys().map(|it| &it.0)) {
-                if has_had_members(host, group).await? {
-                    return Ok(None);
+        let rows = self.offsets.keys().filter(|_| rereads);
+        let (offsets, reached) = rows.map(|it| (it.key(GroupOffsets), it.reached_key())).unzip();
+        let mut found =
+            get_all(host, offsets).await?.into_iter().zip(get_all(host, reached).await?);
+        let mut judged = Vec::new();
+        for (row, PendingOffset { value, replaces, unnamed, .. }) in &self.offsets {
+            let (offset, mut value, mut unnamed) = (valid_offset(value), value.clone(), *unnamed);
+            let mut expect = replaces.map_or(Expect::Absent, Expect::Version);
+            match found.next() {
+                Some((None, _)) => return Ok(None),
+                Some((Some(changed), reached)) if Some(changed.version) != *replaces => {
+                    let committed = valid_offset(&changed.value);
+                    expect = Expect::Version(changed.version);
+                    if committed > offset {
+                        value = changed.value;
+                    }
+                    if let Some(it) = &mut unnamed {
+                        it.found = Reached::decode(reached, committed);
+                    }
                 }
+                _ => {}
             }
+            judged.push((offset, unnamed));
+            let reached = encode(&Reached::after(offset, unnamed));
+            batch = batch.expect(row.key(GroupOffsets), expect).put(row.key(GroupOffsets), value);
+            batch = batch.put_with_ttl(row.reached_key(), reached, limits::ID_LIFETIME);
         }
-        Ok(Some(batch))
+        Ok((self.partitions.is_empty() || !self.is_overtaken(judged.into_iter())).then_some(batch))
     }
 
     /// Adds to the commit the conditions that no offset has been deleted, or is now another member's.
@@ -273,6 +272,15 @@ impl OffsetRow {
     pub fn key(&self, table: TransactionTable) -> TransactionKey {
         TransactionKey::of_group(table, &self.0, self.1, self.2)
     }
+
+    pub fn reached_key(&self) -> TransactionKey {
+        TransactionKey::of_reached(&self.0, self.1, self.2)
+    }
+}
+
+/// The offset in the value of an offset's row.
+pub(crate) fn valid_offset(value: &[u8]) -> Option<Offset> {
+    CommittedOffset::decode(value).valid_offset()
 }
 
 /// Whether the row exists, and will for much longer than any transaction lasts.

@@ -10,7 +10,7 @@ use crate::data_loss::TermEpoch;
 use crate::host::encode;
 use crate::late::Senders;
 use crate::offsets::{OffsetRow, PendingOffset};
-use crate::progress::Progress;
+use crate::zombies::{CommitHistory, UnnamedOffset};
 use crate::{StagingTarget, TransactionHost};
 
 /// A producer ID and its epoch. Only the pair in the row may act for a transactional ID.
@@ -51,7 +51,7 @@ pub struct Transaction {
     #[serde(skip)]
     pub(crate) senders: Senders,
     #[serde(skip)]
-    pub(crate) progress: Progress,
+    pub(crate) history: CommitHistory,
 }
 
 /// What follows a [`Transaction`] in its row, from cluster version 7.
@@ -59,9 +59,9 @@ pub struct Transaction {
 #[serde(rename = "TransactionRest")]
 pub(crate) struct Rest {
     senders: Senders,
-    /// Each pending offset's [`PendingOffset::replaces`].
-    replaces: Vec<Option<Version>>,
-    progress: Progress,
+    /// Each pending offset's [`PendingOffset::replaces`] and [`PendingOffset::unnamed`].
+    offsets: Vec<(Option<Version>, Option<UnnamedOffset>)>,
+    history: CommitHistory,
 }
 
 /// Why an epoch ended.
@@ -94,8 +94,13 @@ impl Transaction {
             offsets: BTreeMap::new(),
             term_epoch,
             senders: Senders::default(),
-            progress: Progress::default(),
+            history: CommitHistory::default(),
         }
+    }
+
+    /// Notes that a new client has taken the ID.
+    pub(crate) fn name_client(&mut self, host: &impl TransactionHost) {
+        (self.senders.instance, self.history.client_began) = (host.new_producer_id(), host.now());
     }
 
     pub fn decode(value: &[u8]) -> Option<Self> {
@@ -103,15 +108,18 @@ impl Transaction {
         if rest.is_empty() {
             return Some(Self { senders: Senders::unknown(it.serial), ..it });
         }
-        let Rest { senders, replaces, progress } = postcard::from_bytes(rest).ok()?;
-        it.offsets.values_mut().zip(replaces).for_each(|(it, version)| it.replaces = version);
-        Some(Self { senders, progress, ..it })
+        let Rest { senders, offsets, history } = postcard::from_bytes(rest).ok()?;
+        it.offsets
+            .values_mut()
+            .zip(offsets)
+            .for_each(|(it, rest)| (it.replaces, it.unnamed) = rest);
+        Some(Self { senders, history, ..it })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let replaces = self.offsets.values().map(|it| it.replaces).collect();
-        let (senders, progress) = (self.senders.clone(), self.progress.clone());
-        encode(&(self, Rest { senders, replaces, progress }))
+        let offsets = self.offsets.values().map(|it| (it.replaces, it.unnamed)).collect();
+        let (senders, history) = (self.senders.clone(), self.history.clone());
+        encode(&(self, Rest { senders, offsets, history }))
     }
 
     /// The group of each of its offsets, in order.
@@ -160,10 +168,10 @@ impl Transaction {
     /// Returns the row with no transaction open.
     pub(crate) fn closed(&self, state: TransactionState) -> Self {
         let commits = state == TransactionState::Committed;
-        let (senders, progress) =
-            (self.senders.after(self, commits), self.progress.after(self, commits));
+        let (senders, history) =
+            (self.senders.after(self, commits), self.history.after(self, commits));
         let (partitions, offsets) = Default::default();
-        Self { state, senders, partitions, offsets, progress, ..self.clone() }
+        Self { state, senders, partitions, offsets, history, ..self.clone() }
     }
 
     /// Moves to the next epoch, or to a new producer ID if there is none. `why` is `None` for a new client,

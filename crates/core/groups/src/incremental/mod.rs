@@ -32,6 +32,7 @@ use kore_model::group::{
     PartitionSet, StreamPartitionRef,
 };
 use kore_model::limits::check_name_size;
+use kore_model::transaction::Departure;
 use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
 
@@ -121,9 +122,11 @@ impl IncrementalMembers {
     ) -> Result<(), GroupError> {
         let by_instance =
             instance.and_then(|it| self.with_instance(it)).filter(|_| name.is_empty());
+        let how = Departure::asked_by(name);
         let name = by_instance.unwrap_or_else(|| name.clone());
         self.identify(&name, instance)?;
         self.members.remove(&name);
+        cx.changes.departures.push(how);
         self.rebalance(cx);
         Ok(())
     }
@@ -166,6 +169,7 @@ impl IncrementalMembers {
         let before = self.len();
         self.members.retain(|_, member| !member.is_overdue());
         if self.len() < before {
+            cx.changes.departures.push(Departure::Removed);
             self.rebalance(cx);
         }
     }
@@ -289,6 +293,7 @@ impl IncrementalMembers {
         }
         let member = self.members.get_mut(name).expect("it was identified");
         (member.is_away, member.silence) = (true, Duration::ZERO);
+        cx.changes.departures.push(Departure::Left);
         member.release(Some(&PartitionSet::new()));
         cx.mark_changed();
         Ok(())

@@ -54,14 +54,34 @@ fn a_transaction_whose_row_is_from_before_cluster_version_7_commits() {
     assert_eq!((run(producer.end(true)), committed(&host), &*letters(&host)), (Ok(()), 1, "a"));
 }
 
+/// Writes what a coordinator does when the partition's owner departs, and another member gets it.
+fn hand_over(host: &Host, how: Option<Departure>, to: &str) {
+    let key = |table| TransactionKey::of_group(table, "group", STREAM, INPUT);
+    let mut batch = TransactionBatch::default()
+        .put(key(TransactionTable::GroupOwners), GroupTable::owner(to, Generation(2)))
+        .with(key(TransactionTable::Tokens), TransactionPart::Delete);
+    if let Some(how) = how {
+        batch = batch.put_with_ttl(how.key("group"), "", ID_LIFETIME);
+    }
+    host.rig().pass(Duration::from_secs(1));
+    run(host.call(TransactionRequest::Batch(batch)));
+    host.rig().pass(Duration::from_secs(1));
+}
+
+/// Commits a letter and an offset. The producer has sent `sent` letters before.
+fn pay(by: &Producer, sent: usize, letter: &str, offset: u64) -> Outcome {
+    by.add(0).and_then(|()| by.put(sent, letter))?;
+    run(by.send_offset_of(offset, false)).and_then(|()| run(by.end(true)))
+}
+
+const REFUSED: Outcome = Err(TransactionError::Group(GroupError::StaleGeneration));
+
 /// Gives the partition a new owner, which publishes its first two events. Returns the old owner's
 /// producer, which has staged the same first event.
 fn overtake(host: &Host) -> Producer<'_> {
     let [zombie, owner] = ["a", "b"].map(|id| Producer::new(host, id));
     zombie.add(0).and_then(|()| zombie.put(0, "a")).unwrap();
-    let key = TransactionKey::of_group(TransactionTable::GroupOwners, "group", STREAM, INPUT);
-    let assign = TransactionBatch::default().put(key, GroupTable::owner("new", Generation(2)));
-    run(host.call(TransactionRequest::Batch(assign)));
+    hand_over(host, Some(Departure::Removed), "new");
     owner.add(0).and_then(|()| owner.put(0, "ab")).unwrap();
     run(owner.send_offset_of(2, false)).and_then(|()| run(owner.end(true))).unwrap();
     zombie
@@ -83,7 +103,6 @@ fn an_offset_that_names_no_member_is_refused_unless_it_is_past_the_owners() {
 fn a_zombie_that_names_no_member_is_refused_while_its_successor_is_stopped() {
     let host = Host::new();
     let zombie = overtake(&host);
-    host.rig().generation = Generation(3);
     delete(&host, TransactionKey::of_group(TransactionTable::GroupOwners, "group", STREAM, INPUT));
     for offset in [1, 2] {
         assert_eq!(
@@ -113,7 +132,6 @@ fn a_zombie_that_was_overtaken_publishes_nothing_after_its_successor_has_stopped
     run(zombie.send_offset_of(3, false)).unwrap();
     owner.add(0).and_then(|()| owner.put(0, "c")).unwrap();
     run(owner.send_offset_of(3, false)).and_then(|()| run(owner.end(true))).unwrap();
-    host.rig().generation = Generation(3);
     delete(&host, TransactionKey::of_group(TransactionTable::GroupOwners, "group", STREAM, INPUT));
     assert_eq!((run(zombie.end(true)), &*letters(&host)), (Err(TransactionError::Fenced), "abc"));
 }
@@ -129,16 +147,101 @@ fn a_zombie_that_takes_a_shared_id_after_its_successor_has_restarted_is_refused(
 }
 
 #[test]
-#[should_panic(expected = "known issue 2352")]
 fn an_owners_pool_that_names_no_member_commits_out_of_order() {
+    let host = Host::new();
+    let start = |ids: [&'static str; 2]| ids.map(|id| Producer::new(&host, id));
+    let pay_two = |pool: &[Producer; 2], sent| {
+        let paid = letters(&host).len() as u64;
+        assert_eq!(pay(&pool[1], sent, "b", paid + 2), Ok(()));
+        assert_eq!(pay(&pool[0], sent, "a", paid + 1), Ok(()));
+    };
+    let pool = start(["a", "b"]);
+    hand_over(&host, None, "first");
+    pay_two(&pool, 0);
+    let pool = start(["c", "d"]);
+    hand_over(&host, Some(Departure::Released), "added");
+    pay_two(&pool, 0);
+    hand_over(&host, Some(Departure::Left), "restarted with new IDs");
+    let pool = start(["e", "f"]);
+    pay_two(&pool, 0);
+    hand_over(&host, Some(Departure::Removed), "joined again");
+    (1..3).for_each(|sent| pay_two(&pool, sent));
+    let pool = start(["e", "f"]);
+    hand_over(&host, Some(Departure::Removed), "restarted after a crash");
+    (0..2).for_each(|sent| pay_two(&pool, sent));
+    assert_eq!(letters(&host), "ba".repeat(7));
+}
+
+#[test]
+fn a_transaction_that_names_no_member_commits_after_its_consumers_auto_commit() {
+    let host = Host::new();
+    overtake(&host);
+    let auto_commit = |offset| {
+        let key = TransactionKey::of_group(TransactionTable::GroupOffsets, "group", STREAM, INPUT);
+        let put = TransactionBatch::default().put(key, CommittedOffset::at(offset).encode());
+        run(host.call(TransactionRequest::Batch(put)));
+    };
+    let producer = Producer::new(&host, "c");
+    auto_commit(Offset(3));
+    producer.add(0).and_then(|()| producer.put(0, "c")).unwrap();
+    run(producer.send_offset_of(3, false)).unwrap();
+    auto_commit(Offset(5));
+    assert_eq!((run(producer.end(true)), committed(&host)), (Ok(()), 5));
+    assert_eq!((pay(&producer, 1, "d", 4), &*letters(&host)), (Ok(()), "abcd"));
+}
+
+#[test]
+#[should_panic(expected = "known issue 3200")]
+fn a_pool_of_new_ids_commits_its_first_transactions_out_of_order_after_a_crash() {
     let host = Host::new();
     overtake(&host);
     for (id, letter, offset) in [("d", "d", 4), ("c", "c", 3)] {
-        let producer = Producer::new(&host, id);
-        producer.add(0).and_then(|()| producer.put(0, letter)).unwrap();
-        _ = run(producer.send_offset_of(offset, false)).and_then(|()| run(producer.end(true)));
+        _ = pay(&Producer::new(&host, id), 0, letter, offset);
     }
-    assert_eq!(letters(&host), "abdc", "known issue 2352");
+    assert_eq!(letters(&host), "abdc", "known issue 3200");
+}
+
+#[test]
+fn a_zombie_that_names_no_member_is_refused_however_it_lost_its_partition() {
+    for (how, has_committed) in Departure::ALL.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let host = Host::new();
+        let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
+        hand_over(&host, None, "old");
+        if has_committed {
+            pay(&zombie, 0, "a", 1).unwrap();
+        } else if how == Departure::Released {
+            zombie.begin();
+        }
+        hand_over(&host, Some(how), "new");
+        pay(&owner, 0, "b", 2).unwrap();
+        assert_eq!(pay(&zombie, has_committed.into(), "b", 2), REFUSED, "{how:?}");
+    }
+}
+
+#[test]
+fn an_owner_repeats_nothing_that_a_zombie_has_committed_first() {
+    let host = Host::new();
+    let zombie = Producer::new(&host, "a");
+    hand_over(&host, Some(Departure::Left), "new");
+    let owner = Producer::new(&host, "b");
+    pay(&zombie, 0, "a", 1).and_then(|()| pay(&zombie, 1, "b", 2)).unwrap();
+    assert_eq!((pay(&owner, 0, "a", 1), &*letters(&host)), (REFUSED, "ab"));
+}
+
+#[test]
+fn an_owner_that_names_no_member_may_go_back_straight_after_a_clean_restart() {
+    let host = Host::new();
+    let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
+    hand_over(&host, Some(Departure::Left), "new");
+    pay(&owner, 0, "ab", 2).unwrap();
+    hand_over(&host, Some(Departure::Left), "restarted");
+    let owner = Producer::new(&host, "b");
+    for (sent, (letter, offset)) in [("a", 1), ("b", 2), ("b", 2), ("a", 1)].into_iter().enumerate()
+    {
+        assert_eq!(pay(&owner, sent, letter, offset), Ok(()));
+    }
+    assert_eq!((pay(&zombie, 0, "a", 1), &*letters(&host)), (REFUSED, "ababba"));
 }
 
 #[test]
@@ -167,21 +270,16 @@ fn records_that_follow_an_offset_which_the_owner_has_reached_commit_only_with_a_
 fn an_owner_that_names_no_member_may_go_back_from_an_offset_that_it_committed() {
     let host = Host::new();
     let zombie = overtake(&host);
-    let replay = |by: &Producer, first, letter, offset| {
-        by.add(0).and_then(|()| by.put(first, letter))?;
-        run(by.send_offset_of(offset, false)).and_then(|()| run(by.end(true)))
-    };
-    let refused = Err(GroupError::StaleGeneration.into());
     // A zombie that shares the owner's ID may take it only now.
-    assert_eq!(replay(&Producer::new(&host, "b"), 0, "x", 1), refused);
+    assert_eq!(pay(&Producer::new(&host, "b"), 0, "x", 1), REFUSED);
 
     let owner = Producer::new(&host, "b");
     for (first, (letter, offset)) in
         [("c", 3), ("a", 1), ("b", 2), ("b", 2), ("a", 1)].into_iter().enumerate()
     {
-        assert_eq!(replay(&owner, first, letter, offset), Ok(()));
+        assert_eq!(pay(&owner, first, letter, offset), Ok(()));
     }
-    assert_eq!((run(zombie.send_offset_of(1, false)), &*letters(&host)), (refused, "abcabba"));
+    assert_eq!((run(zombie.send_offset_of(1, false)), &*letters(&host)), (REFUSED, "abcabba"));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
-use kore_model::group::{GroupDescription, GroupRequest, GroupResponse, GroupResult, GroupSummary};
+use kore_model::group::{GroupRequest, GroupResponse, GroupResult};
 use kore_model::transaction::{TransactionBatch, TransactionRequest};
 use kore_model::*;
 use kore_partition::{
@@ -28,8 +28,6 @@ pub struct Rig {
     pub lead: Duration,
     /// Whether batches that add to a node are refused.
     pub is_full: bool,
-    /// That of every consumer group.
-    pub generation: Generation,
     /// If set, this much time passes after each unfinished step, and its leader is replaced.
     pub outage: Option<Duration>,
     /// If set, Resolves wait here.
@@ -57,7 +55,6 @@ impl Host {
             cluster_id: 1,
             lead: Duration::ZERO,
             is_full: false,
-            generation: Generation(0),
             outage: None,
             delayed: None,
             steps: Vec::new(),
@@ -150,20 +147,8 @@ impl TransactionHost for Host {
         self.rig().run(request).unwrap_or_else(Response::NotAttempted)
     }
 
-    async fn call_group(&self, group: Name, request: GroupRequest) -> GroupResult {
-        if request != GroupRequest::Describe {
-            return Ok(GroupResponse::Done);
-        }
-        let (state, protocol_type, protocol, members, streams) = Default::default();
-        let summary = GroupSummary { group, state, protocol_type, members: 0 };
-        let generation = self.rig().generation;
-        Ok(GroupResponse::Described(GroupDescription {
-            summary,
-            generation,
-            protocol,
-            members,
-            streams,
-        }))
+    async fn call_group(&self, _: Name, _: GroupRequest) -> GroupResult {
+        Ok(GroupResponse::Done)
     }
 }
 

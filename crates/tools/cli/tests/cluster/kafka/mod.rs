@@ -17,3 +17,4 @@ mod starts;
 mod topics;
 mod transactions;
 pub mod wire;
+mod zombies;

@@ -22,6 +22,7 @@ pub const GROUP: &str = "ledger";
 /// A transactional producer. It speaks version 2 of the protocol if `is_new`.
 pub struct Producer {
     pub wire: Wire,
+    name: &'static str,
     is_new: bool,
     id: ProducerId,
     epoch: i16,
@@ -75,15 +76,20 @@ impl Producer {
         Self::on(Wire::to(kore, 0).await, is_new, timeout_ms).await
     }
 
-    async fn on(mut wire: Wire, is_new: bool, timeout_ms: i32) -> Self {
-        let it = insist(&mut wire, 5, &init(timeout_ms), |it| it.error_code).await.unwrap();
-        Self { wire, is_new, id: it.producer_id, epoch: it.producer_epoch, sequences: [0; _] }
+    async fn on(wire: Wire, is_new: bool, timeout_ms: i32) -> Self {
+        Self::named(wire, "tx", is_new, timeout_ms).await
+    }
+
+    pub async fn named(mut wire: Wire, name: &'static str, is_new: bool, timeout_ms: i32) -> Self {
+        let init = init(timeout_ms).with_transactional_id(Some(text(name)));
+        let it = insist(&mut wire, 5, &init, |it| it.error_code).await.unwrap();
+        Self { wire, name, is_new, id: it.producer_id, epoch: it.producer_epoch, sequences: [0; _] }
     }
 
     pub async fn add_partition(&mut self, partition: i32) -> Result<(), Code> {
         let topic = AddPartitionsToTxnTopic::default().with_name(text(STREAM));
         let request = AddPartitionsToTxnRequest::default()
-            .with_v3_and_below_transactional_id(text("tx"))
+            .with_v3_and_below_transactional_id(text(self.name))
             .with_v3_and_below_producer_id(self.id)
             .with_v3_and_below_producer_epoch(self.epoch)
             .with_v3_and_below_topics(vec![topic.with_partitions(vec![partition])]);
@@ -113,12 +119,16 @@ impl Producer {
 
     pub fn produce(&self, partition: i32, first: i32, events: &[Event]) -> (i16, ProduceRequest) {
         let request = produce(partition, transactional(self.id, self.epoch, first, events));
-        (if self.is_new { 12 } else { PRODUCE }, request.with_transactional_id(Some(text("tx"))))
+        (
+            if self.is_new { 12 } else { PRODUCE },
+            request.with_transactional_id(Some(text(self.name))),
+        )
     }
 
     pub async fn send_offset(&mut self, member: Option<&Member>, offset: i64) -> Result<(), Code> {
         let Member(member, generation) = member.cloned().unwrap_or(Member(StrBytes::new(), -1));
-        let request = offset_commit(GROUP, offset).with_producer_id(self.id);
+        let request = offset_commit(GROUP, offset).with_transactional_id(text(self.name));
+        let request = request.with_producer_id(self.id);
         let request = request.with_producer_epoch(self.epoch).with_member_id(member);
         let request = request.with_generation_id_or_member_epoch(generation);
         insist(&mut self.wire, 5, &request, |it| it.topics[0].partitions[0].error_code)
@@ -127,7 +137,7 @@ impl Producer {
     }
 
     pub fn end_request(&self, commits: bool) -> EndTxnRequest {
-        let request = EndTxnRequest::default().with_transactional_id(text("tx"));
+        let request = EndTxnRequest::default().with_transactional_id(text(self.name));
         request.with_producer_id(self.id).with_producer_epoch(self.epoch).with_committed(commits)
     }
 
@@ -148,7 +158,7 @@ impl Producer {
 
 impl Member {
     /// Joins as the only member, and assigns itself these partitions.
-    async fn join(&mut self, wire: &mut Wire, partitions: &[i32]) {
+    pub async fn join(&mut self, wire: &mut Wire, partitions: &[i32]) {
         assert_eq!(self.try_join(wire, partitions).await, Ok(()));
     }
 

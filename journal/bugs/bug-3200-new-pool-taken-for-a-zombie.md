@@ -1,0 +1,18 @@
+# After a crash, a pool's new producer that names no member can be taken for a zombie
+
+**It is open. The client gets an error, but one that then resumes from the group's offset skips those events.**
+
+## How it showed
+
+It is what the fix of [bug 2352](bug-2352-owner-taken-for-a-zombie.md) leaves. A member times out. Its successor has a pool of new transactional IDs, and one commits offset 2 before another sends its first, 1. The second gets `ILLEGAL_GENERATION`.
+
+## The tests
+
+`a_pool_of_new_ids_commits_its_first_transactions_out_of_order_after_a_crash`, in `transactions/tests/races`, is expected to fail.
+
+## Why no fix is possible
+
+Take a second history. The member was only paused, and its successor has one producer, which pays both orders and commits offset 2. The member wakes, takes its ID as KafkaJS does, and sends offset 1.
+Kore gets the same requests in both, apart from the records. So it must either refuse the pool, or let the zombie pay twice.
+
+It refuses. The second program is correct, and would get no error. The first gets one, and skips the same events whenever it crashes between its two commits.
