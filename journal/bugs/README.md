@@ -596,7 +596,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
 | [bug-2352-owner-taken-for-a-zombie](bug-2352-owner-taken-for-a-zombie.md) | An owner that named no member was refused, though the group's offset had passed its events. | Only a transaction overtakes another, and only if one may be a zombie's. | Fixed. |
 | [bug-3200-new-pool-taken-for-a-zombie](bug-3200-new-pool-taken-for-a-zombie.md) | After a crash, a pool's new producer that names no member can be taken for a zombie. | None. Its requests are a zombie's too. | Open. |
-| [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlives a `cancel` whose clock is wrong. | None yet. | Open. |
+| [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlived a `cancel` whose clock was wrong. | `cancel` takes a second step after a pause, and no date counts. | Fixed. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |
 | [bug-2553-latest-goes-by-a-lost-log](bug-2553-latest-goes-by-a-lost-log.md) | In a doubt, `--at latest` went by the log of a lost history. | Cluster time settles it. | Fixed. |

@@ -1,9 +1,10 @@
-# A slow `promote` outlives a `cancel` whose clock is wrong
+# A slow `promote` outlived a `cancel` whose clock was wrong
 
-**Open. `cancel` succeeds, and an earlier `promote` then stops the first site for good.**
+**`cancel` takes two steps, five seconds apart. A `promote` passes only the cancellations that it has counted within four seconds of its start.**
 
 - **Found by** an independent test of the fix of [bug 2501](bug-2501-slow-promote-outlives-cancel.md).
-- **How it showed.** The store held the first request of `promote`. The clock of `cancel`'s machine was five seconds behind, or a minute ahead.
-- **Cause.** The two machines' wall clocks decide which command was the earlier.
-- **What was tried.** One fix was weighed, and not built. It needs no wall clock: `cancel` waits for a fixed time and cancels again, and a `promote` whose first read took longer than that, and found a cancellation, fails. But a store that is always that slow would then allow no promotion, so it also needs a flag that names the cancellation which the operator has seen.
-- **Test.** `a_cancel_whose_clock_is_behind_ends_a_promotion_that_has_yet_to_read_the_record` is expected to fail.
+- **How it showed.** The store held the first request of `promote`. The clock of `cancel`'s machine was five seconds behind, or a minute ahead. `cancel` succeeded, and the earlier `promote` then stopped the first site for good.
+- **Cause.** The two machines' wall clocks decided which command was the earlier.
+- **Fix.** Steps have no dates, and each machine measures only a duration. The second step of a `cancel` that began after a `promote` comes too late to be counted, and so ends it. A slower `promote` passes no cancellation, unless `--after-step` names it. Without that flag, a store that is always slow would allow no promotion.
+- **Cost.** `cancel` takes five seconds, though the fence is lifted at its first step. After any `cancel`, a `promote` through a slow store must be run twice.
+- **Test.** `a_cancel_whose_clock_is_wrong_ends_a_promotion_that_has_yet_to_read_the_record`, and the two after it.

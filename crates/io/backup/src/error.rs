@@ -42,6 +42,10 @@ pub enum Error {
     #[error("another command has ended this promotion")]
     PromotionEnded,
     #[error(
+        "the store was slow or has a later step, so perhaps another command has ended this promotion: if you still want it, run this again with --after-step {0}"
+    )]
+    MayBeCancelled(u32),
+    #[error(
         "{0} is damaged and has no sound copy, so nothing says whether the standby was promoted"
     )]
     RecordDamaged(String),

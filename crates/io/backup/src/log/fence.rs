@@ -14,7 +14,7 @@ use kore_model::{CutRequest, CutResponse, FenceChange};
 
 use crate::protocol::{NodeRequest, NodeResponse};
 use crate::session::{STEP_TIMEOUT, Session};
-use crate::{Error, Options, Progress, Repository, Source};
+use crate::{Error, Options, Progress, Promotion, Repository, Source};
 
 /// The store is read at least this often, however rare the points are.
 const PERIOD_MAX: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ impl<S: Source> Session<'_, S> {
         let mut reported = None;
         loop {
             let last = repository.last_step().await;
-            let last = last.map(|(number, step)| (number, step.map(|it| it.promotion.fence())));
+            let last = last.map(|(number, step)| (number, step.map(Promotion::fence)));
             if let Ok((number, None | Some(FenceChange::Lift(_)))) = last {
                 _ = self.grant_leases(repository, number).await;
             }

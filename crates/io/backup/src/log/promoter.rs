@@ -3,11 +3,13 @@
 //! A decision cannot be undone, so the cut is checked first. A planned switch also checks before its
 //! request, so that damage stops no cluster, and little is left to read while the fence is up.
 
+use std::time::Duration;
+
 use kore_model::{PromotionId, Timestamp};
 
 use super::follow::Claim;
 use super::hashes::CheckedObjects;
-use crate::dates::SKEW_MAX;
+use super::promotion::FIRST_READ_MAX;
 use crate::{ChosenCut, Error, Manifest, Promotion, Repository};
 
 /// What a promotion does if the way to the newest cut is damaged.
@@ -27,7 +29,7 @@ pub struct Promoter {
     is_site_lost: bool,
     on_damage: OnDamage,
     id: PromotionId,
-    /// The number of the last step when we first read the record. Any later cancellation ends this run.
+    /// The last step that is known to be older than this run. Any later cancellation ends this run.
     first_read: Option<u32>,
     checked: CheckedObjects,
 }
@@ -50,38 +52,36 @@ impl Promoter {
         }
     }
 
-    /// Reads the record for the first time, in a command that `began` at that time. Only a cancellation's
-    /// date can show that it came between the two. One that is far ahead must not stop every promotion until then.
+    /// Reads the record for the first time. `elapsed` is the time since the command began, and `known` a
+    /// step that the operator had seen by then. A whole `cancel` may have passed during a slow read.
     pub async fn begin(
         &mut self,
-        began: Timestamp,
-        now: impl Fn() -> Timestamp,
+        known: Option<u32>,
+        elapsed: impl FnOnce() -> Duration,
     ) -> Result<(), Error> {
         if !self.repository.exists(&Claim::path()).await? {
             return Err(Error::NotFollowed);
         }
-        let (number, _) = self.repository.last_step().await?;
-        self.first_read = Some(number);
-        match self.repository.last_cancellation(number).await? {
-            Some(date) if began < date && date < now() + SKEW_MAX => Err(Error::PromotionEnded),
-            _ => Ok(()),
+        let count = self.repository.count_steps().await?;
+        let in_time = (elapsed() < FIRST_READ_MAX).then_some(count);
+        let first_read = *self.first_read.insert(known.or(in_time).unwrap_or(0).min(count));
+        if first_read < count
+            && let (number, last) = self.repository.last_step().await?
+            && is_cancelled_after(first_read, number, last)
+        {
+            return Err(Error::MayBeCancelled(number));
         }
+        Ok(())
     }
 
     /// Stores a request, unless there is one.
     pub async fn request(&mut self) -> Result<(), Error> {
         let (number, last) = self.repository.last_step().await?;
-        let (first_read, last) =
-            (*self.first_read.get_or_insert(number), last.map(|it| it.promotion));
+        if is_cancelled_after(*self.first_read.get_or_insert(number), number, last) {
+            return Err(Error::PromotionEnded);
+        }
         self.repository.check_conditional_writes().await?;
         let (number, wanted) = match last {
-            Some(Promotion::Cancelled(_)) if number > first_read => {
-                return Err(Error::PromotionEnded);
-            }
-            // The step before a request is a cancellation.
-            Some(Promotion::Requested(_)) if number > first_read + 1 => {
-                return Err(Error::PromotionEnded);
-            }
             // The run that took this step may have ended before it made the copies.
             Some(last @ (Promotion::Requested(_) | Promotion::Decided(..))) => {
                 (number.max(1), last)
@@ -100,7 +100,7 @@ impl Promoter {
                 (number + 1, Promotion::Requested(self.id))
             }
         };
-        self.id = match self.repository.take_step(number, wanted.into()).await?.promotion {
+        self.id = match self.repository.take_step(number, wanted).await? {
             Promotion::Requested(id) | Promotion::Decided(id, _) => id,
             Promotion::Cancelled(_) => return Err(Error::PromotionEnded),
         };
@@ -120,8 +120,7 @@ impl Promoter {
 
     /// Returns the cut that has been decided, or else the newest one, at which the old cluster had not stopped.
     pub async fn try_to_decide(&mut self) -> Result<Result<ChosenCut, ChosenCut>, Error> {
-        let (number, last) = self.repository.last_step().await?;
-        let mut last = last.map(|it| it.promotion);
+        let (number, mut last) = self.repository.last_step().await?;
         if last == Some(Promotion::Requested(self.id)) {
             let (taken, checked) = match self.repository.newest_cut(self.id).await {
                 Ok(newest) if !newest.is_final && !self.is_site_lost => return Ok(Err(newest)),
@@ -143,7 +142,7 @@ impl Promoter {
                 checked => checked?,
             };
             let decided = Promotion::Decided(self.id, cut);
-            last = Some(self.repository.take_step(number + 1, decided.into()).await?.promotion);
+            last = Some(self.repository.take_step(number + 1, decided).await?);
         }
         match last {
             Some(Promotion::Decided(_, cut)) => Ok(Ok(cut)),
@@ -207,5 +206,15 @@ impl Promoter {
             }
         }
         Ok(best)
+    }
+}
+
+/// Whether a step after `known` is a cancellation, and no cut has been decided. `last` has that `number`.
+fn is_cancelled_after(known: u32, number: u32, last: Option<Promotion>) -> bool {
+    match last {
+        Some(Promotion::Cancelled(_)) => number > known,
+        // The step before a request is a cancellation.
+        Some(Promotion::Requested(_)) => number > known + 1,
+        Some(Promotion::Decided(..)) | None => false,
     }
 }

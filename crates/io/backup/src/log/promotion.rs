@@ -13,6 +13,8 @@
 //! Requests, cancellations and the decision are [steps](super::steps).
 //! See `journal/one-cut.md`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kore_control::ClusterId;
 use kore_model::{FenceChange, LogEnd, NodeId, PromotionId, Timestamp};
@@ -21,8 +23,12 @@ use serde::{Deserialize, Serialize};
 
 use super::follow::Claim;
 use super::point::ROOT;
-use super::steps::Step;
 use crate::{Error, Manifest, Repository};
+
+/// A `promote` that has counted the steps within this time has missed one of each later `cancel`.
+pub(super) const FIRST_READ_MAX: Duration = Duration::from_secs(4);
+/// The pause between the two steps of a `cancel`. It allows for clocks whose rates differ.
+const CANCEL_PAUSE: Duration = Duration::from_secs(5);
 
 /// How far a location's promotion has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +68,7 @@ impl ChosenCut {
 
 impl Repository {
     pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
-        Ok(self.last_step().await?.1.map(|it| it.promotion))
+        Ok(self.last_step().await?.1)
     }
 
     /// Records whether a standby follows this location. The continuous backup tells the cluster of one.
@@ -79,22 +85,35 @@ impl Repository {
 
     /// Gives up a promotion that has no cut yet. Once this has succeeded, no earlier `promote` has any effect.
     /// `unused` must be drawn at random.
-    pub async fn cancel_promotion(&self, unused: PromotionId, now: Timestamp) -> Result<(), Error> {
+    pub async fn cancel_promotion(
+        &self,
+        unused: PromotionId,
+        sleep: impl AsyncFnOnce(Duration),
+    ) -> Result<(), Error> {
         if !self.exists(&Claim::path()).await? {
             return Err(Error::NotFollowed);
         }
         self.check_conditional_writes().await?;
+        let first = self.add_cancellation(unused).await?;
+        // A `promote` that had yet to read the record takes that step for an old one.
+        sleep(CANCEL_PAUSE).await;
+        match (first, self.add_cancellation(unused).await?) {
+            (None, Some(Promotion::Cancelled(_))) => Err(Error::NoPromotion),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes a step even if there is nothing to cancel, since a request may be on its way. Returns the step before.
+    async fn add_cancellation(&self, unused: PromotionId) -> Result<Option<Promotion>, Error> {
         loop {
             let (number, last) = self.last_step().await?;
-            // It takes a step even if there is nothing to cancel, since a request may be on its way.
-            let promotion = Promotion::Cancelled(match last.map(|it| it.promotion) {
+            let cancelled = Promotion::Cancelled(match last {
                 Some(Promotion::Decided(..)) => return Err(Error::Promoted),
                 Some(Promotion::Requested(id) | Promotion::Cancelled(id)) => id,
                 None => unused,
             });
-            let cancelled = Step { promotion, date: Some(now) };
             if self.take_step(number + 1, cancelled).await? == cancelled {
-                return last.map(drop).ok_or(Error::NoPromotion);
+                return Ok(last);
             }
         }
     }

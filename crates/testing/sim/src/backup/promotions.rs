@@ -339,8 +339,8 @@ impl Operator {
         match rng.within(0..10) {
             0..3 => self.promote(site, rng.percent(30), rng),
             3..5 => {
-                let (id, now) = (PromotionId(rng.bits()), wall_clock(site.world.now()));
-                let cancelled = block_on(self.repository.cancel_promotion(id, now));
+                let id = PromotionId(rng.bits());
+                let cancelled = block_on(self.repository.cancel_promotion(id, async |_| {}));
                 info!("cancel: {cancelled:?}");
                 if let Ok(()) | Err(Error::NoPromotion) = cancelled {
                     require!(self.decided.is_none(), "a decided promotion was cancelled");

@@ -66,7 +66,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     traffic.run_for(Duration::from_millis(300), &mut world)?;
 
     let lifted = world.now();
-    block_on(repository.cancel_promotion(PROMOTION, crate::wall_clock(world.now())))
+    block_on(repository.cancel_promotion(PROMOTION, async |_| {}))
         .expect("no cut has been decided");
     follower.await_point(&mut world)?;
     world.recover_and_judge()?;

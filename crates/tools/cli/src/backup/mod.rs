@@ -26,7 +26,7 @@ use tokio::runtime::Runtime;
 
 pub use self::choice::Choice;
 pub use self::metrics::Metrics;
-pub use self::source::{ClientSource, wall_clock};
+pub use self::source::ClientSource;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::kernel;

@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::metrics::Metrics;
 
-pub fn wall_clock() -> Timestamp {
+fn wall_clock() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

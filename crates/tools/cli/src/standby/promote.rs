@@ -8,7 +8,7 @@ use kore_model::PromotionId;
 use kore_objects::IfMissing;
 use serde::Serialize;
 
-use crate::backup::{Location, Outages, wall_clock};
+use crate::backup::{Location, Outages};
 use crate::confirm::confirm;
 use crate::failure::{Failure, Kind};
 use crate::output::Time;
@@ -30,6 +30,9 @@ pub struct Promote {
     /// How long to wait for the old cluster to stop
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     wait: Duration,
+    /// Ignore each `cancel` up to this step. If the store is so slow that this is needed, an error gives the number
+    #[arg(long, value_name = "NUMBER")]
+    after_step: Option<u32>,
     /// Do not ask first
     #[arg(long)]
     yes: bool,
@@ -70,7 +73,7 @@ pub struct Cancelled {
 impl Promote {
     /// It may be run again, and then goes on from where it stopped.
     pub async fn run(self) -> Result<Kept, Failure> {
-        let started = wall_clock();
+        let started = Instant::now();
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         let id = PromotionId(rand::random());
         let on_damage = match self.on_damage {
@@ -79,7 +82,7 @@ impl Promote {
             IfDamaged::Ignore => OnDamage::Ignore,
         };
         let mut promoter = Promoter::new(repository.clone(), id, self.site_is_lost, on_damage);
-        promoter.begin(started, wall_clock).await?;
+        promoter.begin(self.after_step, || started.elapsed()).await?;
         let newest = match repository.newest_cut(id).await {
             Err(Error::Damaged { .. }) => "its last sound cut".to_owned(),
             newest => Time(newest?.taken).to_string(),
@@ -137,7 +140,7 @@ impl Promote {
 impl Cancel {
     pub async fn run(self) -> Result<Cancelled, Failure> {
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
-        repository.cancel_promotion(PromotionId(rand::random()), wall_clock()).await?;
+        repository.cancel_promotion(PromotionId(rand::random()), tokio::time::sleep).await?;
         Ok(Cancelled { outcome: "cancelled" })
     }
 }

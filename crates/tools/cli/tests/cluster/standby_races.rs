@@ -1,19 +1,20 @@
 //! One command reaches the store through a slow server, while the others use its directory.
 
 use std::process::Command;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use kore_backup::Repository;
-use kore_model::{PromotionId, Timestamp};
+use kore_backup::{Error, OnDamage, Promoter, Repository};
+use kore_model::PromotionId;
 use kore_objects::IfMissing;
 use kore_s3::{S3Server, StoreCondition};
 use tempfile::TempDir;
 
 use crate::backup::pay;
 use crate::backup_follow::{Running, Store};
+use crate::clocks::WallClock;
 use crate::lost_site::{knows_of_standby, tell_of_standby};
 use crate::standby::{is_fenced, standby};
-use crate::support::command::command;
+use crate::support::command::{command, finish};
 use crate::support::{Kore, soon, until};
 
 struct SlowWay {
@@ -37,10 +38,10 @@ impl SlowWay {
 
 /// While a `promote` waits for the answer about `path`, another leaves a request, which is cancelled.
 async fn cancel_while_promote_waits_for(path: &'static str) {
-    race_promote(path, async |store| _ = standby(store, "cancel", "").text(), "it goes on").await;
+    race_promote(path, async |store| _ = standby(store, "cancel", "").text()).await;
 }
 
-async fn race_promote(path: &'static str, cancel: impl AsyncFnOnce(&Store), otherwise: &str) {
+async fn race_promote(path: &'static str, cancel: impl AsyncFnOnce(&Store)) {
     let (kore, (way, store)) = (Kore::start(1).await, SlowWay::new());
     let follower = store.follow(&kore, "");
     store.next_point().await;
@@ -52,7 +53,7 @@ async fn race_promote(path: &'static str, cancel: impl AsyncFnOnce(&Store), othe
     cancel(&store).await;
     answer.wait().await;
     until("it ends", async || slow.child.try_wait().unwrap().is_some()).await;
-    assert!(slow.log().contains("another command has ended this promotion"), "{otherwise}");
+    assert!(slow.log().contains("another command has ended this promotion"), "it goes on");
     let _follower = store.follow(&kore, "");
     store.next_point().await;
     assert!(!is_fenced(&kore.client).await);
@@ -74,15 +75,52 @@ async fn a_cancel_ends_a_promotion_that_has_yet_to_read_the_record() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 2550")]
-async fn a_cancel_whose_clock_is_behind_ends_a_promotion_that_has_yet_to_read_the_record() {
-    let cancel = async |store: &Store| {
-        let objects = kore_objects::open(store.location(), IfMissing::Fail, Duration::ZERO);
-        let now = Timestamp(0) + UNIX_EPOCH.elapsed().unwrap();
-        let repository = Repository::new(objects.unwrap());
-        repository.cancel_promotion(PromotionId(1), now.moved(-3_600_000)).await.unwrap();
-    };
-    race_promote("", cancel, "known issue 2550: it goes on").await;
+async fn a_cancel_whose_clock_is_wrong_ends_a_promotion_that_has_yet_to_read_the_record() {
+    for seconds in [-3600, 3600] {
+        let Some(clock) = WallClock::new(seconds) else { return };
+        let cancel = async |store: &Store| {
+            let line = format!("standby cancel {}", store.location());
+            finish(command(&line).envs(clock.env())).text();
+        };
+        race_promote("", cancel).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cancel_ends_a_promotion_that_first_reads_the_record_between_its_steps() {
+    let (store, repository) = followed_store().await;
+    let mut promoter = Promoter::new(repository.clone(), PromotionId(1), false, OnDamage::Refuse);
+    standby(&store, "promote", "--yes --wait 1ms").failed(1, &["kore standby cancel"]);
+    let read = async |_| promoter.begin(None, || Duration::ZERO).await.unwrap();
+    repository.cancel_promotion(PromotionId(2), read).await.unwrap();
+    assert!(matches!(promoter.request().await, Err(Error::PromotionEnded)));
+}
+
+#[tokio::test]
+async fn a_promotion_through_a_slow_store_passes_only_the_cancellations_that_it_names() {
+    let (store, repository) = followed_store().await;
+    _ = repository.cancel_promotion(PromotionId(2), async |_| {}).await;
+    let mut promoter = Promoter::new(repository.clone(), PromotionId(1), true, OnDamage::Refuse);
+    let slow = || Duration::from_secs(60);
+    assert!(matches!(promoter.begin(None, slow).await, Err(Error::MayBeCancelled(2))));
+    promoter.begin(Some(2), slow).await.unwrap();
+    promoter.request().await.unwrap();
+    _ = repository.cancel_promotion(PromotionId(2), async |_| {}).await;
+    standby(&store, "promote", "--yes --site-is-lost --after-step 2")
+        .failed(1, &["--after-step 5"]);
+    standby(&store, "promote", "--yes --site-is-lost --after-step 5").text();
+}
+
+async fn followed_store() -> (Store, Repository) {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    let repository = repository_of(&store);
+    (store, repository)
+}
+
+fn repository_of(store: &Store) -> Repository {
+    Repository::new(kore_objects::open(store.location(), IfMissing::Fail, Duration::ZERO).unwrap())
 }
 
 #[tokio::test]
@@ -106,7 +144,10 @@ async fn a_follower_that_has_just_seen_the_standbys_mark_does_not_undo_forget() 
 async fn a_site_gets_its_lease_though_the_record_takes_longer_to_read_than_that_lasts() {
     let (mut kore, (way, store)) = (Kore::start(1).await, SlowWay::new());
     tell_of_standby(&mut kore, &store).await;
-    (0..30).for_each(|_| _ = standby(&store, "cancel", ""));
+    // Each takes two steps.
+    for _ in 0..15 {
+        _ = repository_of(&store).cancel_promotion(PromotionId(1), async |_| {}).await;
+    }
     way.server.set_condition(StoreCondition::Slow(Duration::from_millis(100)));
     kore.nodes.kill(0);
     kore.nodes.restart(0).unwrap();
