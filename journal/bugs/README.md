@@ -600,7 +600,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |
 | [bug-2553-latest-goes-by-a-lost-log](bug-2553-latest-goes-by-a-lost-log.md) | In a doubt, `--at latest` went by the log of a lost history. | Cluster time settles it. | Fixed. |
-| [bug-2554-latest-of-a-long-lost-history](bug-2554-latest-of-a-long-lost-history.md) | In a doubt, `--at latest` gives a backup of a long lost history. | None yet. | Open. |
+| [bug-2554-latest-of-a-long-lost-history](bug-2554-latest-of-a-long-lost-history.md) | In a doubt, `--at latest` gave a backup of a long lost history. | Each backup records what the store had before it. | Fixed. |
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
 | [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |

@@ -93,6 +93,9 @@ pub(crate) async fn create_in(
         repository.check_listing(base).await?;
     }
     repository.begin(&options.name).await?;
+    // Another backup that cannot be read must not fail this one.
+    let follows = repository.newest_of_other_kind(options.log_start.is_some()).await;
+    let follows = follows.inspect_err(repository.warn).unwrap_or_default();
     let copier = Copier {
         session,
         repository,
@@ -120,6 +123,7 @@ pub(crate) async fn create_in(
         cluster_version: cut.map.cluster_version,
         log_start: options.log_start,
         finished: options.log_start.map(|_| session.dates.last()),
+        follows,
         log: None,
     };
     let used: BTreeSet<_> = manifest.objects().collect();

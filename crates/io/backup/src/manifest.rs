@@ -51,6 +51,10 @@ pub struct Manifest {
     /// The date of the newest restore point when this base was complete.
     #[serde(default)]
     pub(crate) finished: Option<Timestamp>,
+    /// The date of the newest cut of the other kind that the store had before this one began: a backup
+    /// by hand for a base, and else a base or a restore point.
+    #[serde(default)]
+    pub(crate) follows: Option<Timestamp>,
     /// Set once a base has been made to stand for a later restore point. The times and the metadata are then the point's.
     #[serde(skip)]
     pub(crate) log: Option<LogSinceBase>,

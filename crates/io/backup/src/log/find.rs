@@ -24,13 +24,29 @@ impl Repository {
     /// The newest cut that was taken by `time`, whether by a continuous backup or by hand. It passes
     /// over a backup whose manifest is damaged, or that lacks an object.
     pub async fn at(&self, time: Timestamp) -> Result<Manifest, Error> {
-        let mut names = self.backup_directories().await?;
-        names.retain(|name| !Self::is_base(name));
-        let by_hand = self.pop_sound(&mut names, time).await?;
-        let both = self.followed_at(time).await?.into_iter().chain(by_hand);
-        let later =
-            |one: Manifest, other: Manifest| if other.is_later_than(&one) { other } else { one };
-        both.reduce(later).ok_or(Error::NothingSoOld)
+        let by_hand = self.pop_sound(&mut self.names_by_hand().await?, time).await?;
+        match (by_hand, self.followed_at(time).await?) {
+            (Some(by_hand), Some(followed)) if by_hand.is_later_than(&followed) => Ok(by_hand),
+            (by_hand, followed) => followed.or(by_hand).ok_or(Error::NothingSoOld),
+        }
+    }
+
+    /// What [`Manifest::follows`] is for a backup whose cut has yet to begin.
+    pub(crate) async fn newest_of_other_kind(
+        &self,
+        is_base: bool,
+    ) -> Result<Option<Timestamp>, Error> {
+        if is_base {
+            let newest = self.pop_sound(&mut self.names_by_hand().await?, Self::LATEST).await?;
+            return Ok(newest.map(|it| it.taken));
+        }
+        let base = self.unless_damaged(self.newest_base().await)?.flatten();
+        Ok(self.newest_time_after(Timestamp(0)).await?.max(base.map(|it| it.taken)))
+    }
+
+    async fn names_by_hand(&self) -> Result<Vec<Name>, Error> {
+        let all = self.backup_directories().await?;
+        Ok(all.into_iter().filter(|name| !Self::is_base(name)).collect())
     }
 
     /// The same, of the continuous backup alone.
@@ -233,9 +249,18 @@ impl Manifest {
         self.log_start.map(|it| it.series)
     }
 
+    /// Orders a backup by hand and a cut of the continuous backup. One that was in the store before the
+    /// other began is the earlier, whatever has become of the clocks and the logs.
+    fn is_later_than(&self, followed: &Self) -> bool {
+        let precedes_base = followed.follows >= Some(self.taken)
+            // The base may have seen another backup, with a later date, that has since been deleted.
+            && self.follows <= followed.finished;
+        self.follows >= Some(followed.taken) || (!precedes_base && self.seems_later_than(followed))
+    }
+
     /// Each of three orders can be wrong, so two must agree. Two machines may have dated the cuts, the
     /// nodes' clocks may have been set back, and old disks take the logs back.
-    fn is_later_than(&self, other: &Self) -> bool {
+    fn seems_later_than(&self, other: &Self) -> bool {
         let by_dates = self.taken > other.taken;
         let by_logs = self.position() > other.position();
         // While the wall clocks are in doubt, cluster time has passed at least.

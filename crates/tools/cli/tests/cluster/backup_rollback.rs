@@ -101,9 +101,13 @@ async fn the_latest_cut_is_no_backup_of_a_lost_history_in_which_the_clocks_were_
     assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
 }
 
-/// Loses a history that has a later term and a backup, and follows the next while its stop is in doubt.
+/// Loses a history that has a later term and a backup, and begins the next while its stop is in doubt.
 /// A long history has leapt by twenty minutes.
-async fn follow_in_doubt(machines: &Machines, store: &Store, is_long: bool) -> (Kore, Running) {
+async fn lose_in_doubt(
+    machines: &Machines,
+    is_long: bool,
+    back_up: impl AsyncFnOnce(&Kore),
+) -> Kore {
     let options = Options { env: machines.clock.env(), ..machines.options(1) };
     let mut kore = Kore::start_with(options).await;
     kore.run(&format!("table put {TABLE} lease held --ttl 1h")).text();
@@ -114,12 +118,18 @@ async fn follow_in_doubt(machines: &Machines, store: &Store, is_long: bool) -> (
         if is_long {
             until("it accepts", async || kore.run("cluster accept-clocks --yes").code == 0).await;
         }
-        kore.run(&format!("backup create {}", store.location())).text();
+        back_up(kore).await;
         let options = kore.nodes.options_mut();
         (options.binary, options.env) = (machines.rebooted_binary(), Vec::new());
     })
     .await;
     pay(&kore, 0..10).await;
+    kore
+}
+
+async fn follow_in_doubt(machines: &Machines, store: &Store, is_long: bool) -> (Kore, Running) {
+    let create = format!("backup create {}", store.location());
+    let kore = lose_in_doubt(machines, is_long, async |kore| _ = kore.run(&create).text()).await;
     let follower = store.follow(&kore, "");
     store.next_point().await;
     (kore, follower)
@@ -134,13 +144,23 @@ async fn in_a_doubt_the_latest_cut_is_no_backup_of_a_brief_lost_history() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 2554")]
 async fn in_a_doubt_the_latest_cut_is_no_backup_of_a_long_lost_history() {
-    let machines = Machines::new(false).expect("known issue 2554 cannot be shown here");
-    let store = Store::new();
+    let (Some(machines), store) = (Machines::new(false), Store::new()) else { return };
     let _running = follow_in_doubt(&machines, &store, true).await;
     let latest = store.run("verify", "--at latest --json").json();
-    assert_eq!(latest["events"], 10, "known issue 2554: it is of the lost history");
+    assert_eq!(latest["events"], 10, "it is of the lost history");
+}
+
+#[tokio::test]
+async fn in_a_doubt_the_latest_cut_is_no_restore_point_of_a_long_lost_history() {
+    let (Some(machines), store) = (Machines::new(false), Store::new()) else { return };
+    let kore = lose_in_doubt(&machines, true, async |kore| {
+        let _follower = store.follow(kore, "");
+        store.next_point().await;
+    })
+    .await;
+    kore.run(&format!("backup create {}", store.location())).text();
+    assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
 }
 
 /// With no synchronised clock, the time since a restored cluster's cut is a stop in doubt.
