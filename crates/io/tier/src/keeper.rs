@@ -155,9 +155,7 @@ impl LogKeeper {
                 Some((Request::List, Awaited::Inventory { objects, start }))
             }
             Work::ReadBack => cx.with_objects(|list| list.unread().next().copied()).map(read_back),
-            Work::Scrub => {
-                self.scrub.due(cx).inspect(|it| self.scrub.pass(it, cx.now)).map(read_back)
-            }
+            Work::Scrub => self.scrub.due(cx).inspect(|it| self.scrub.pass(it, cx)).map(read_back),
             Work::Verify => {
                 let unseen: Vec<_> =
                     cx.with_objects(|it| it.unseen().take(HEADS_MAX).copied().collect());

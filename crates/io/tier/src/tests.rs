@@ -43,6 +43,7 @@ struct Replica {
     keeper: LogKeeper,
     store: BTreeMap<ObjectName, NewObject>,
     now: Instant,
+    term: Term,
     logs_commands: bool,
 }
 
@@ -71,6 +72,7 @@ impl Replica {
             keeper: LogKeeper::default(),
             store: BTreeMap::new(),
             now: Instant(0),
+            term: Term(1),
             logs_commands: true,
         }
     }
@@ -78,7 +80,7 @@ impl Replica {
     /// Does all that falls due within a few seconds.
     fn work(&mut self, date: Timestamp) {
         let node = NodeConditions { settings: SETTINGS, date, is_short_of_disk: false };
-        let (term, retention) = (Some(Term(1)), Retention::FOR_EVER);
+        let (term, retention) = (Some(self.term), Retention::FOR_EVER);
         let conditions = LogConditions { node, log: LOG, term, retention, is_taken: true };
         for _ in 0..100 {
             self.now = self.now + Duration::from_millis(100);
@@ -445,6 +447,18 @@ async fn reading_ahead_makes_no_request_time_out_on_a_slow_link() {
 
 #[test]
 fn an_object_that_is_damaged_after_its_segments_have_gone_is_found_with_no_reader() {
+    finds_damage_within_eight_days(|_| {});
+}
+
+#[test]
+fn a_damaged_object_is_found_though_no_leader_lasts_for_a_day() {
+    finds_damage_within_eight_days(|replica| {
+        let hours = (replica.now - Instant(0)).as_secs() / 3600;
+        replica.term = Term(1 + hours / 19);
+    });
+}
+
+fn finds_damage_within_eight_days(each_hour: impl Fn(&mut Replica)) {
     let (mut old, mut replica) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
     old.work(LATER);
     replica.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, old.listed()));
@@ -454,9 +468,10 @@ fn an_object_that_is_damaged_after_its_segments_have_gone_is_found_with_no_reade
     replica.work(LATER);
     assert_eq!((replica.first_local(), replica.missing()), (None, 0));
     replica.store.values_mut().step_by(2).for_each(damage);
-    for _hour in 0..8 * 24 {
+    for hour in 0..8 * 24 {
         replica.now = replica.now + Duration::from_secs(3600);
-        replica.work(LATER);
+        each_hour(&mut replica);
+        replica.work(LATER + Duration::from_secs(3600 * hour));
     }
     let holes = replica.events.holes().into_iter().map(|it| it.offsets);
     assert_eq!(Vec::from_iter(holes), [Offset(0)..Offset(10), Offset(20)..Offset(30)]);
@@ -475,13 +490,26 @@ fn a_backlog_of_slow_writes_becomes_an_object_for_each_day() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 2214")]
-fn small_objects_that_are_kept_for_ever_are_merged() {
+fn the_list_of_a_quiet_stream_that_is_kept_for_ever_hardly_grows_after_its_first_year() {
+    const DAY: u64 = 24 * 3_600_000;
     let mut replica = Replica::with(0..0, 4000);
-    for n in 0..50 {
-        let (event, time) = ([Event::new("key", "value")], Timestamp(n * LATER.0));
+    let counts = [0, 1, 2].map(|year| {
+        for n in year * 365..(year + 1) * 365 {
+            let (event, time) = ([Event::new("key", "value")], Timestamp(n * DAY));
+            replica.events.append(STREAM, PARTITION, Offset(n), time, &event).unwrap();
+            replica.events.sync(STREAM, PARTITION).unwrap();
+            replica.work(Timestamp(time.0 + LATER.0));
+        }
+        replica.listed().len()
+    });
+    assert!(counts[2] - counts[1] < 365 / 12, "it has {counts:?} objects");
+    assert!(replica.listed().last().unwrap().end > Offset(3 * 365 - 20));
+
+    // A busy day's events leave at the usual time.
+    let (event, time) = ([Event::new("key", vec![0; 980])], Timestamp(3 * 365 * DAY));
+    for n in 3 * 365..3 * 365 + 5 {
         replica.events.append(STREAM, PARTITION, Offset(n), time, &event).unwrap();
-        replica.work(Timestamp(time.0 + LATER.0));
     }
-    assert!(replica.listed().len() < 25, "known issue 2214");
+    replica.work(Timestamp(time.0 + LATER.0));
+    assert_eq!(replica.listed().last().unwrap().end, Offset(3 * 365 + 5));
 }

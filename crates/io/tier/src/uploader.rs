@@ -18,6 +18,10 @@ use crate::{LogContext, NewObject, ObjectBuilder};
 const SHORT_OBJECT_DIVISOR: u64 = 64;
 /// How long after the end of its span an object waits for events that committed within the span.
 const SPAN_GRACE: Duration = Duration::from_millis(500);
+/// Once a stream partition's oldest object is this old, an object that is smaller than a chunk may span
+/// a part of that age. So a quiet stream's list grows only with the logarithm of its age.
+const LONG_HISTORY: Duration = Duration::from_secs(7 * 24 * 3600);
+const SMALL_OBJECTS_PER_HISTORY: u32 = 64;
 
 /// What a leader remembers about the events that are next to go, so as not to read them again.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,7 +60,8 @@ impl Uploader {
         let mut builder = ObjectBuilder::new(cx.settings.chunk_bytes, expected);
         let (mut is_full, mut events) = (false, 0);
         read_batches(cx, offsets.clone(), cx.settings.chunk_bytes, |batch, bytes| {
-            is_full = cx.settings.is_full(cx.retention, builder.bytes(), began..batch.time);
+            is_full = cx.settings.is_full(cx.retention, builder.bytes(), began..batch.time)
+                && batch.time - began >= least_span(cx, began, builder.bytes());
             if !is_full {
                 builder.push(batch, bytes);
                 events += u64::from(batch.span);
@@ -87,8 +92,12 @@ impl Uploader {
 
     /// Whether the object's span is over, or a listed object follows it.
     fn is_complete(&self, cx: &LogContext, offsets: &Range<Offset>) -> bool {
-        let span = cx.settings.object_span(cx.retention) + SPAN_GRACE;
-        self.first.is_some_and(|(_, time)| time + span < cx.date || self.noted + span < cx.now)
+        let is_over = |(_, began)| {
+            let least = least_span(cx, began, self.estimate(cx, offsets));
+            let span = cx.settings.object_span(cx.retention).max(least) + SPAN_GRACE;
+            began + span < cx.date || self.noted + span < cx.now
+        };
+        self.first.is_some_and(is_over)
             || cx.with_objects(|list| list.from(offsets.end).next().is_some())
     }
 }
@@ -105,6 +114,18 @@ pub fn cut_again(cx: &LogContext, object: &TierObject) -> Result<Option<NewObjec
 
 fn next_offsets(cx: &LogContext) -> Option<Range<Offset>> {
     cx.pending().into_iter().next()
+}
+
+/// For how long an object takes more events at least, if it `began` then and has so many bytes.
+fn least_span(cx: &LogContext, began: Timestamp, bytes: u64) -> Duration {
+    let oldest =
+        cx.with_objects(|list| list.from(list.start()).next().map(|it| it.last_commit_time));
+    let history = began - oldest.unwrap_or(began);
+    let is_small = bytes < due_bytes(cx).min(cx.settings.chunk_bytes as u64);
+    match is_small && history > LONG_HISTORY && !cx.is_short_of_disk {
+        true => history.min(cx.retention.age) / SMALL_OBJECTS_PER_HISTORY,
+        false => Duration::ZERO,
+    }
 }
 
 fn due_bytes(cx: &LogContext) -> u64 {
