@@ -522,7 +522,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2211-gap-beside-an-unlisted-object](bug-2211-gap-beside-an-unlisted-object.md) | After a recovery, events are a gap though an object has them. | None. | Open. |
 | [bug-2212-clearing-a-gap-deletes-earlier-events](bug-2212-clearing-a-gap-deletes-earlier-events.md) | Clearing a gap deletes the events before it. | None. | Open. |
 | [bug-2213-runaway-stream-with-no-quota](bug-2213-runaway-stream-with-no-quota.md) | A runaway stream with no quota can stop all new data. | None. | Open. |
-| [bug-2214-list-of-objects-grows](bug-2214-list-of-objects-grows.md) | The list of a stream's objects grows without end. | None. | Open. |
+| [bug-2214-list-of-objects-grows](bug-2214-list-of-objects-grows.md) | The list of a quiet stream's objects grew without end. | Small objects span a part of the history. | Fixed. |
 | [bug-2300-sarama-taken-for-kafkajs](bug-2300-sarama-taken-for-kafkajs.md) | Sarama 1.45 passed for KafkaJS, so its late requests were served. | A client is taken for KafkaJS only if it also has KafkaJS's client ID or its timeout. | Fixed. |
 | [bug-2301-owner-cannot-seek-back](bug-2301-owner-cannot-seek-back.md) | An owner that named no member could not replay events in transactions. | A transactional ID may go back from an offset that it committed itself. | Fixed. |
 | [bug-2302-zombie-commits-with-no-owner](bug-2302-zombie-commits-with-no-owner.md) | A zombie that was behind paid twice while its successor was stopped. | Offsets that name no member are compared in any group that has ever had a member. | Fixed. |
@@ -539,7 +539,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | None. | Open. |
 | [bug-2309-lease-outlasts-the-records](bug-2309-lease-outlasts-the-records.md) | A transaction committed without records that had expired during a stop of its ID's partition. | One that is half an hour overdue can neither stage nor commit on a partition with no head. | Fixed. |
 | [bug-2206-live-keys-were-compressed-anew](bug-2206-live-keys-were-compressed-anew.md) | A compacted stream lost live keys, because its count compressed them anew. | Live events count no more than their share of their range's logged size. | Fixed. |
-| [bug-2215-restart-forgets-a-pass](bug-2215-restart-forgets-a-pass.md) | Live keys can still count more than they first took. | None. | Open. |
+| [bug-2215-restart-forgets-a-pass](bug-2215-restart-forgets-a-pass.md) | Live keys could still count more than they first took. | The log has how well they were first compressed. | Fixed. |
 | [bug-2400-waiting-retry-outlives-its-id](bug-2400-waiting-retry-outlives-its-id.md) | A retry that waited outlived its ID, and ran twice. | A retry's copies are dated no later than its first send allows. | Fixed. |
 | [bug-2401-future-first-send-runs](bug-2401-future-first-send-runs.md) | A first send in the future made a late retry look fresh. | Such a retry counts as late, by the rule of bug 1322. | Fixed. |
 | [bug-2402-inspect-says-too-old](bug-2402-inspect-says-too-old.md) | HTTP's inspection said `too_old`, and the batch then committed. | A doubt about its age does not make an ID with no outcome too old. | Fixed. |
@@ -601,6 +601,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |
 | [bug-2553-latest-goes-by-a-lost-log](bug-2553-latest-goes-by-a-lost-log.md) | In a doubt, `--at latest` went by the log of a lost history. | Cluster time settles it. | Fixed. |
 | [bug-2554-latest-of-a-long-lost-history](bug-2554-latest-of-a-long-lost-history.md) | In a doubt, `--at latest` gave a backup of a long lost history. | Each backup records what the store had before it. | Fixed. |
+| [bug-3301-compacted-later-with-an-unsampled-producer](bug-3301-compacted-later-with-an-unsampled-producer.md) | A stream that is compacted later can lose well compressed keys. | None. | Open. |
+| [bug-3300-scrub-starts-again-with-each-term](bug-3300-scrub-starts-again-with-each-term.md) | Leaders that changed daily never read an object back. | The first read is due by the date. | Fixed. |
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
 | [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |

@@ -11,7 +11,7 @@ After a restart with `--compress-events=false`, 46,390 went from a stream at hal
 
 **Fix.** A count and a pass divide each range's logged size in proportion to uncompressed bytes. A cap at the whole range's size would not do, where most of a range is replaced.
 A share is too small if the live events compress worse than the replaced ones. So a node that compresses counts at least half of what they take there, up to the range's size.
-[Two narrow cases](bug-2215-restart-forgets-a-pass.md) remain.
+[Two narrow cases](bug-2215-restart-forgets-a-pass.md) were fixed later.
 
 **Cost.** Such live keys may take up to twice the limit.
 

@@ -19,6 +19,16 @@ const PRECISION: u64 = 16;
 pub struct SizedRange {
     pub end: Offset,
     pub bytes: u64,
+    pub compression: FirstCompression,
+}
+
+/// How well the best compressed events of a range were compressed when they were first stored. It holds
+/// for whichever of them compaction keeps. The lesser of two is the better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum FirstCompression {
+    /// They took this much of what a node's own compression makes of them, and at most 100.
+    Percent(u8),
+    Uncompressed,
 }
 
 /// Consecutive ranges of one stream partition, the oldest first.
@@ -49,9 +59,22 @@ impl EventSizes {
 
     /// The size of the ranges that have any of these offsets.
     pub fn bytes_around(&self, offsets: Range<Offset>) -> u64 {
+        self.around(offsets).map(|it| it.bytes).sum()
+    }
+
+    fn around(&self, offsets: Range<Offset>) -> impl Iterator<Item = &SizedRange> {
         let past = self.0.partition_point(|it| it.end < offsets.end) + 1;
-        let ranges = self.0.iter().take(past).filter(|it| it.end > offsets.start);
-        if offsets.is_empty() { 0 } else { ranges.map(|it| it.bytes).sum() }
+        self.0.iter().take(past).filter(move |it| it.end > offsets.start && !offsets.is_empty())
+    }
+
+    /// Gives these sizes the compression that was `first` measured for the same events.
+    pub fn with_compression_of(mut self, first: &Self) -> Self {
+        let mut start = Offset(0);
+        for range in &mut self.0 {
+            let around = first.around(std::mem::replace(&mut start, range.end)..range.end);
+            range.compression = around.map(|it| it.compression).min().unwrap_or(range.compression);
+        }
+        self
     }
 
     /// The ranges that end by `offset`, and the rest.
@@ -91,7 +114,8 @@ impl FromIterator<SizedRange> for EventSizes {
         for range in Vec::from_iter(ranges).into_iter().rev() {
             match merged.last_mut() {
                 Some(next) if range.bytes + next.bytes <= later / PRECISION => {
-                    next.bytes += range.bytes
+                    next.bytes += range.bytes;
+                    next.compression = next.compression.min(range.compression);
                 }
                 next => {
                     later += next.map_or(0, |it| it.bytes);
@@ -111,7 +135,8 @@ mod tests {
     #[test]
     fn few_ranges_meet_any_limit_and_never_keep_less() {
         const EVENTS: u64 = 20_000;
-        let one = |end| EventSizes(vec![SizedRange { end: Offset(end), bytes: 100 }]);
+        let compression = FirstCompression::Uncompressed;
+        let one = |end| EventSizes(vec![SizedRange { end: Offset(end), bytes: 100, compression }]);
         let sizes = (1..=EVENTS).fold(EventSizes::default(), |all, it| all.followed_by(&one(it)));
         assert!(sizes.0.len() < 250 && sizes.bytes() == 100 * EVENTS);
         for limit in (1..=100 * EVENTS).step_by(997) {

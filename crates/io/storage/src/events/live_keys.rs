@@ -2,7 +2,8 @@
 //!
 //! A *count* finds that out. It reads the log from its end, so the first event that it meets of each key
 //! is the live one, and it stops at the limit. It writes nothing, so a limit frees a full disk too.
-//! The live events of a logged range count what they would take here, but no more than
+//! The live events of a logged range count what they would take here, compressed at least as well as they
+//! first were. That needs no memory of a pass. They also count no more than
 //! [their share](super::surviving_sizes) of its size.
 //!
 //! The limit deletes nothing until a count has covered every event that the log had when it was first
@@ -11,7 +12,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{EventSizes, Offset, SizedRange, StreamId};
+use kore_model::{EventSizes, FirstCompression, Offset, SizedRange, StreamId};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -193,17 +194,26 @@ impl LiveKeyCount {
             self.range.first = batch.first;
         }
         self.range.share.iter_mut().for_each(|it| it.note(batch.len, self.run.len() - before));
-        let config = &self.log.directory.config;
-        if !config.compresses || self.run.len() >= config.extent_bytes {
+        if self.percent().is_none() || self.run.len() >= self.log.directory.config.extent_bytes {
             self.end_run();
         }
     }
 
+    /// The part of their compressed size that this range's events count, unless they count uncompressed.
+    fn percent(&self) -> Option<u64> {
+        let first = self.range.share.iter().map(|it| it.logged.compression);
+        match first.fold(self.log.own_compression(), Ord::min) {
+            FirstCompression::Percent(percent) => Some(percent.into()),
+            FirstCompression::Uncompressed => None,
+        }
+    }
+
     fn end_run(&mut self) {
-        let compresses = self.log.directory.config.compresses && !self.run.is_empty();
-        let packed = compresses.then(|| kore_compression::shrink_to(&self.run, 100));
+        let percent = self.percent().filter(|_| !self.run.is_empty());
+        let packed = percent.and_then(|_| kore_compression::shrink_to(&self.run, 100));
         let CountedRange { first, bytes, marks, .. } = &mut self.range;
-        *bytes += packed.flatten().map_or(self.run.len(), |it| it.len()) as u64;
+        *bytes +=
+            packed.map_or(self.run.len(), |it| it.len()) as u64 * percent.unwrap_or(100) / 100;
         self.run.clear();
         if *bytes > marks.last().map_or(0, |it| it.1) + self.limit.max(*bytes) / MARKS_PER_LIMIT {
             marks.push((*first, *bytes));

@@ -4,11 +4,14 @@
 //! - An event is measured once, by what it takes in the leader's segments. Its logged size never rises.
 //! - A *copy* may take more than the events first did. If any were copied before they were measured,
 //!   the sizes are scaled down until they put the stream over no limit.
+//! - The log also says how well events were first compressed, which a compacted stream's limit needs.
 //! - A hole counts as no bytes, so it can only make a stream keep more.
 
 use std::collections::BTreeMap;
 
-use kore_model::{EventSizes, LoggedSizes, Offset, Retention, SizedRange, StreamId, TierChange};
+use kore_model::{
+    EventSizes, FirstCompression, LoggedSizes, Offset, Retention, SizedRange, StreamId, TierChange,
+};
 
 use super::EventStore;
 use super::partition_log::PartitionLog;
@@ -39,6 +42,16 @@ pub struct CopiedEvents {
     /// The limit in bytes and the share, when unmeasured copies were first seen. Limits that are
     /// lowered later are meant to take effect.
     limits: Option<[u64; 2]>,
+}
+
+/// The extents that a measurement reads, to find how well they are compressed. Any other is taken to be
+/// like the one before it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ExaminedExtents {
+    None,
+    /// It costs little, and the stream may be compacted one day.
+    FirstOfEachSegment,
+    All,
 }
 
 impl From<Retention> for StreamLimits {
@@ -101,7 +114,12 @@ impl PartitionLog {
             None => UNLIMITED_BYTES_MIN,
         };
         let is_due = self.written_bytes_in(&(from..Offset(u64::MAX))) >= least;
-        let new = if is_due { self.sizes_of(from, self.end())? } else { EventSizes::default() };
+        let examined = match limits.retention.compaction.is_some() && room.is_none() {
+            true => ExaminedExtents::All,
+            false => ExaminedExtents::FirstOfEachSegment,
+        };
+        let end = if is_due { self.end() } else { from };
+        let new = self.sizes_of(from, end, examined, known.ranges().last())?;
         if new.end() <= from {
             return Ok((known, None));
         }
@@ -139,7 +157,8 @@ impl PartitionLog {
         if before.bytes() <= share.bytes().min(self.written_bytes_in(&(Offset(0)..clean_to))) {
             return Ok(None);
         }
-        let stored = self.sizes_of(start, clean_to)?;
+        let stored = self.sizes_of(start, clean_to, ExaminedExtents::None, None)?;
+        let stored = stored.with_compression_of(known);
         let bytes = share.bytes().clamp(self.least_size(stored.bytes()), stored.bytes());
         let is_lower = stored.end() == clean_to && bytes < before.bytes();
         let compacted = if bytes == share.bytes() { share } else { stored.scaled_to(bytes) };
@@ -148,13 +167,20 @@ impl PartitionLog {
 
     /// What the events from `from` take in segments, or else in objects, up to about `end`. It stops
     /// at any that are only in memory.
-    fn sizes_of(&self, mut from: Offset, end: Offset) -> Result<EventSizes> {
+    fn sizes_of(
+        &self,
+        mut from: Offset,
+        end: Offset,
+        examined: ExaminedExtents,
+        previous: Option<&SizedRange>,
+    ) -> Result<EventSizes> {
         let unwritten = self.tail.lock().unwritten_offsets();
         let end = unwritten.iter().find(|it| it.end > from).map_or(end, |it| it.start.min(end));
         let mut sizes = Vec::new();
         while from < end {
+            let previous = sizes.last().or(previous);
             let read = |it: &EventSegment| {
-                Ok((it.file_id.first, it.sizes_from(&*self.directory.disk, from)?))
+                Ok((it.file_id.first, self.sizes_in_segment(it, from, examined, previous)?))
             };
             let (first, local) = self.read_segment(|it| it.at_or_after(from), read)?.unzip();
             let lacking = from..first.unwrap_or(end);
@@ -164,6 +190,35 @@ impl PartitionLog {
             from = sizes.last().map_or(end, |it: &SizedRange| it.end);
         }
         Ok(sizes.into_iter().collect())
+    }
+
+    fn sizes_in_segment(
+        &self,
+        segment: &EventSegment,
+        mut from: Offset,
+        examined: ExaminedExtents,
+        previous: Option<&SizedRange>,
+    ) -> Result<Vec<SizedRange>> {
+        let disk = &*self.directory.disk;
+        let mut compression = previous.map_or(FirstCompression::Uncompressed, |it| it.compression);
+        let mut sizes = segment.sizes_from(disk, from)?;
+        for range in &mut sizes {
+            if examined == ExaminedExtents::All
+                || (examined == ExaminedExtents::FirstOfEachSegment
+                    && from <= segment.file_id.first)
+            {
+                compression = segment.compression_from(disk, from)?;
+            }
+            (range.compression, from) = (compression.min(self.own_compression()), range.end);
+        }
+        Ok(sizes)
+    }
+
+    pub fn own_compression(&self) -> FirstCompression {
+        match self.directory.config.compresses {
+            true => FirstCompression::Percent(100),
+            false => FirstCompression::Uncompressed,
+        }
     }
 
     /// By how much its segments exceed the logged sizes of their retained events.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kore_model::{LoggedSizes, Offset, SizedRange, TierObject, Timestamp};
+use kore_model::{FirstCompression, LoggedSizes, Offset, SizedRange, TierObject, Timestamp};
 use rangemap::RangeSet;
 
 /// The objects of one stream partition. They never overlap, but there may be offsets between them.
@@ -140,7 +140,7 @@ impl ObjectList {
         let part = |object: &TierObject| {
             let (first, end) = (object.first.max(offsets.start), object.end.min(offsets.end));
             let bytes = object.bytes * (end.0 - first.0) / (object.end.0 - object.first.0);
-            SizedRange { end, bytes }
+            SizedRange { end, bytes, compression: FirstCompression::Uncompressed }
         };
         self.overlapping(offsets.clone()).filter(|_| !offsets.is_empty()).map(part).collect()
     }

@@ -13,7 +13,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use kore_model::{Bundle, Compression, Offset, Timestamp};
+use kore_model::{Bundle, Compression, FirstCompression, Offset, Timestamp};
 use kore_records::RecordBatch;
 
 use super::record_set::{RECORD_BATCH_BYTES_MAX, RecordBatchRef};
@@ -147,6 +147,20 @@ pub fn pack_bundle(first: Offset, time: Timestamp, bundle: &Bundle) -> Bytes {
     RecordBatch { first, span, count, time, max_timestamp, len, compacted, is_packed }
         .write_header(&mut out);
     out.into()
+}
+
+/// Compares a stored record batch with what a node's own compression makes of its events.
+pub fn compression_of(stored: &Bytes, batch: &RecordBatch) -> FirstCompression {
+    if !batch.is_packed {
+        return FirstCompression::Uncompressed;
+    }
+    let (mut plain, mut ours) = (Vec::new(), 0);
+    if stored[RecordBatch::HEADER_BYTES..].starts_with(&[BUNDLE])
+        && unpack_into(stored, batch, &mut plain).is_some()
+    {
+        ours = kore_compression::shrink_to(&plain, 100).map_or(plain.len(), |it| it.len());
+    }
+    FirstCompression::Percent((100 * stored.len() / ours.max(stored.len())) as u8)
 }
 
 /// Appends to `out` the record batches that `stored` stands for. They must be valid, and cover exactly

@@ -13,14 +13,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Offset, SizedRange, Timestamp};
+use kore_model::{FirstCompression, Offset, SizedRange, Timestamp};
 use kore_records::RecordBatch;
 
 use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::packing::{Packer, unpack, unpacked_headers};
+use super::packing::{Packer, compression_of, unpack, unpacked_headers};
 use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
@@ -528,9 +528,19 @@ impl EventSegment {
                 };
                 bytes = batches.iter().map(part).sum();
             }
-            sizes.push(SizedRange { end: extent.end.min(self.summary.end), bytes });
+            let (end, compression) =
+                (extent.end.min(self.summary.end), FirstCompression::Uncompressed);
+            sizes.push(SizedRange { end, bytes, compression });
         }
         Ok(sizes)
+    }
+
+    /// The best compression of the record batches from `from` to the end of its extent.
+    pub fn compression_from(&self, disk: &dyn Disk, from: Offset) -> Result<FirstCompression> {
+        let (bytes, batches) = self.load(disk, |index| index.covering(from, 0))?;
+        let wanted = batches.iter().filter(|(_, it)| from < it.end());
+        let all = wanted.map(|(at, it)| compression_of(&bytes.slice(*at..at + it.len), it));
+        Ok(all.fold(FirstCompression::Uncompressed, Ord::min))
     }
 
     /// Reads and verifies the extents that `choose` picks. Returns their bytes, and the position of

@@ -161,7 +161,7 @@ fn an_append_that_has_to_flush_does_not_compress() {
     assert!(replica.size() >= Replica::with_payments(1000, false).size());
 }
 
-fn bundle_of(events: &[Event], is_compressed: bool) -> Bundle {
+pub fn bundle_of(events: &[Event], is_compressed: bool) -> Bundle {
     let (mut batch, base_timestamp) = (Vec::new(), Timestamp(50));
     kore_records::encode(Offset(0), base_timestamp, events, &mut batch);
     let header = kore_records::RecordBatch::peek(&batch).unwrap();

@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{
-    Compaction, Event, EventAges, LoggedSizes, Offset, Retention, Term, TierChange, TierUpdate,
-    Timestamp,
+    Bundle, Compaction, Compression, Event, EventAges, EventLogId, LoggedSizes, Offset, Retention,
+    Term, TierChange, TierUpdate, Timestamp,
 };
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, StoreTime, StreamLimits};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
+use crate::compression::bundle_of;
 use crate::events::{FIRST, STREAM};
 
 /// An event takes a little more than this, unless it is compressed.
@@ -316,24 +319,82 @@ fn live_keys_that_fit_as_first_stored_stay_under_a_leader_that_compresses_less()
     assert!(replica.offsets().start > Offset(0));
 }
 
-#[test]
-#[should_panic(expected = "known issue 2215")]
-fn live_keys_stay_under_a_leader_that_compresses_less_and_restarts_before_it_logs_its_pass() {
-    let original = Replica::new(true);
-    original.write((1..2000).flat_map(|it| [it; 4]), true);
-    original.lead(compacted(Some(u64::MAX)));
-    let retention = compacted(Some(original.logged().unwrap().sizes.bytes() / 2));
-    let replica = original.restart(original.logged());
+/// A follower compacts the events, of which a quarter are live, and restarts before it leads.
+fn keeps_live_keys_after_a_pass_that_was_never_logged(original: &Replica, compresses: bool) {
+    let limit = original.logged().unwrap().sizes.bytes() / 2;
+    let restart = |replica: &Replica| {
+        let restarted = Replica::on(replica.disk.copy(), compresses);
+        restarted.hear(original.logged().unwrap());
+        restarted
+    };
+    let replica = restart(original);
     replica.store.compact_soon(STREAM);
     for _ in 0..2 {
-        replica.compact(retention);
+        replica.compact(compacted(Some(limit)));
         replica.store.sync(STREAM, FIRST).unwrap();
     }
-    let replica = replica.restart(original.logged());
+    assert!(replica.store.stream_sizes()[&STREAM] > 2 * limit);
+    let replica = restart(&replica);
+    let start_with = |limit| {
+        replica.lead(compacted(Some(limit)));
+        replica.compact(compacted(Some(limit)));
+        replica.lead(compacted(Some(limit)));
+        replica.offsets().start
+    };
+    assert_eq!(start_with(limit), Offset(0));
+    assert!(start_with(limit / 8) > Offset(0));
+}
+
+#[test]
+fn live_keys_stay_under_a_leader_that_compresses_less_and_restarts_before_it_logs_its_pass() {
+    for first in [compacted(Some(u64::MAX)), Retention { bytes: Some(u64::MAX), ..LIMITED }] {
+        let original = Replica::new(true);
+        original.write((1..2000).flat_map(|it| [it; 4]), true);
+        original.lead(first);
+        keeps_live_keys_after_a_pass_that_was_never_logged(&original, false);
+    }
+}
+
+fn write_well_compressed_bundles(original: &Replica) {
+    let first = original.offsets().end.0;
+    // The noise repeats at a distance that only the producer's window spans.
+    let mut noise = vec![0; 550_000];
+    ChaCha8Rng::seed_from_u64(0).fill_bytes(&mut noise);
+    for offset in (0..8).map(|it| first + 28 * it) {
+        let event =
+            |(n, value): (u64, &[u8])| Event::new(format!("{}", offset + n % 7), Vec::from(value));
+        let events = Vec::from_iter((0..28).zip(noise.chunks(noise.len() / 4).cycle()).map(event));
+        let plain = bundle_of(&events, false);
+        let records = zstd::encode_all(&plain.records[..], 5).unwrap().into();
+        let bundle = Bundle { compression: Compression::Zstd, records, ..plain };
+        let log = EventLogId { stream: STREAM, partition: FIRST };
+        original.store.append_bundle(log, Offset(offset), Timestamp(0), &bundle).unwrap();
+    }
+    original.store.sync(STREAM, FIRST).unwrap();
+}
+
+#[test]
+fn live_keys_stay_though_their_producer_compressed_them_far_better_than_a_node_does() {
+    let original = Replica::new(true);
+    write_well_compressed_bundles(&original);
+    original.lead(compacted(Some(u64::MAX)));
+    for compresses in [true, false] {
+        keeps_live_keys_after_a_pass_that_was_never_logged(&original, compresses);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 3301")]
+fn live_keys_of_a_producer_that_was_in_no_sample_stay_once_compaction_is_turned_on() {
+    let replica = Replica::new(true);
+    replica.write([0], true);
+    write_well_compressed_bundles(&replica);
+    replica.lead(Retention::FOR_EVER);
+    let retention = compacted(Some(replica.logged().unwrap().sizes.bytes() / 2));
     replica.lead(retention);
     replica.compact(retention);
     replica.lead(retention);
-    assert_eq!(replica.offsets().start, Offset(0), "known issue 2215");
+    assert_eq!(replica.offsets().start, Offset(0), "known issue 3301");
 }
 
 #[test]
