@@ -4,7 +4,8 @@
 
 - **Found by** an independent test of the operator's tools.
 - **How it showed.** It said that only a newer release can read that point.
-- **Cause.** The steps upgraded the commands last. The old program is right to stop: it cannot apply the new release's entries, and a point that hid their version would give it another state than the first site's.
-- **Fix.** The steps upgrade the standby first. No code changed.
+- **Cause.** The steps upgraded the commands last.
+- **Fix.** The steps upgrade the standby first. It goes on in its directories, with its flags.
+- **Why the old program cannot go on.** It exits at any point above cluster version 6, and cannot decode the entries that log sizes. A point without those would give it another state than the first site's. Holding the cluster at version 6 would keep the rule by which that release [deletes live keys](bug-1001-late-compaction-lost-live-keys.md), and the old standby applies that rule to its own copy in any case.
 - **Cost.** The standby copies everything again, as after any restart.
-- **Test.** None in the repository, since it needs the old program. On real processes, a 0.2.0 standby was replaced in its directories, once before the nodes' upgrade and once after it had exited. Both times a planned switch then kept all 100 events.
+- **Test.** `an_earlier_releases_standby_follows_the_upgrade_and_is_promoted_whole`, and the one after it. Both start from the directory and the store that release 0.2.0 wrote. No code changed, so neither has failed for this bug.

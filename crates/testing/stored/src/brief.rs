@@ -21,11 +21,16 @@ pub struct Brief {
 }
 
 impl Brief {
-    /// Without security, the stream `latest` has had a tombstone purged, and is no longer compacted.
     pub(crate) fn write(options: Options, archive: &Path) -> Result<()> {
         let is_secured = options.secure;
         let mut nodes = Cluster::start(options)?;
-        let shell = Shell::of(&mut nodes);
+        let brief = Self::write_to(&Shell::of(&mut nodes), is_secured, !is_secured)?;
+        nodes.kill_all();
+        pack(&brief, &nodes, archive)
+    }
+
+    /// If it `compacts`, the stream `latest` has had a tombstone purged, and is no longer compacted.
+    pub(crate) fn write_to(shell: &Shell, is_secured: bool, compacts: bool) -> Result<Self> {
         let payment = format!(
             "batch --request-id paid --keep {LONG} --put-for orders 1 paid {LONG} \
              --add-within orders total 1 0.. --append payments 1 paid"
@@ -41,8 +46,8 @@ impl Brief {
             shell.run(line)?;
         }
         let token = text(&shell.run("user create-token reader")?[0], "token")?.to_owned();
-        if !is_secured {
-            compact(&shell, "latest")?;
+        if compacts {
+            compact(shell, "latest")?;
         }
         shell.run("stream alter latest --compact=false --retention forever")?;
         let reads = [
@@ -53,9 +58,8 @@ impl Brief {
             "group describe ledger",
             "user list",
         ];
-        let report = Report::make(&shell, &reads.map(String::from))?;
-        nodes.kill_all();
-        pack(&Self { report, token: is_secured.then_some(token) }, &nodes, archive)
+        let report = Report::make(shell, &reads.map(String::from))?;
+        Ok(Self { report, token: is_secured.then_some(token) })
     }
 
     pub fn check(&self, shell: &Shell) -> Result<()> {

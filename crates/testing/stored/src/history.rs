@@ -54,6 +54,9 @@ pub struct Recipe {
     /// Write only streams that are just under their limits, on one node with a tier
     #[arg(long)]
     near_limits: bool,
+    /// Write only a brief history, on one node that has a continuous backup and a standby
+    #[arg(long)]
+    standby: bool,
     /// Secure the cluster
     #[arg(long, requires = "brief")]
     secure: bool,
@@ -78,6 +81,10 @@ impl Recipe {
             let mut options = Options { env: vec![], fsync_delay: None, ..self.options()? };
             options.hosts.truncate(1);
             return crate::NearLimits::write(options, &self.archive);
+        }
+        if self.standby {
+            let options = Options { env: vec![], fsync_delay: None, ..self.options()? };
+            return crate::StoredStandby::write(options, &self.archive);
         }
         if let Some(nodes) = self.brief {
             let mut options = Options { secure: self.secure, env: vec![], ..self.options()? };

@@ -13,6 +13,7 @@ mod kafka;
 mod near_limits;
 mod report;
 mod shell;
+mod standby;
 mod transfers;
 
 use std::fs::{self, File};
@@ -28,6 +29,7 @@ pub use self::contents::Contents;
 pub use self::history::Recipe;
 pub use self::near_limits::NearLimits;
 pub use self::shell::Shell;
+pub use self::standby::StoredStandby;
 
 pub const NODES: usize = 3;
 pub const PARTITIONS: u32 = 3;
@@ -37,6 +39,8 @@ pub const ONCE_COMPACTED: &str = "once-compacted";
 pub const BACKUPS: &str = "backups";
 /// The same for the tier's store.
 pub const TIER: &str = "tier";
+/// The same for a standby's directory.
+pub const STANDBY: &str = "standby";
 const INDEX: &str = "fixture.json";
 
 /// What an archive holds.
@@ -69,7 +73,7 @@ fn pack(index: &impl Serialize, nodes: &Cluster, archive: &Path) -> Result<()> {
     tar.sparse(false);
     fs::write(nodes.dir().join(INDEX), serde_json::to_vec_pretty(index)?)?;
     tar.append_path_with_name(nodes.dir().join(INDEX), INDEX)?;
-    for store in [BACKUPS, TIER].into_iter().filter(|it| nodes.dir().join(it).exists()) {
+    for store in [BACKUPS, TIER, STANDBY].into_iter().filter(|it| nodes.dir().join(it).exists()) {
         tar.append_dir_all(store, nodes.dir().join(store))?;
     }
     for node in 0..nodes.nodes() {

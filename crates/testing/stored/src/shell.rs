@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Child, Command};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -34,6 +34,15 @@ pub struct Printed {
     pub lines: Vec<Value>,
 }
 
+/// A command that is killed when this is dropped.
+pub(crate) struct BackgroundCommand(Child);
+
+impl Drop for BackgroundCommand {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 impl Shell {
     /// It runs the nodes' own program, with their clock.
     pub fn of(nodes: &mut Cluster) -> Self {
@@ -59,16 +68,24 @@ impl Shell {
         Self { timeout, ..self }
     }
 
+    pub(crate) fn start(&self, line: &str) -> Result<BackgroundCommand> {
+        Ok(BackgroundCommand(self.command(line).spawn()?))
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(line.split_whitespace()).envs(self.env.iter().cloned());
+        command
+    }
+
     /// The arguments are split at spaces, and have no quoting. What follows ` < ` is the input.
     pub fn try_run(&self, line: &str) -> Result<Printed> {
         let (line, input) = line.split_once(" < ").unwrap_or((line, ""));
         let (stdin, mut feed) = std::io::pipe()?;
         feed.write_all(input.as_bytes())?;
         drop(feed);
-        let mut command = Command::new(&self.binary);
-        command.args(line.split_whitespace()).envs(self.env.iter().cloned()).stdin(stdin);
         let timeout = format!("--timeout={}ms", self.timeout.as_millis());
-        let output = command.args(["--json", &timeout]).output()?;
+        let output = self.command(line).stdin(stdin).args(["--json", &timeout]).output()?;
         let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
         let mut lines = lines.collect::<Result<Vec<Value>, _>>()?;
         if lines.is_empty() && !output.status.success() {

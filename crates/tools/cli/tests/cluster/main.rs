@@ -79,6 +79,7 @@ mod standby_edges;
 mod standby_faults;
 mod standby_races;
 mod stored_data;
+mod stored_standby;
 mod stream_quotas;
 mod streams;
 mod tables;

@@ -198,7 +198,7 @@ pub fn open_brief(name: &str, options: Options) -> (Cluster, Brief) {
     (nodes, brief)
 }
 
-fn unpack_for<T: DeserializeOwned>(archive: &Path, mut options: Options) -> (Cluster, T) {
+pub fn unpack_for<T: DeserializeOwned>(archive: &Path, mut options: Options) -> (Cluster, T) {
     // A directory or a backup from before release 0.2.0 is taken for that of a secured cluster.
     let name = archive.file_name().unwrap().to_string_lossy();
     let is_unmarked = ["b0ff177b", "7e9ce451"].iter().any(|it| name.starts_with(it));
