@@ -169,7 +169,7 @@ pub enum NotAttempted {
     Invalid(#[from] Invalid),
     /// Clients get it as [`Self::Unavailable`], with this text.
     #[error(
-        "a key may have expired while the cluster was stopped, and its clocks do not show for how \
+        "a key or an ID may have expired while the cluster was stopped, and its clocks do not show for how \
          long; an operator can check them and run `kore cluster accept-clocks`"
     )]
     ClocksInDoubt { partition: PartitionId },

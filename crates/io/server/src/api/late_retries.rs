@@ -26,12 +26,57 @@ impl Api {
     }
 
     /// The most time that can have passed since the caller's clock showed `sent`.
-    pub(super) fn age_of(&self, sent: Timestamp) -> Duration {
+    fn age_of(&self, sent: Timestamp) -> Duration {
         match self.node.view.clocks().state {
             ClockState::Unconfirmed | ClockState::Behind => Duration::MAX,
             ClockState::Unknown | ClockState::Following | ClockState::Holding => {
                 RequestId::age_by_another_clock(sent, self.callers_time())
             }
+        }
+    }
+
+    /// Replaces the answer to an inspection or a cancellation, if it could hide a forgotten commit. "Too old"
+    /// is final, so it needs both cluster time and the wall clocks. If they differ, the caller must ask again.
+    pub(super) fn check_age(
+        &self,
+        id: &RequestId,
+        first_sent: Option<Timestamp>,
+        response: Response,
+    ) -> Response {
+        let (view, too_old) = (&self.node.view, Response::Unknown(UnknownOutcome::TooOld));
+        let is_past_keep = |age| id.may_hide_a_commit(&AbortReason::Cancelled, Some(age));
+        let has_time = view.cluster_time().is_some();
+        let times = [view.now(), self.callers_time()];
+        let (may_be_old, is_old) = match (&response, first_sent) {
+            // An inspection cancels nothing, so it must not say too soon that no copy will run.
+            (Response::NoOutcome, Some(sent)) => {
+                (is_past_keep(self.callers_time() - sent), is_past_keep(view.now() - sent))
+            }
+            (Response::Final(Err(_)) | Response::Replayed(Err(_)), Some(sent)) => {
+                let age_at = |now| match view.clocks().state {
+                    // A first send in the future may then be right.
+                    ClockState::Behind => now - sent,
+                    _ => RequestId::age_by_another_clock(sent, now),
+                };
+                (is_past_keep(self.age_of(sent)), times.map(age_at).into_iter().all(is_past_keep))
+            }
+            (Response::Final(Err(abort)) | Response::Replayed(Err(abort)), None)
+                if id.may_hide_a_commit(abort, None) =>
+            {
+                return too_old;
+            }
+            _ => return response,
+        };
+        if has_time && is_old {
+            too_old
+        } else if may_be_old || !has_time && is_past_keep(Duration::MAX) {
+            let partition = view.map().catalog.partition_of_id(id).ok();
+            Response::NotAttempted(match partition.filter(|_| has_time) {
+                Some(partition) => NotAttempted::ClocksInDoubt { partition },
+                None => NotAttempted::Unavailable { partition },
+            })
+        } else {
+            response
         }
     }
 
@@ -46,11 +91,13 @@ impl Api {
         let deadline = clock::instant() + options.timeout;
         let (id, sent) = batch.id.clone().zip(batch.first_sent).expect("a retry has both");
         loop {
-            let (date, now) = (self.node.view.date(), self.callers_time());
+            // Until we have cluster time, only our own wall clock says that a retry is late.
+            let has_time = self.node.view.cluster_time().is_some();
+            let (date, now) = (self.node.view.date().filter(|_| has_time), self.callers_time());
             let timeout = deadline - clock::instant();
             let age_max = RequestId::age_by_another_clock(sent, now);
             let may_be_forgotten = id.may_hide_a_commit(&AbortReason::Cancelled, Some(age_max));
-            if may_be_forgotten || batch.is_late_retry(now, timeout) {
+            if has_time && (may_be_forgotten || batch.is_late_retry(now, timeout)) {
                 return self.answer_late_retry(owner, batch, timeout, cost).await;
             }
             if let Some(date) = date {

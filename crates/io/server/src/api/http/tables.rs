@@ -15,8 +15,7 @@ use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{
-    AbortReason, Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, UnknownOutcome,
-    WriteResult, limits,
+    Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, WriteResult, limits,
 };
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
@@ -121,22 +120,7 @@ async fn response_to(
     question: fn(RequestId) -> Request,
 ) -> Result<Response, HttpError> {
     let called = call(api, principal, question(id.clone()), 0, timeout).await?;
-    let age = first_sent.map(|sent| api.age_of(sent));
-    // An inspection cancels nothing, so a doubt about the age must not make it say that no copy will run.
-    let is_past_keep = |sent: Timestamp| {
-        id.may_hide_a_commit(&AbortReason::Cancelled, Some(api.node.view.now() - sent))
-    };
-    Ok(match &called.response {
-        Response::NoOutcome if first_sent.is_some_and(is_past_keep) => {
-            Response::Unknown(UnknownOutcome::TooOld)
-        }
-        Response::Final(Err(abort)) | Response::Replayed(Err(abort))
-            if id.may_hide_a_commit(abort, age) =>
-        {
-            Response::Unknown(UnknownOutcome::TooOld)
-        }
-        _ => called.response,
-    })
+    Ok(api.check_age(id, first_sent, called.response))
 }
 
 /// When the caller first sent the batch that it asks about, if it says.
