@@ -39,14 +39,7 @@ No shipped file runs `init` by itself.
 
 A cluster that is founded with wrong clocks reads the same as one that is founded at that time. If all monotonic clocks run fast, it reads the same as one with slower hardware.
 
-The assumption is wider than that: it covers most of any *one node's* neighbours. Take seven nodes, of which three are each other's neighbours.
-
-1. The three have fast clocks.
-2. The other four are paused again and again, with their clocks.
-
-In both, the three gain on the four. In the second run a partition on the three has had no fault, so it must not show expired keys. It must go by its own time, whatever most of the cluster says, and it must also do so while cut off from the four.
-So its keys end early in the first run. A partition with two replicas among the three has had only a paused minority, so the same holds there, and for the node outside that may come to lead it. That node has one time for all its partitions.
-A time for each partition would confine the harm and not remove it, and a batch's TTLs would no longer count from one commit.
+Fast clocks on a minority of the cluster are no part of it: see [bug 3104](bugs/bug-3104-fast-minority.md). Of two nodes that hear only each other, one that is fast reads the same as one whose peer is paused again and again.
 
 Synchronised wall clocks are no second source. On Linux the wall clock *is* the monotonic clock plus an offset, and NTP corrects the rate of both. So a machine that is truly synchronised has no fast monotonic clock, and keeps the assumption already.
 On any other, the two clocks differ only by steps. To age by the slower of them would stop all expiry for an hour when the wall clocks are stepped back by an hour, and a key must go soon after its TTL even if every wall clock jumps.
@@ -77,6 +70,7 @@ If all machines are paused and their wall clocks are then put right, that reads 
 
 | case | now |
 |---|---|
+| Clocks run fast on a minority that shares its partitions. | [Bug 3104](bugs/bug-3104-fast-minority.md). |
 | Clocks come back behind. | [Bug 1610](bugs/bug-1610-clocks-come-back-behind.md). New boot IDs show that there was a stop. |
 | A reader needs the date of an event from a doubt. | [Bug 2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md). |
 | A chosen ID is sent after its time. | [Bug 1111](bugs/bug-1111-late-retry-runs-again.md), and [bug 2651](bugs/bug-2651-retry-after-a-late-cancel.md) if it was cancelled. |
@@ -98,12 +92,12 @@ The question was whether no fix is possible within three replicas and Kore's clo
 | [1113](bugs/bug-1113-rolling-restart-ends-scans.md) | **Not agreed.** | Its entry shows a price. A replica could save or copy the old rows within a budget, and drop them only when room is short. It gives no wrong answer. |
 | [1610](bugs/bug-1610-clocks-come-back-behind.md) | Agreed for IDs. **Not agreed for keys.** | The rule that was tried prevents the wrong answer. Its price is that keys with a TTL wait for `accept-clocks`, which the manual already asks for after every such stop. |
 | [1611](bugs/bug-1611-restart-hides-a-resume.md) | Agreed. | It reads as a restart beside a dead node, which must serve. |
-| [1612](bugs/bug-1612-pause-under-a-tenth-of-a-second.md) | **Not shown.** | The stamp must be the same, but the deletion need not be. The two know that the third is silent, so a wait of 100 ms could cover only the keys that were confirmed without it. That was not tried. |
+| [1612](bugs/bug-1612-pause-under-a-tenth-of-a-second.md) | **Not shown.** | The stamp must be the same, but the deletion need not be. The two know that the third is silent, so a wait of 100 ms could cover only the keys that were confirmed without it. It has since been fixed. |
 | [1613](bugs/bug-1613-deleted-late-after-a-reboot.md) | Agreed. | Late is the safe side of two runs that read the same. |
 | [2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md) | Agreed. | Writes go on, a date never changes, and no clock is believed. |
 
 **Fast clocks on real processes.** Seven nodes had three partitions, and the clocks of three nodes ran 2% fast. All 24 keys with a TTL of 40 s ended early, by 0.25 to 0.77 s, in each of three runs. With no fast clock, none did.
 The run that recorded the placement had a partition with *no* fast replica, and its status was healthy. A partition whose majority has right clocks could hold such a key in doubt until its own clocks had measured the TTL. That is right in both runs of the argument above, and costs a late deletion in the second.
-So that part is a choice of design, and it has no test.
+That part became [bug 3104](bugs/bug-3104-fast-minority.md).
 
 **Brief pauses on real processes.** One of three nodes was stopped with its clocks for 85 ms, nine times, and 45 keys were put as it woke. Before the fix of bug 1612, 13 ended early, by up to 73 ms. With it none did, even if that node was then stopped until they had expired.

@@ -450,7 +450,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1605-proven-before-it-is-saved](bug-1605-proven-before-it-is-saved.md) | A node reported the end of its probation before its disk had it. | A node now reports that only once the mark is synced. | Fixed. |
 | [bug-1610-clocks-come-back-behind](bug-1610-clocks-come-back-behind.md) | Clocks that come back behind after a stop keep expired keys alive. | Older keys wait for NTP, if the machines had it. | Open. |
 | [bug-1611-restart-hides-a-resume](bug-1611-restart-hides-a-resume.md) | A restart just after a resume hides it, and writes are lost. | None. | Open. |
-| [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms ended a key early. | A lifetime begins no earlier than by its checker's time, and a small correction is a leap too. | Open only for a majority that nobody corrects. |
+| [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms ended a key early. | A lifetime begins no earlier than by its checker's time, and a small correction is a leap too. | Fixed. |
 | [bug-1613-deleted-late-after-a-reboot](bug-1613-deleted-late-after-a-reboot.md) | A key that is put just before its replicas reboot is deleted late. | None. | Open. |
 | [bug-1431-many-small-tier-objects](bug-1431-many-small-tier-objects.md) | With a distant store, the backup failed with "no replica has offset 0". | A node answers within two seconds. | Fixed. |
 | [bug-1150-late-retry-gets-another-batchs-receipt](bug-1150-late-retry-gets-another-batchs-receipt.md) | A late retry of a different batch under a used ID was called committed. | A copy that cannot run checks the fingerprint. | Fixed. |
@@ -607,6 +607,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
 | [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |
 | [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | None yet. | Open. |
+| [bug-3100-outvoted-node-keeps-a-lead](bug-3100-outvoted-node-keeps-a-lead.md) | A node that was outvoted stayed up to 100 ms ahead. | A reading of a clock is as exact as a round trip. | Fixed. |
+| [bug-3101-search-in-a-doubt-goes-too-far-back](bug-3101-search-in-a-doubt-goes-too-far-back.md) | Kafka's search by time went too far back in a doubt. | The stop's bound is narrower, and the check knows of early dates. | Fixed. |
+| [bug-3102-fresh-id-too-old-in-a-doubt](bug-3102-fresh-id-too-old-in-a-doubt.md) | In a doubt, HTTP called a fresh ID too old. | It says that the clocks are in doubt. | Fixed. |
+| [bug-3103-status-waits-for-ntp-in-vain](bug-3103-status-waits-for-ntp-in-vain.md) | The status said to wait for NTP where that never helps. | It says so only if NTP will end the doubt. | Fixed. |
+| [bug-3104-fast-minority](bug-3104-fast-minority.md) | Fast clocks on a minority of the nodes ended keys early. | All nodes vote together, unless the cluster is large. | Open above 64 nodes. |
 | [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
 | [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
 | [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |

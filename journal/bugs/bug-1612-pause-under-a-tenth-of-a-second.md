@@ -1,6 +1,6 @@
 # Bug 1612: a pause of under 100 ms ended a key early by as much
 
-**This is fixed for a pause of a minority of a partition's machines, and for a majority that the other nodes then correct. It is open for a paused majority that they do not correct before the leader changes.**
+**This is fixed. Times that differ by over 10 ms do not agree, and a vote that overrules a majority by as much is disputed.**
 
 **Found by.** A review of the documented limits.
 
@@ -17,18 +17,18 @@ The simulator's oracle no longer allows 100 ms for pauses.
 
 **Cost.** After such a vote each of the node's leaders waits for one round trip, and may log a leap.
 
-**What remains.** Two of three machines are paused for 90 ms while the third is cut off. They confirm a key, the leader dies, and the other takes the third's time. The key ends early by the pause.
+**A majority that is cut off.** Two of three machines were paused for 90 ms while the third was cut off. They confirmed a key, the leader died, and the other took the third's time. The key ended early by the pause.
 
-**What was tried for that.**
+**What failed for that.**
 
 | prototype | result |
 |---|---|
 | Dispute any correction of over 10 ms. | The key still ended early. A heartbeat bounds its sender's clock from above only to within its period, so the third node has agreed with the stale time by then, and counts as part of that majority. |
 | Begin every lifetime 100 ms later. | The key lasted. But every key is then shown for 100 ms after its TTL, with no fault at all, against the promise that no get finds it then. |
 
-The paused majority reads the same as a running one, so its stamp must be the same. A later leader has only readings whose error is as large as the pause. So only a margin on every key helps.
-It was not built as a wait, in which the key is neither shown nor gone: every timer would be over 100 ms late, where Kore promises that as a rule it fires within 100 ms.
+**What fixed that.** [Bug 3100](bug-3100-outvoted-node-keeps-a-lead.md) made readings as exact as a round trip. So the rules for a long pause of a majority now hold from 10 ms on. The third node does not agree with the stale time, and whichever node takes the later one disputes it. That delays the keys' deletions by the pause, and their expiry times stay.
+Each partition then logs a leap, and requests for a key wait for that long at its end. A pause of under 10 ms plus a message's delay still reads as the error of a reading.
 
 A key can also be shown in the last second of a lifetime that began in a doubt. That is how well the wall clocks that end the doubt must agree.
 
-**Tests.** The first three of `clocks_briefly_paused`. `a_majority_that_is_briefly_paused_while_it_is_cut_off_ends_no_key_early` is expected to fail.
+**Tests.** `clocks_briefly_paused`.

@@ -100,8 +100,8 @@ pub enum ClockState {
     /// Every machine has rebooted, and the wall clocks say that the outage was long. Until that is
     /// confirmed, whatever may have expired in it waits.
     Unconfirmed,
-    /// Every machine has rebooted, and the wall clocks show a time before the outage, or have lost NTP
-    /// and show hardly any outage. All keys that had a TTL then wait.
+    /// Every machine has rebooted, and the wall clocks show a time before the outage, or have yet to get NTP
+    /// back. All keys that had a TTL then wait.
     Behind,
 }
 

@@ -80,6 +80,7 @@ fn config(id: u32) -> NodeConfig {
         hot_batches_per_second: 4000,
         transfer_bytes_per_second: 1 << 30,
         backlog_bytes: 1 << 30,
+        has_few_neighbours: false,
     }
 }
 

@@ -57,6 +57,8 @@ pub struct NodeConfig {
     pub transfer_bytes_per_second: u64,
     /// The bytes of entries that may wait in memory for one partition's snapshot.
     pub backlog_bytes: usize,
+    /// Whether we have as few neighbours as in a large cluster, so that a small simulation can test that.
+    pub has_few_neighbours: bool,
 }
 
 /// What the driver found in the data directory when the process started.

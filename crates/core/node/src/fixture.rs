@@ -34,6 +34,7 @@ pub fn worker_state(worker: WorkerId) -> WorkerState {
         hot_batches_per_second: u32::MAX,
         transfer_bytes_per_second: 1,
         backlog_bytes: 1 << 20,
+        has_few_neighbours: false,
     };
     WorkerState::new(
         &config,

@@ -6,7 +6,7 @@ use kore_model::{Instant, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::ClockReading;
-use crate::{LEAP_MIN, NodeTime};
+use crate::{NodeTime, PAUSE_MIN};
 
 /// A follower's time, in its answer to a ReadIndex.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl Checkers {
     ) -> bool {
         let own = ours.for_leader(asked);
         let may_dispute = |it: FollowerTime| {
-            it.disputed > own.disputed || it.is_apart && own.elapsed - it.elapsed > LEAP_MIN
+            it.disputed > own.disputed || it.is_apart && own.elapsed - it.elapsed > PAUSE_MIN
         };
         self.last.is_empty() && theirs.is_some_and(may_dispute)
     }

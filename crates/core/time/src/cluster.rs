@@ -339,10 +339,8 @@ impl ClusterClock {
             let awaits_ntp = ours.source == Source::Floor && ours.was_synchronised;
             let state = match ours.source == Source::Floor || self.lag.is_some() {
                 true if date.earliest - walls.latest > TOLERANCE => ClockState::Behind,
-                // Every older key waits, so this must not pass for a short and harmless stop.
-                true if awaits_ntp && walls.ahead_of(date) <= millis(TOLERANCE) => {
-                    ClockState::Behind
-                }
+                // Every older key waits, and NTP will end that with no operator.
+                true if awaits_ntp => ClockState::Behind,
                 true => ClockState::Unconfirmed,
                 false if date.distance(walls) <= TOLERANCE => ClockState::Following,
                 false => ClockState::Holding,
@@ -428,7 +426,7 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
     let leap = ours.elapsed.earliest - trusted.fold(before.elapsed.latest, Ord::max);
     // A stop that a peer has believed is in the sums already. Twice, it would set the stopwatch back.
     let leap = leap.saturating_sub(leaps.believed - before.leaps.believed);
-    if leap > LEAP_MIN {
+    if leap > PAUSE_MIN {
         ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
     }
     if ours.source == Source::Floor {
@@ -477,7 +475,7 @@ fn note_agreement(
     leapt: Instant,
     companions: &mut Companions,
 ) -> bool {
-    let agrees = |it: Estimate| it.elapsed.distance(ours.elapsed) <= LEAP_MIN;
+    let agrees = |it: Estimate| it.elapsed.distance(ours.elapsed) <= PAUSE_MIN;
     let agreeing = heard.peers.iter().filter(|it| it.after >= leapt && it.time.is_some_and(agrees));
     let last_agreed = |count: usize, source| {
         let peers = agreeing.clone().filter(|it| it.time.is_some_and(|it| it.source >= source));

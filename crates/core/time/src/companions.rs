@@ -9,7 +9,7 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 
 use crate::heartbeat::{Estimate, Source};
-use crate::{AGREEMENT_SPREAD, HEARING_TIME, Heard, LEAP_MIN, PeerClock};
+use crate::{AGREEMENT_SPREAD, HEARING_TIME, Heard, LEAP_MIN, PAUSE_MIN, PeerClock};
 
 /// The machines that had our time when a majority last agreed with it.
 #[derive(Debug, Default)]
@@ -105,7 +105,7 @@ impl Companions {
         let is_one_unheard = heard.peers.iter().filter(is_fresh).count() + 1 < heard.voters
             && self.only.as_ref().is_none_or(|it| companions.filter(is_fresh).count() < it.len());
         if voted.elapsed.earliest - reached
-            <= voted.leaps.disputed - before.leaps.disputed + LEAP_MIN
+            <= voted.leaps.disputed - before.leaps.disputed + PAUSE_MIN
         {
             Pause::Accounted
         } else if is_one_unheard && heard.now - since < HEARING_TIME {

@@ -104,9 +104,11 @@ impl Estimate {
 }
 
 impl ClockReport {
-    /// Reads a report that was made at some instant from `after` to `by` on our monotonic clock.
-    pub fn read(self, after: Instant, by: Instant) -> PeerClock {
-        let read = |time| ClockBounds::read(time, after, by);
+    /// Reads a report that was made at some instant from `after` to `by` on our monotonic clock. Its
+    /// sender had `waited` for so much of that before it made it. So the bounds are only as wide as
+    /// a round trip, and the vote leaves no node further than that from the others.
+    pub fn read(self, after: Instant, waited: Duration, by: Instant) -> PeerClock {
+        let read = |time| ClockBounds::read(time, by.min(after + waited), by);
         let wall = read(TimeBounds { earliest: self.wall, latest: self.wall });
         let time = self.time.map(|time| time.map(read));
         let Self { is_synchronised, woke, boot, .. } = self;

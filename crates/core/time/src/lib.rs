@@ -51,7 +51,8 @@ pub use timekeeper::Timekeeper;
 
 /// Clocks that are read over a network differ by less than this with no leap.
 pub const LEAP_MIN: Duration = Duration::from_millis(100);
-/// A vote that puts a node's time forward by more than this makes up for a pause, and not for drift.
+/// Times that differ by more than this, beyond the error of their readings, differ by a pause and not by
+/// drift. They do not agree, and a vote that takes a node from one to the other makes up for that pause.
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 /// A shorter gap in time is taken for no pause, and is worth no wait.
 const GAP_MIN: Duration = Duration::from_secs(1);

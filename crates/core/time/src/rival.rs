@@ -10,7 +10,7 @@ use kore_model::Timestamp;
 
 use crate::bounds::ClockReading;
 use crate::heartbeat::{Estimate, Source};
-use crate::{Heard, LEAP_MIN};
+use crate::{Heard, PAUSE_MIN};
 
 /// What heartbeats have shown of a majority whose time is behind ours.
 #[derive(Debug, Default)]
@@ -26,7 +26,7 @@ impl RivalMajority {
     pub fn note(&mut self, ours: &Estimate, heard: &Heard) {
         for (boot, theirs) in heard.peers.iter().filter_map(|it| Some((it.boot, it.time?))) {
             if theirs.source != Source::Own
-                || ours.elapsed.earliest - theirs.elapsed.latest <= LEAP_MIN
+                || ours.elapsed.earliest - theirs.elapsed.latest <= PAUSE_MIN
             {
                 self.behind_since.remove(&boot);
                 continue;
@@ -45,7 +45,7 @@ impl RivalMajority {
     pub fn overrule(&mut self, ours: &mut Estimate) {
         if let Some((theirs, disputed)) = self.agreed.take() {
             let due = disputed + (ours.elapsed.earliest - theirs);
-            if due > ours.leaps.disputed + LEAP_MIN {
+            if due > ours.leaps.disputed + PAUSE_MIN {
                 ours.leaps.disputed = due;
             }
         }

@@ -112,7 +112,7 @@ impl Timekeeper {
         let (date, leaps, has_news) = (self.date(node), self.leaps(node), self.has_news(node));
         let measured = self.measured(log_time, starts, checkers, node, now);
         let logged = log_time.moved(-self.leaps.set_ms);
-        let is_disputed = was_away(starts, node) && date.earliest - measured > LEAP_MIN;
+        let is_disputed = was_away(starts, node) && date.earliest - measured > PAUSE_MIN;
         let is_unchallenged = !is_disputed
             && leaps.disputed == self.leaps.disputed
             && self.stop.or(node.stop).is_none();

@@ -38,9 +38,9 @@ pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
     match state {
         ClockState::Unconfirmed => write!(
             f,
-            "Every machine has rebooted, or the cluster was restored. Most clocks were not synchronised before that, or are not now.\n  \
+            "Every machine has rebooted, or the cluster was restored. Most clocks are not known to have been synchronised before that.\n  \
              Writes go on, but keys that may have expired in the stop wait, and events are dated too early.\n  \
-             Wait for NTP, or check the clocks and see {ACCEPT}."
+             To end that, check the clocks and see {ACCEPT}."
         ),
         ClockState::Behind => write!(
             f,

@@ -84,6 +84,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1 << 20,
         backlog_bytes: 1 << 20,
+        has_few_neighbours: false,
     };
     Worker::all(&config, first_map(nodes))
 }

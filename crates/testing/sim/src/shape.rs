@@ -26,6 +26,8 @@ pub struct Shape {
     pub log_bytes: u64,
     pub slice_bytes: usize,
     pub backlog_bytes: usize,
+    /// Whether nodes have as few neighbours as in a large cluster.
+    pub has_few_neighbours: bool,
     pub scrubs_log: bool,
     /// Whether nodes reuse their checkpoint files, as a server does while it has plenty of room.
     pub reuses_files: bool,
@@ -94,6 +96,7 @@ impl Shape {
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
             backlog_bytes: 512 << 20,
+            has_few_neighbours: false,
             scrubs_log: false,
             reuses_files: false,
             jobs_per_iteration: 128,
@@ -159,6 +162,7 @@ impl Shape {
             ticks_last: rng.percent(75),
             mid_round_percent: rng.pick(&[0, 30, 75]),
             fast_gets: rng.percent(70),
+            has_few_neighbours: settings.partitions % 2 == 1,
             ..Self::plain(nodes, settings.partitions)
         };
         // A node with little memory for its log has little for a backlog.

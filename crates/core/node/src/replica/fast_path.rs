@@ -187,6 +187,7 @@ mod tests {
             hot_batches_per_second: 1,
             transfer_bytes_per_second: 1,
             backlog_bytes: 1 << 20,
+            has_few_neighbours: false,
         };
         let now =
             Now { instant: Default::default(), wall: Default::default(), is_synchronised: false };

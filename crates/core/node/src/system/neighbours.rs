@@ -1,5 +1,6 @@
 //! Heartbeats between *neighbours*: nodes that share a group, or are next to each other on the
-//! cluster map's ring.
+//! cluster map's ring. Unless the cluster is large, all its nodes are, so that a minority of the clocks
+//! is outvoted everywhere.
 //!
 //! A heartbeat carries a WAL mark, a clock reading, the sender's speed and the version of its map.
 //! It is sent only once its mark is synced, unless the node's disk filled before it had learned the time.
@@ -86,7 +87,12 @@ impl NodeHeartbeat {
     /// The time that our heartbeat and this answer to it spent in transit.
     pub(super) fn round_trip(&self, cx: &Context) -> Option<Duration> {
         let since_ours = cx.now.instant - self.sent_after(cx)?;
-        Some(since_ours.saturating_sub(Duration::from_micros(self.echo_age.into())))
+        Some(since_ours.saturating_sub(self.waited()))
+    }
+
+    /// How long its sender had had our heartbeat.
+    fn waited(&self) -> Duration {
+        Duration::from_micros(self.echo_age.into())
     }
 }
 
@@ -94,6 +100,9 @@ impl Neighbours {
     pub fn follow_map(&mut self, cx: &Context) {
         let map = &cx.state.map;
         self.placed = map.neighbours(cx.id());
+        if !map.is_large() && !cx.state.config.has_few_neighbours {
+            self.placed.extend(map.nodes().map(|(node, _)| node).filter(|&node| node != cx.id()));
+        }
         self.placed_since.get_or_insert(cx.now.instant);
         let holds_any = |node| map.groups().any(|(_, placement)| placement.is_held_by(node));
         let is_awaited = |&node: &NodeId| !map.is_silent(node) || holds_any(node);
@@ -183,7 +192,7 @@ impl Neighbours {
             peer.maps = Interval::default();
         }
         if let Some(after) = sent_after.filter(|&after| now - after <= TRANSIT_MAX) {
-            peer.clocks = Some((now, heartbeat.clocks.read(after, now)));
+            peer.clocks = Some((now, heartbeat.clocks.read(after, heartbeat.waited(), now)));
         }
     }
 

@@ -111,7 +111,7 @@ impl Machine {
 
     pub fn hear(&mut self, from: usize, report: ClockReport) {
         let now = self.instant();
-        self.peers[from] = Some((now, report.read(now, now)));
+        self.peers[from] = Some((now, report.read(now, Duration::ZERO, now)));
     }
 
     pub fn update(&mut self, now: Duration) {

@@ -130,7 +130,8 @@ fn at(uptime_ms: u64) -> Instant {
 fn hear(ms: u64, transit_ms: u64, pause_ms: u64) -> Heard {
     let wall = |ms| Timestamp((1 << 40) + pause_ms + ms);
     let report = |made| ClusterClock::default().report(wall(made), true, at(made));
-    let peers = [ms - transit_ms, ms].map(|made| report(made).read(at(ms - transit_ms), at(ms)));
+    let peers = [ms - transit_ms, ms]
+        .map(|made| report(made).read(at(ms - transit_ms), Duration::ZERO, at(ms)));
     Heard { now: at(ms), wall: (wall(ms), true), peers: peers.into(), voters: 5, nodes: 5 }
 }
 

@@ -72,6 +72,7 @@ fn config(id: u32) -> NodeConfig {
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1,
         backlog_bytes: 1 << 20,
+        has_few_neighbours: false,
     }
 }
 

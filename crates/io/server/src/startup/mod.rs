@@ -390,6 +390,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
         // Ten seconds of the hottest partition that we expect.
         backlog_bytes: 512 << 20,
+        has_few_neighbours: false,
     }
 }
 

@@ -29,6 +29,8 @@ pub(super) struct Pauses {
     /// How long its clocks have stood still, before the present pause.
     pub total: Duration,
     since: Option<Time>,
+    /// What its clocks have gained by running fast.
+    gained: Duration,
     /// Those that its node has yet to make up for.
     unfound: Vec<Range<Time>>,
     is_excused: bool,
@@ -94,7 +96,13 @@ impl Cluster {
 
     /// The monotonic clock that the host's processes share.
     pub(super) fn uptime(&self, host: HostId) -> Instant {
-        Instant(0) + (self.clock_time(host) - self[host].pauses.total)
+        Instant(0) + (self.clock_time(host) - self[host].pauses.total) + self[host].pauses.gained
+    }
+
+    /// Puts the host's clocks forward, the monotonic one too, as if they had run fast.
+    pub fn gain_a_millisecond(&mut self, host: HostId) {
+        self[host].pauses.gained += Duration::from_millis(1);
+        self[host].clock_error_ms += 1;
     }
 
     /// The true time at which the host's clocks last moved.

@@ -311,6 +311,7 @@ impl Cluster {
             hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
             backlog_bytes: self.shape.backlog_bytes,
+            has_few_neighbours: self.shape.has_few_neighbours,
         };
         self[host].has_only_been_killed &= config.disk != DiskState::Damaged;
         log.needs = vec![0; config.shards + 1];

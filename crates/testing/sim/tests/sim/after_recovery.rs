@@ -162,7 +162,7 @@ fn world_with_two_survivors() -> Judgement<World> {
 /// are lost. The operator gives the order as soon as C has started.
 #[test]
 fn a_recovery_keeps_a_table_that_only_distant_nodes_have_heard_of() -> Judgement {
-    let mut world = World::new(Shape::plain(8, 8), 0)?;
+    let mut world = World::new(Shape { has_few_neighbours: true, ..Shape::plain(8, 8) }, 0)?;
     world.run_for(A_WHILE)?;
     world.cluster.kill(C);
     world.run_for(A_WHILE)?;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{Key, RaftGroupId, Request, Response};
-use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Ntp, Shape, TABLE, World, wall_clock};
+use rand::prelude::*;
 
 use crate::leases::{MINUTE, SECOND, claim, has};
 
@@ -36,15 +37,62 @@ fn a_brief_pause_of_all_of_a_partitions_replicas_ends_no_key_early() -> Judgemen
 
 /// The two confirm the key by their own time. One of them then takes that of the third.
 #[test]
-#[should_panic(expected = "known issue 1612")]
-fn a_majority_that_is_briefly_paused_while_it_is_cut_off_ends_no_key_early() {
-    let story = |seed| {
-        ends_early(World::new(Shape::plain(3, 1), seed)?, 2, |world, replicas| {
+fn a_majority_that_is_briefly_paused_while_it_is_cut_off_ends_no_key_early() -> Judgement {
+    for seed in 0..10 {
+        let is_early = ends_early(World::new(Shape::plain(3, 1), seed)?, 2, |world, replicas| {
             world.run_for(3 * SECOND)?;
             kill_the_leader(world, replicas)
-        })
-    };
-    assert!(!(0..10).any(|seed| story(seed).unwrap()), "known issue 1612");
+        });
+        assert!(!is_early?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_briefly_paused_majority_ends_no_key_early_however_it_meets_the_third_node() -> Judgement {
+    let mut early = Vec::new();
+    for seed in 0..30 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let world = &mut World::new(Shape::plain(3, 1), seed)?;
+        let is_early = is_gone_early(world, 2, |world, replicas| {
+            let [away, other] = *[[0, 1], [1, 0]].choose(&mut rng).unwrap();
+            let stops = [Cluster::kill, Cluster::cut_power];
+            stops.choose(&mut rng).unwrap()(&mut world.cluster, replicas[away]);
+            world.cluster.network.heal();
+            world.run_for(*[Duration::ZERO, SECOND / 3, 5 * SECOND].choose(&mut rng).unwrap())?;
+            let next = replicas[*[other, 2].choose(&mut rng).unwrap()];
+            stops.choose(&mut rng).unwrap()(&mut world.cluster, next);
+            let mut order = [replicas[away], next];
+            order.shuffle(&mut rng);
+            order.into_iter().try_for_each(|host| {
+                world.cluster.start(host);
+                world.run_for(8 * SECOND)
+            })
+        });
+        early.extend(is_early?.then_some(seed));
+    }
+    assert!(early.is_empty(), "the key went early in seeds {early:?}");
+    Ok(())
+}
+
+/// After a minute, the time is set to the wall clocks, by as much as the paused nodes lack.
+#[test]
+fn a_node_that_a_paused_majority_outvotes_keeps_no_lead_over_it() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, seed)?;
+        world.run_for(3 * SECOND)?;
+        let (paused, pause) = ([HostId(0), HostId(1)], SECOND / 2 + SECOND / 100 * seed as u32);
+        paused.into_iter().for_each(|host| world.cluster.pause(host));
+        world.run_for(pause)?;
+        paused.into_iter().for_each(|host| world.cluster.resume_machine(host, pause));
+        paused.into_iter().for_each(|host| world.cluster.set_clock(host, 0));
+        world.run_for(MINUTE + 5 * SECOND)?;
+        for host in world.cluster.hosts() {
+            let (date, at) = world.cluster[host].process().and_then(|it| it.time).unwrap();
+            assert!(date.0.abs_diff(wall_clock(at).0) <= 20, "{host} says {date} at {at:?}");
+        }
+    }
+    Ok(())
 }
 
 fn kill_the_leader(world: &mut World, replicas: &[HostId]) -> Judgement {
@@ -53,12 +101,23 @@ fn kill_the_leader(world: &mut World, replicas: &[HostId]) -> Judgement {
     Ok(())
 }
 
-/// Pauses so many replicas, the leader first, and puts a key as they wake. If those are two, the third is
-/// cut off.
 fn ends_early(
     mut world: World,
     count: usize,
     then: fn(&mut World, &[HostId]) -> Judgement,
+) -> Judgement<bool> {
+    let is_early = is_gone_early(&mut world, count, then)?;
+    world.run_for(SECOND)?;
+    assert!(!has(&mut world, "lease")?, "the key outlived its TTL");
+    Ok(is_early)
+}
+
+/// Pauses so many replicas, the leader first, and puts a key as they wake. If those are two, the third is
+/// cut off.
+fn is_gone_early(
+    world: &mut World,
+    count: usize,
+    then: impl FnOnce(&mut World, &[HostId]) -> Judgement,
 ) -> Judgement<bool> {
     world.run_for(3 * SECOND)?;
     let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
@@ -77,12 +136,9 @@ fn ends_early(
     if count == 2 {
         world.run_for(3 * SECOND)?;
     }
-    then(&mut world, &replicas)?;
+    then(world, &replicas)?;
     world.run_for(end - PAUSE / 3 - world.now())?;
     let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let lease = world.ask(leader, Request::Get(Key::new(TABLE, "lease")), SECOND)?;
-    let is_early = lease == Some(Response::Row(None)) && world.now() < end;
-    world.run_for(SECOND)?;
-    assert!(!has(&mut world, "lease")?, "the key outlived its TTL");
-    Ok(is_early)
+    Ok(lease == Some(Response::Row(None)) && world.now() < end)
 }

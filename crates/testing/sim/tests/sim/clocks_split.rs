@@ -7,6 +7,10 @@ use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock}
 
 use crate::leases::{MINUTE, SECOND, claim};
 
+pub fn few_neighbours() -> Shape {
+    Shape { has_few_neighbours: true, ..Shape::plain(9, 5) }
+}
+
 /// The smallest set of hosts that has the `needed` nodes, and in which each has most of its votes.
 fn neighbourhood(world: &World, needed: impl Fn(NodeId) -> bool) -> Vec<HostId> {
     let (map, hosts) = (world.cluster.map(), Vec::from_iter(world.cluster.hosts()));
@@ -25,7 +29,7 @@ fn neighbourhood(world: &World, needed: impl Fn(NodeId) -> bool) -> Vec<HostId> 
 
 #[test]
 fn a_minority_that_was_paused_with_most_of_its_neighbours_catches_up() -> Judgement {
-    let mut world = World::new(Shape::plain(9, 5), 0)?;
+    let mut world = World::new(few_neighbours(), 0)?;
     world.run_for(3 * SECOND)?;
     let paused = neighbourhood(&world, |_| false);
     assert!(paused.len() < 5, "{paused:?} is no minority");
@@ -60,7 +64,7 @@ fn reboot(world: &mut World, hosts: &[HostId], then: Duration) -> Judgement {
 
 fn wake_a_neighbourhood(before_healing: fn(&mut World, &[HostId]) -> Judgement) -> Judgement {
     for seed in 0..8 {
-        let mut world = World::new(Shape::plain(9, 5), seed)?;
+        let mut world = World::new(few_neighbours(), seed)?;
         world.run_for(3 * SECOND)?;
         let map = world.cluster.map();
         let home = map.placement_of(map.catalog.partition_of_key(b"lease"));

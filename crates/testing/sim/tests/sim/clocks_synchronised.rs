@@ -139,7 +139,9 @@ fn a_stop_of_seconds_is_in_doubt_unless_a_majority_was_synchronised_at_both_ends
         set(&mut world, after);
         restart_all(&mut world, Cluster::cut_power, 20 * SECOND)?;
         let is_in_doubt = before.min(after) < 2;
-        assert_eq!(are_all(&world, ClockState::Unconfirmed), is_in_doubt);
+        // Only the first of these has the status say to wait for NTP.
+        let doubt = if before >= 2 { ClockState::Behind } else { ClockState::Unconfirmed };
+        assert!(are_all(&world, if is_in_doubt { doubt } else { ClockState::Following }));
         assert!(!is_in_doubt || waits(&mut world, "lease")?);
         // It waits no longer than the rest of its TTL.
         world.run_for(if is_in_doubt { 10 * SECOND } else { Duration::ZERO })?;

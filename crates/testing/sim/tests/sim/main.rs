@@ -12,6 +12,7 @@ mod clocks_after_a_stop;
 mod clocks_at_founding;
 mod clocks_briefly_paused;
 mod clocks_checked;
+mod clocks_fast;
 mod clocks_in_doubt;
 mod clocks_outvoted;
 mod clocks_paused;

@@ -104,6 +104,11 @@ impl Machines {
     }
 }
 
+fn advice(kore: &Kore) -> String {
+    let status = kore.run("cluster status");
+    format!("{}{}", status.stdout, status.stderr)
+}
+
 fn payment(kore: &Kore) -> Batch {
     Batch::new()
         .put_with_ttl(key("brief"), "held", BRIEF)
@@ -168,7 +173,8 @@ async fn a_long_power_cut_needs_no_command_once_the_clocks_are_synchronised_agai
         machines.set_synchronised(!is_ntp_late);
         machines.reboot(&mut kore);
         if is_ntp_late {
-            until_all_are(&kore, ClockState::Unconfirmed).await;
+            until_all_are(&kore, ClockState::Behind).await;
+            assert!(advice(&kore).contains("Wait for NTP"));
             machines.set_synchronised(true);
         }
         assert_stop_is_counted(&kore, expires).await;
@@ -185,6 +191,8 @@ async fn with_unsynchronised_clocks_only_doubtful_keys_wait_and_each_error_names
     machines.set_synchronised(true);
     machines.reboot(&mut kore);
     until_all_are(&kore, ClockState::Unconfirmed).await;
+    let advice = advice(&kore);
+    assert!(advice.contains("accept-clocks") && !advice.contains("Wait for NTP"), "{advice}");
 
     for served in [
         "get orders long",
@@ -291,6 +299,41 @@ async fn a_read_from_a_time_finds_the_events_that_were_dated_in_a_doubt() {
     assert_eq!(start(&kore, since).await, Offset(1));
     let later = true_time().moved(2000);
     until("a later read skips the event", async || start(&kore, later).await == Offset(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn http_calls_no_fresh_id_too_old_while_the_stop_is_in_doubt() {
+    let Some(machines) = Machines::new(false) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    kore.nodes.options_mut().reserves_http = true;
+    machines.reboot(&mut kore);
+    until_all_are(&kore, ClockState::Unconfirmed).await;
+
+    let began = SystemTime::now();
+    let ask = async |(method, path): (&str, &str), name, age: Duration| {
+        let http = kore.http(0).with("idempotency-key", name).with("idempotency-keep", "10m");
+        let sent = humantime::format_rfc3339(began - age).to_string();
+        http.with("idempotency-first-sent", &sent).send(method, path, None).await.unwrap()
+    };
+    let put = kore.run("table put orders long x --if-absent --request-id fresh --keep 10m");
+    assert_eq!(put.code, 3, "{put:?}");
+    let questions = [("GET", "/v1/batch/outcome"), ("POST", "/v1/batch/cancel")];
+    for question in questions {
+        let answer = ask(question, "fresh", Duration::ZERO).await.json(504);
+        assert_eq!([&answer["reason"], &answer["outcome"]], ["clocks_in_doubt", "unknown"]);
+    }
+    // Cluster time lacks the stop, so only the wall clocks show that this one may have been forgotten.
+    let old = BRIEF + BRIEF / 2;
+    assert_eq!(ask(questions[0], "old", old).await.json(504)["reason"], "clocks_in_doubt");
+
+    kore.run("cluster accept-clocks --yes").text();
+    until_all_are(&kore, ClockState::Following).await;
+    for question in questions {
+        let answer = ask(question, "fresh", Duration::ZERO).await;
+        assert_eq!(answer.json(409)["reason"], "condition_failed");
+    }
+    assert_eq!(ask(questions[0], "old", old).await.json(504)["reason"], "too_old");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,52 @@
+//! The monotonic clocks of a minority of the cluster run 2% fast.
+
+use kore_model::{Key, Request, Response};
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
+
+use crate::clocks_split::few_neighbours;
+use crate::leases::{MINUTE, SECOND, claim, has};
+
+#[test]
+fn one_fast_clock_of_three_ends_no_key_early() -> Judgement {
+    for host in 0..3 {
+        assert!(!ends_early(World::new(Shape::plain(3, 1), 0)?, &[HostId(host)])?);
+    }
+    Ok(())
+}
+
+#[test]
+fn fast_clocks_on_a_minority_that_shares_its_partitions_end_no_key_early() -> Judgement {
+    for (nodes, partitions, fast) in [(7, 5, 0..3), (7, 8, 1..4), (9, 5, 0..4)] {
+        let world = World::new(Shape::plain(nodes, partitions), 0)?;
+        assert!(!ends_early(world, &Vec::from_iter(fast.map(HostId)))?);
+    }
+    Ok(())
+}
+
+/// The simulator's own check of the time fails first, with a panic.
+#[test]
+#[should_panic(expected = "known issue 3104")]
+fn fast_clocks_on_a_minority_of_a_large_cluster_end_no_key_early() {
+    let outcome = std::panic::catch_unwind(|| {
+        ends_early(World::new(few_neighbours(), 0).unwrap(), &[0, 1, 2, 3].map(HostId)).unwrap()
+    });
+    let is_early = outcome.unwrap_or_else(|why| {
+        why.downcast_ref::<String>().is_some_and(|it| it.contains("has come"))
+    });
+    assert!(!is_early, "known issue 3104");
+}
+
+fn ends_early(mut world: World, fast: &[HostId]) -> Judgement<bool> {
+    world.run_for(3 * SECOND)?;
+    let end = world.now() + MINUTE;
+    world.call(claim(), CALL_TIMEOUT)?;
+    while world.now() + SECOND / 10 < end {
+        world.run_for(SECOND / 20)?;
+        fast.iter().for_each(|&host| world.cluster.gain_a_millisecond(host));
+    }
+    let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+    let is_early = lease == Response::Row(None) && world.now() < end;
+    world.run_for(SECOND)?;
+    assert!(!has(&mut world, "lease")?, "the key outlived its TTL");
+    Ok(is_early)
+}
