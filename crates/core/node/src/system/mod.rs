@@ -83,6 +83,10 @@ pub(crate) struct SystemWorker {
     /// Where the map and the last synced mark are in the WAL.
     map_at: Option<WalLocation>,
     mark_at: Option<WalLocation>,
+    /// Where the map was when that mark was written, and when the latest was. Replay needs that map to
+    /// tell which groups the node has gained since the mark.
+    synced_mark_map_at: Option<WalLocation>,
+    latest_mark_map_at: Option<WalLocation>,
     previous: PreviousIncarnation,
     /// How many marks this incarnation has written.
     marks: u64,
@@ -131,6 +135,8 @@ impl SystemWorker {
             salvaged_map: None,
             checkpointed_map: None,
             mark_at: None,
+            synced_mark_map_at: None,
+            latest_mark_map_at: None,
             previous: PreviousIncarnation::default(),
             marks: 0,
             unsynced_mark: None,
@@ -160,7 +166,7 @@ impl SystemWorker {
             WalRecord::FrozenMap(map) => self.replay_map((*map).into(), location),
             WalRecord::Mark(mark) => {
                 self.previous.replay_mark(mark);
-                self.mark_at = Some(location);
+                (self.mark_at, self.synced_mark_map_at) = (Some(location), self.map_at);
             }
             WalRecord::MarkScope(scope) => self.previous.replay_scope(*scope),
             WalRecord::Clock(_)
@@ -267,7 +273,7 @@ impl SystemWorker {
                 if let Some((at, mark)) =
                     self.unsynced_mark.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
                 {
-                    self.mark_at = Some(at);
+                    (self.mark_at, self.synced_mark_map_at) = (Some(at), self.latest_mark_map_at);
                     self.send_heartbeats(mark, cx);
                     self.neighbours.send_maps(&self.map_log, cx);
                     if mark.proven && !std::mem::replace(&mut self.has_saved_proof, true) {
@@ -585,7 +591,8 @@ impl SystemWorker {
     /// Lets the driver trim the WAL up to the oldest record that this worker needs.
     fn release_log(&mut self, cx: &mut Context) {
         let wal = &mut cx.state.wal;
-        let ours = [self.map_at, self.mark_at].into_iter().flatten().map(|it| wal.position(it));
+        let ours = [self.map_at, self.mark_at, self.synced_mark_map_at];
+        let ours = ours.into_iter().flatten().map(|it| wal.position(it));
         // While a record is unsynced, its previous copy is still needed.
         if let Some(positions) = ours.collect::<Option<Vec<_>>>() {
             let control = self.control.replica.as_ref().map(RaftGroup::needs_from);
@@ -639,7 +646,7 @@ impl SystemWorker {
         // The time goes in the same chunk as the mark, so it is kept for as long as the mark is.
         self.clock.save(cx);
         let location = cx.state.wal.append(GroupId::Control, &WalRecord::Mark(mark));
-        self.unsynced_mark = Some((location, mark));
+        (self.unsynced_mark, self.latest_mark_map_at) = (Some((location, mark)), self.map_at);
         if !self.control.replica.as_ref().is_some_and(RaftGroup::delays_trust) {
             self.trust.note_written(mark);
         }
