@@ -48,6 +48,12 @@ const SLICES_WHEN_CROWDED: usize = 4;
 const WASTE_BYTES_MIN: usize = 16 << 10;
 /// How long a file is kept from being rewritten after a peer or a backup has asked for it.
 const PIN_DURATION: Duration = Duration::from_secs(5);
+/// A file is not kept for a peer that has more than this many times the state left to read. A new file
+/// is then far quicker, and the peer is not outrunning the writes, since it began with less.
+const UNREAD_MAX: usize = 4;
+/// However small the log is, it grows by this much between two checkpoints of a file that a peer reads.
+/// Each repeats all intents, so the file would otherwise grow faster than the log.
+const FETCHED_DUE_BYTES_MIN: f64 = (128 << 10) as f64;
 /// How long to wait before asking again for room that was refused.
 const REFUSED_PAUSE: Duration = Duration::from_millis(300);
 /// How long to wait after a new file has filled the disk, which holds up the log's writes too.
@@ -62,7 +68,7 @@ pub(super) struct CheckpointScheduler {
     growth_max: f64,
     /// The file is not a prefix of the state in memory, so the next checkpoint starts a new file.
     needs_new_file: bool,
-    /// A peer has no memory for the rows in the file that have since been deleted.
+    /// A peer has no memory or no time for the rows in the file that have since been changed.
     is_too_large_for_peer: bool,
     /// When to try again, if the disk had no room for a new file.
     retry_at: Option<Instant>,
@@ -177,10 +183,17 @@ impl CheckpointScheduler {
     }
 
     /// The same while a peer reads it, but only until the node is near its disk limit. A slow
-    /// transfer would otherwise make the file grow until no rewrite fits beside it.
-    pub fn pin_file_for_peer(&mut self, now: Instant) -> bool {
-        self.fetched_until = now + PIN_DURATION;
-        self.has_whole_file()
+    /// transfer would otherwise make the file grow until no rewrite fits beside it. A peer that is too
+    /// far from the end, having `read` so many bytes, gets a new file instead.
+    pub fn pin_file_for_peer(&mut self, read: usize, partition: &Partition, cx: &Context) -> bool {
+        let unread_max = UNREAD_MAX * (self.overhead + partition.bytes()) + WASTE_BYTES_MIN;
+        let is_too_far = self.file_bytes.saturating_sub(read) > unread_max
+            && self.shrinks_to(unread_max, partition, cx);
+        if !is_too_far {
+            self.fetched_until = cx.now.instant + PIN_DURATION;
+        }
+        let is_about_to_go = is_too_far && read == 0 && self.may_rewrite(cx);
+        self.has_whole_file() && !is_about_to_go
     }
 
     /// Keeps the file for a peer even near the disk limit. The node's pressure reports then have the
@@ -209,9 +222,11 @@ impl CheckpointScheduler {
         let is_urgent = raft.is_restoring()
             || cx.now.instant >= self.due_at
             || partition.last_tiered_index() > raft.checkpoint_index();
+        let is_fetched = cx.now.instant < self.fetched_until && !cx.is_disk_scarce();
+        let age_min = if is_fetched { FETCHED_DUE_BYTES_MIN / cx.log_budget() } else { 0.0 };
         let is_stale = || {
             partition.index() > raft.checkpoint_index()
-                && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age)
+                && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age.max(age_min))
         };
         if self.is_busy() || (self.needs_new_file && self.waits_for_room(cx)) {
             return false;
@@ -252,7 +267,7 @@ impl CheckpointScheduler {
         is_fetched || is_kept || cx.now.instant < self.pinned_until || self.cut.is_some()
     }
 
-    /// Whether the node is short of disk or a peer of memory, and a rewrite would help.
+    /// Whether the node is short of disk or the file too large for a peer, and a rewrite would help.
     fn wastes_scarce_room(&self, partition: &Partition, cx: &Context) -> bool {
         (cx.is_disk_scarce() || self.is_too_large_for_peer)
             && self.may_rewrite(cx)

@@ -372,6 +372,7 @@ impl PartitionReplica {
         let cannot_save = !is_saved && (cx.state.limits.is_disk_full || cx.is_disk_hung());
         // Without a leader we get no more entries, as when the group has removed us.
         let is_behind = !is_applied && (from.is_none() || self.raft.leader().is_none());
+        let read = from.map_or(0, |it| it.cursor.offset as usize);
         let answer = if let Some(position) = stale {
             TransferMessage::FileReplaced(position)
         } else if cannot_save || is_behind {
@@ -380,7 +381,7 @@ impl PartitionReplica {
             TransferMessage::TooLarge
         } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.partition, cx) {
             TransferMessage::NotReady
-        } else if self.checkpoints.pin_file_for_peer(cx.now.instant) {
+        } else if self.checkpoints.pin_file_for_peer(read, &self.applier.partition, cx) {
             let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
             let from = from.map(|it| it.cursor);
             if self.checkpoints.reads.begin(to, from, cx.now.instant) {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use kore_partition::{CheckpointLoader, rare};
 
 use super::partition_replica::PartitionReplica;
+use super::snapshot_transfer::CHUNK_SLICES_MAX;
 use crate::context::Context;
 use crate::memory::MemoryBudget;
 use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
@@ -122,7 +123,9 @@ impl PartitionReplica {
     }
 
     fn read_own_file(&mut self, read: OwnFileRead, cx: &mut Context) {
-        let (partition, max_bytes) = (self.id(), cx.state.config.slice_bytes);
+        // The whole group waits for a reload, and each read takes its turn at the disk.
+        let slices = if read.loader.is_some() { CHUNK_SLICES_MAX } else { 1 };
+        let (partition, max_bytes) = (self.id(), slices * cx.state.config.slice_bytes);
         let (to, from) = (cx.id(), read.cursor);
         let task = CheckpointTask::Read { to, from, max_bytes };
         cx.effects.push(Effect::Checkpoint { partition, task });

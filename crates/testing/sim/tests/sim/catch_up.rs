@@ -90,6 +90,46 @@ fn a_log_keeps_to_its_size_through_a_long_transfer() {
     assert!(ours < 2 * usual, "known issue 2050: it has {ours} bytes, and a healthy log {usual}");
 }
 
+/// The sender keeps its file for B, and that gets every version of every row.
+#[test]
+fn a_transfer_that_the_writes_have_outrun_goes_on_with_a_new_file() -> Judgement {
+    let mut story = Story::with_b_far_behind()?;
+    let b = story.b;
+    story.world.cluster.start(b);
+    story.run_until("B has a chunk", |story| !story.chunks.borrow().is_empty())?;
+    story.slow_transfers();
+    story.write(10 * ROWS)?;
+    story.world.run_for(Duration::from_secs(15))?;
+    assert!(story.replica(b).restoring);
+    for host in [story.leader, story.c] {
+        let (file, state) =
+            (story.bytes_under("checkpoints/00000", host), story.replica(host).bytes);
+        assert!(file < 5 * state, "B must read {file} bytes for a state of {state}");
+    }
+
+    story.world.cluster.network.heal();
+    story.run_until("B is whole", Story::b_is_whole)?;
+    story.b_can_stand_in()
+}
+
+/// The log is so small that a checkpoint is due every few writes.
+#[test]
+fn a_file_that_is_being_fetched_grows_far_slower_than_a_small_log() -> Judgement {
+    let shape = Shape { log_bytes: LOG_BYTES / 4, ..Story::shape(1) };
+    let mut story = Story::shaped(shape, 0)?.leave_b_behind()?;
+    story.world.cluster.start(story.b);
+    story.run_until("B has a chunk", |story| !story.chunks.borrow().is_empty())?;
+    story.slow_transfers();
+    let sender = story.world.cluster.host_of(story.chunks.borrow()[0].0);
+    let before = story.bytes_under("checkpoints/00000", sender);
+    (0..ROWS).try_for_each(|_| story.try_to_put(story.key(0)).map(drop))?;
+    assert!(story.replica(story.b).restoring);
+
+    let growth = story.bytes_under("checkpoints/00000", sender) - before;
+    assert!(growth < (ROWS * ROW_BYTES / 5) as u64, "the file grew by {growth} bytes");
+    story.world.recover_and_judge()
+}
+
 /// B's log would otherwise grow until it is at its limit, where it fetches nothing.
 #[test]
 fn a_backlog_does_not_pin_the_log_of_a_node_that_is_short_of_disk() -> Judgement {

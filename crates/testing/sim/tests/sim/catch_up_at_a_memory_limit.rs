@@ -180,6 +180,24 @@ fn a_survivor_that_was_replacing_its_state_has_the_old_one_or_the_new() -> Judge
     Ok(())
 }
 
+/// With a read for each slice of the file, the recovery would outlast the command.
+#[test]
+fn a_survivor_with_a_slow_disk_loads_its_old_state_in_few_reads() -> Judgement {
+    let mut story = Story::with_b_short_of_memory(0)?;
+    let Story { leader, b, c, .. } = story;
+    story.world.cluster.network.heal();
+    story.run_on_small_machine_until(|story| story.replica(b).keys == 0)?;
+    let lost = [leader, c].map(|host| story.world.cluster[host].node().expect("a member"));
+    [leader, c].into_iter().for_each(|host| story.world.cluster.kill(host));
+    story.world.cluster[b].sync_micros = 250_000..300_000;
+    story.run_on_small_machine(10 * A_MOMENT)?;
+    story.world.accept_loss();
+    lost_majority::recover(&mut story.world, &lost.into())?;
+
+    assert_eq!(story.replica(b).keys as usize, ROWS);
+    Ok(())
+}
+
 /// The transfer stalls, fails, or is cut short by a crash. Or B's file is damaged.
 #[test]
 fn a_follower_that_has_unloaded_its_state_catches_up_after_any_fault() -> Judgement {
