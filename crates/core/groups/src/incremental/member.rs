@@ -22,7 +22,8 @@ pub struct Member {
     pub rebalance_timeout: Duration,
     pub subscription: SubscriptionId,
     pub assignor: Option<Assignor>,
-    /// The latest group epoch for which it has released all that it must.
+    /// The latest group epoch for which it has released all that it must, or the epoch in which it was
+    /// told to release more.
     pub epoch: Generation,
     /// The epoch that it gave when `epoch` last rose. It has that one if our responses were lost.
     pub previous_epoch: Generation,
@@ -37,6 +38,10 @@ pub struct Member {
     pub silence: Duration,
     #[serde(skip)]
     pub revoking_for: Duration,
+    /// Whether its last list of partitions was too old to release any. It sends the same list again
+    /// only after an error.
+    #[serde(skip)]
+    pub owes_list: bool,
 }
 
 impl Member {
@@ -67,23 +72,40 @@ impl Member {
         !self.is_away && (epoch == self.epoch || (missed_responses && has_no_others()))
     }
 
-    /// Revokes what is not in its target, and frees what it reports that it has released. Returns
+    /// Whether it may use a partition that is not in its target.
+    pub fn has_excess(&self) -> bool {
+        self.assigned.keys().any(|it| !self.target.contains(it))
+    }
+
+    /// Frees what is not in its target, since it uses nothing.
+    pub fn drop_excess(&mut self) {
+        self.revoking.clear();
+        self.assigned.retain(|it, _| self.target.contains(it));
+    }
+
+    /// Frees what it reports that it has released, and revokes what is not in its target. Returns
     /// whether anything changed.
-    pub fn release(&mut self, owned: Option<&PartitionSet>) -> bool {
+    pub fn release(
+        &mut self,
+        owned: Option<&PartitionSet>,
+        known_epoch: Generation,
+        group_epoch: Generation,
+    ) -> bool {
         let before = (self.assigned.len(), self.revoking.len());
-        let is_released =
+        let is_unlisted =
             |revoking: &Held| owned.is_some_and(|it| !revoking.keys().any(|p| it.contains(p)));
-        if is_released(&self.revoking) {
+        if known_epoch == self.epoch && is_unlisted(&self.revoking) {
             self.revoking.clear();
         }
         // It is told of one revocation at a time, so each has the whole rebalance timeout.
-        if self.revoking.is_empty() {
+        if self.revoking.is_empty() && self.has_excess() {
             let held = std::mem::take(&mut self.assigned).into_iter();
             (self.assigned, self.revoking) = held.partition(|(it, _)| self.target.contains(it));
             self.revoking_for = Duration::ZERO;
-            if is_released(&self.revoking) {
-                self.revoking.clear();
-            }
+            (self.previous_epoch, self.epoch) = (known_epoch, Generation(group_epoch.0 - 1));
+        }
+        if owned.is_some() {
+            self.owes_list = !self.revoking.is_empty() && is_unlisted(&self.revoking);
         }
         before != (self.assigned.len(), self.revoking.len())
     }

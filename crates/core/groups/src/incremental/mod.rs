@@ -11,6 +11,8 @@
 //!
 //! - A partition has at most one owner. It is free only once its owner has reported that it is
 //!   released, or has been removed.
+//! - A member is told to release partitions in an epoch of its own, and only a heartbeat with that epoch
+//!   releases them. An older one may be late, and from before the member got them.
 //! - Only its owner can commit the offset of a partition that the group assigns.
 
 mod assignors;
@@ -98,8 +100,11 @@ impl IncrementalMembers {
         let known_epoch = match heartbeat.epoch {
             MemberEpoch::Join => self.join(heartbeat, cx).map(|()| Generation(0))?,
             MemberEpoch::At(epoch) => {
-                if !self.identify(name, instance.as_ref())?.accepts(epoch, owned.as_ref()) {
+                let member = self.identify(name, instance.as_ref())?;
+                if !member.accepts(epoch, owned.as_ref()) {
                     return Err(GroupError::MemberFenced);
+                } else if member.owes_list && owned.is_none() {
+                    return Err(GroupError::UnknownOutcome);
                 }
                 self.update(heartbeat, cx).map(|()| epoch)?
             }
@@ -294,7 +299,7 @@ impl IncrementalMembers {
         let member = self.members.get_mut(name).expect("it was identified");
         (member.is_away, member.silence) = (true, Duration::ZERO);
         cx.changes.departures.push(Departure::Left);
-        member.release(Some(&PartitionSet::new()));
+        member.drop_excess();
         cx.mark_changed();
         Ok(())
     }
@@ -315,7 +320,11 @@ impl IncrementalMembers {
         assignors::assign(assignor, &mut subscribers.collect::<Vec<_>>(), |it| partitions[&it]);
         // A member that is away uses nothing, so nobody need wait for it.
         for member in self.members.values_mut().filter(|member| member.is_away) {
-            member.release(Some(&PartitionSet::new()));
+            member.drop_excess();
+        }
+        // The epoch before the group's is for the members that must release something.
+        if self.members.values().any(Member::has_excess) {
+            cx.next_generation();
         }
     }
 
@@ -330,7 +339,8 @@ impl IncrementalMembers {
             (&heartbeat.member, heartbeat.owned.as_ref(), cx.metadata.generation);
         let mut member = self.members.remove(name).expect("it was identified, or has joined");
         member.silence = Duration::ZERO;
-        let mut has_changed = !member.is_settled(group_epoch) && member.release(owned);
+        let mut has_changed =
+            !member.is_settled(group_epoch) && member.release(owned, known_epoch, group_epoch);
         if member.revoking.is_empty() && !member.is_settled(group_epoch) {
             if member.epoch != group_epoch {
                 (member.previous_epoch, member.epoch) = (known_epoch, group_epoch);

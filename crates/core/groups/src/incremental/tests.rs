@@ -403,7 +403,6 @@ fn a_stream_that_is_created_while_a_pattern_is_matched_is_assigned_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 2312")]
 fn a_late_heartbeat_releases_no_partition_that_its_member_got_afterwards() {
     let (mut coordinator, mut first) = (Coordinator::new(0), Client::new("a", "orders"));
     coordinator.settle(std::slice::from_mut(&mut first));
@@ -418,6 +417,22 @@ fn a_late_heartbeat_releases_no_partition_that_its_member_got_afterwards() {
     coordinator.ask(late).unwrap();
     for it in &mut later {
         it.beat(&mut coordinator).unwrap();
-        assert!(it.told.is_disjoint(&pair[1].using), "known issue 2312");
+        assert!(it.told.is_disjoint(&pair[1].using));
     }
+}
+
+#[test]
+fn a_member_that_never_heard_of_its_partitions_releases_them_though_its_list_has_not_changed() {
+    let (mut coordinator, mut first) = (Coordinator::new(0), Client::new("a", "refunds"));
+    coordinator.settle(std::slice::from_mut(&mut first));
+    let streams = ["orders".into(), "refunds".into()].into();
+    coordinator.ask(Client { streams, sends_all: true, ..first.clone() }.heartbeat()).unwrap();
+    first.sends_all = true;
+    first.beat(&mut coordinator).unwrap();
+    first.owes_report = false;
+    first.sends_all = coordinator.ask(first.heartbeat()).is_err();
+    first.beat(&mut coordinator).unwrap();
+    let mut second = Client::new("b", "orders");
+    second.beat(&mut coordinator).unwrap();
+    assert_eq!(second.told.len(), 4);
 }
