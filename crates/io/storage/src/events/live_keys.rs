@@ -12,12 +12,13 @@
 
 use std::sync::Arc;
 
-use kore_model::{EventSizes, FirstCompression, Offset, SizedRange, StreamId};
+use kore_model::{EventLogId, EventSizes, FirstCompression, Offset, SizedRange, StreamId};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::EventStore;
 use super::compaction::{STEP_BYTES, decode, is_tombstone};
+use super::logs::log_id;
 use super::partition_log::PartitionLog;
 use super::record_set::RecordSet;
 use super::surviving_sizes::{RangeShare, SurvivingSizes};
@@ -256,6 +257,16 @@ impl LiveKeyCount {
 }
 
 impl PartitionLog {
+    /// The log's end, unless that may be within a transaction, whose later events can delete keys.
+    pub fn end_to_count(&self) -> Option<Offset> {
+        let is_publishing = self.is_publishing.lock();
+        if *is_publishing {
+            self.directory.streams.note_change(self.id.stream);
+            return None;
+        }
+        Some(self.end())
+    }
+
     /// Plans a count, if one is due.
     pub fn plan_count(self: &Arc<Self>) -> Option<LiveKeyCount> {
         let OverLimit { limit, end, is_counting, outcome } =
@@ -291,6 +302,17 @@ impl PartitionLog {
 }
 
 impl EventStore {
+    /// Notes that a transaction's first events are about to be appended, or that its last have been.
+    pub fn set_publishing(&self, log: EventLogId, is_publishing: bool) {
+        let found = match is_publishing {
+            true => Some(self.find_or_create(log.stream, log.partition)),
+            false => self.logs.get(log_id(log.stream, log.partition)),
+        };
+        if let Some(log) = found {
+            *log.is_publishing.lock() = is_publishing;
+        }
+    }
+
     /// Makes a pass due for all that the stream now has, if it is compacted.
     pub fn compact_soon(&self, stream: StreamId) {
         for log in self.logs.of_stream(stream) {

@@ -58,6 +58,8 @@ pub struct PartitionLog {
     /// No other lock is taken while one of these five is held.
     pub copies: Mutex<CopiedEvents>,
     pub live_keys: Mutex<LiveKeys>,
+    /// Whether the log may end within a transaction. It is locked before any other.
+    pub is_publishing: Mutex<bool>,
     /// Its end when it was found to have no event left, and a date that is after those of all its events.
     pub emptied: Mutex<Option<(Offset, Timestamp)>>,
     pub backup_holds: Mutex<Vec<BackupHold>>,
@@ -111,6 +113,7 @@ impl PartitionLog {
             unsynced_backfill: 0.into(),
             awaits_shortening: false.into(),
             live_keys: Mutex::default(),
+            is_publishing: Mutex::default(),
             emptied: Mutex::default(),
             backup_holds: Mutex::default(),
             purge: Mutex::default(),

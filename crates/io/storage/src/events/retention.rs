@@ -157,7 +157,9 @@ impl PartitionLog {
         let (start, end) = (self.with_objects(|list| list.start()), self.end());
         let by_bytes = retention.bytes.map_or(start, |limit| match sizes.expiry(limit) {
             expiry if expiry <= start || retention.compaction.is_none() => expiry,
-            expiry => expiry.min(self.live_keys.lock().expiry(limit, sizes, end)),
+            expiry => self
+                .end_to_count()
+                .map_or(start, |end| expiry.min(self.live_keys.lock().expiry(limit, sizes, end))),
         });
         if retention.compaction.is_some() && self.live_keys.lock().is_waiting() {
             self.directory.streams.note_change(self.id.stream);

@@ -228,6 +228,22 @@ fn deleted_keys_and_their_tombstones_push_out_no_live_key_when_a_limit_is_set() 
 }
 
 #[test]
+fn keys_that_a_transaction_adds_and_deletes_push_out_no_live_key_while_it_is_published() {
+    let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
+    let log = kore_model::EventLogId { stream: STREAM, partition: FIRST };
+    replica.write(0..30, true);
+    replica.store.set_publishing(log, true);
+    for has_values in [true, false] {
+        replica.write(30..200, has_values);
+        replica.store.set_publishing(log, has_values);
+        replica.lead(retention);
+        replica.compact(retention);
+        replica.lead(retention);
+        assert_eq!(replica.offsets().start, Offset(0));
+    }
+}
+
+#[test]
 fn live_keys_that_exceed_their_limit_are_deleted_from_the_oldest() {
     let (replica, retention) = (Replica::new(false), compacted(Some(LIMIT)));
     for round in 0..3 {
