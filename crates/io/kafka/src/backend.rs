@@ -49,6 +49,9 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// group is too slow.
     fn latest_map(&self) -> impl Future<Output = Option<Arc<ClusterMap>>> + Send;
 
+    /// Whether this node has replicas, but has heard from no leader since it started.
+    fn was_never_in_touch(&self) -> bool;
+
     /// The partition's leader, as far as this node's replica knows.
     fn leader(&self, partition: PartitionId) -> Option<NodeId>;
 

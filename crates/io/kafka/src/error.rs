@@ -28,6 +28,8 @@ pub enum CloseReason {
     UnackedProduceFailed,
     #[error("the client closed it before a request had begun, so that was dropped")]
     Abandoned,
+    #[error("this node has not reached its cluster since it started, so it describes no topic")]
+    NeverInTouch,
 }
 
 impl From<kore_budget::BudgetExceeded> for CloseReason {

@@ -28,7 +28,7 @@ impl<H: BrokerBackend> Broker<H> {
         out: ListingWriter<'_, impl AsyncWrite + Unpin>,
     ) -> Result<(), CloseReason> {
         let asked = request.topics.filter(|topics| out.head.version > 0 || !topics.is_empty());
-        let (mut map, is_sure) = self.checked_map().await;
+        let (mut map, is_sure) = self.map_for_metadata().await?;
         let mut if_missing = BTreeMap::new();
         if is_sure && request.allow_auto_topic_creation && self.config.auto_create {
             if_missing = self.create_missing(&map, asked.iter().flatten()).await;

@@ -30,14 +30,7 @@ impl Client {
             }
             _ => Duration::ZERO,
         };
-        let options = CallOptions {
-            timeout: self.timeout,
-            direct: true,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions { direct: true, ..CallOptions::new(self.timeout) };
         let (call, mut is_outcome_unknown) =
             (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
@@ -56,14 +49,7 @@ impl Client {
     pub async fn list_groups(&self) -> GroupList {
         let all = (0..self.map().catalog.partitions).map(PartitionId);
         let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
-        let options = CallOptions {
-            timeout: self.timeout,
-            direct: true,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions { direct: true, ..CallOptions::new(self.timeout) };
         let gathering = async {
             let mut attempt_timeout = self.attempt_timeout();
             while !missing.is_empty() {

@@ -53,14 +53,7 @@ impl KafkaBackend {
             Request::Transaction(step) => step.request.value_bytes(),
             _ => 0,
         };
-        let options = CallOptions {
-            timeout,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions::new(timeout);
         let response = self
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(size))
@@ -117,6 +110,12 @@ impl BrokerBackend for KafkaBackend {
         self.0.node.view.map()
     }
 
+    fn was_never_in_touch(&self) -> bool {
+        let map = self.map();
+        let mut placements = map.layout().groups().filter_map(|it| map.placement(it.into()));
+        self.0.node.view.elections() == 0 && placements.any(|it| it.is_held_by(self.id()))
+    }
+
     async fn latest_map(&self) -> Option<Arc<ClusterMap>> {
         timeout(PEER_TIMEOUT, self.0.forwarder.latest_map(PEER_TIMEOUT)).await.ok()?
     }
@@ -169,17 +168,8 @@ impl BrokerBackend for KafkaBackend {
     }
 
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
-        let (proposal, options) = (
-            MetadataProposal { token: 0, change },
-            CallOptions {
-                timeout,
-                direct: false,
-                coordinator: None,
-                unconfirmed: false,
-                date: None,
-                checks_id_age: false,
-            },
-        );
+        let (proposal, options) =
+            (MetadataProposal { token: 0, change }, CallOptions::new(timeout));
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 

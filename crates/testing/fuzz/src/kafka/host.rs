@@ -73,6 +73,10 @@ impl BrokerBackend for RigHost {
         self.rig.lock().map.clone()
     }
 
+    fn was_never_in_touch(&self) -> bool {
+        false
+    }
+
     async fn latest_map(&self) -> Option<Arc<ClusterMap>> {
         Some(self.map())
     }

@@ -212,11 +212,35 @@ async fn a_node_without_the_control_group_names_another_as_the_controller() {
 #[tokio::test]
 #[should_panic(expected = "known issue 2313")]
 async fn a_node_without_the_control_group_describes_no_topic_as_it_was() {
+    use kore_local::network;
+
+    if !network::is_enclosed() {
+        let name = "kafka::topics::a_node_without_the_control_group_describes_no_topic_as_it_was";
+        network::run_test_enclosed(name);
+        // The enclosed run has this mark too, so it passes only if the bug shows.
+        panic!("known issue 2313");
+    }
+    let hosts = network::build(3).unwrap();
+    let mut kore = Kore::start_with(kore_local::Options { hosts, ..Kore::options(3) }).await;
+    kore.run("stream create grown --partitions 1").text();
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 2).await;
+    let mut partitions =
+        async || wire.call(12, &about(&["grown"])).await.topics[0].partitions.len();
+    until("it knows the topic", async || partitions().await == 1).await;
+    network::isolate(2, 3).unwrap();
+    kore.run("stream alter grown --partitions 2").text();
+    assert_ne!(partitions().await, 1, "known issue 2313");
+}
+
+#[tokio::test]
+async fn a_node_that_has_been_cut_off_since_it_started_describes_no_topic() {
     let (mut kore, _) = grown_without_a_node(|nodes, node| _ = nodes.stop(node)).await;
     [0, 1].into_iter().for_each(|node| kore.nodes.kill(node));
     kore.nodes.restart(2).unwrap();
     let address = kore.nodes.kafka_address(2);
     until("it listens", async || tokio::net::TcpStream::connect(&address).await.is_ok()).await;
-    let described = Wire::at(address).await.call(12, &about(&["grown"])).await;
-    assert_ne!(described.topics[0].partitions.len(), 1, "known issue 2313");
+    let mut wire = Wire::at(address).await;
+    wire.send(12, &about(&["grown"])).await;
+    assert!(tokio::io::AsyncReadExt::read_u8(&mut wire.socket).await.is_err(), "it answered");
 }
