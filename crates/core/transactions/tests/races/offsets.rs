@@ -31,6 +31,20 @@ fn a_pool_of_producers_leaves_the_greater_offset_in_whichever_order_it_commits()
 }
 
 #[test]
+fn a_commit_needs_no_answer_from_its_groups_coordinator() {
+    let host = Host::new();
+    let pool = [("a", 2), ("b", 1)].map(|(id, offset)| {
+        let it = Producer::new(&host, id);
+        it.add(0).and_then(|()| it.put(0, id)).unwrap();
+        run(it.send_offset_of(offset, false)).unwrap();
+        it
+    });
+    host.rig().is_away_from_groups = true;
+    assert_eq!(pool.map(|it| run(it.end(true))), [Ok(()), Ok(())]);
+    assert_eq!((committed(&host), &*letters(&host)), (2, "ab"));
+}
+
+#[test]
 fn a_full_node_takes_the_first_offset_of_a_transaction_that_is_open() {
     let host = Host::new();
     let [open, idle] = ["a", "b"].map(|id| Producer::new(&host, id));

@@ -28,6 +28,8 @@ pub struct Rig {
     pub lead: Duration,
     /// Whether batches that add to a node are refused.
     pub is_full: bool,
+    /// Whether another node coordinates the consumer groups.
+    pub is_away_from_groups: bool,
     /// If set, this much time passes after each unfinished step, and its leader is replaced.
     pub outage: Option<Duration>,
     /// If set, Resolves wait here.
@@ -55,6 +57,7 @@ impl Host {
             cluster_id: 1,
             lead: Duration::ZERO,
             is_full: false,
+            is_away_from_groups: false,
             outage: None,
             delayed: None,
             steps: Vec::new(),
@@ -147,7 +150,11 @@ impl TransactionHost for Host {
         self.rig().run(request).unwrap_or_else(Response::NotAttempted)
     }
 
-    async fn call_group(&self, _: Name, _: GroupRequest) -> GroupResult {
+    async fn call_group(&self, _: Name, request: GroupRequest) -> GroupResult {
+        if self.rig().is_away_from_groups {
+            return Err(NotAttempted::Unavailable { partition: None }.into());
+        }
+        assert_ne!(request, GroupRequest::Describe, "a producer may lack the right");
         Ok(GroupResponse::Done)
     }
 }
