@@ -34,9 +34,7 @@ had committed and left was held by nobody, and its old owner could have rewound 
 The member's own partitions are committed all the same. To refuse the whole request stopped kafka-go's classic members for good, because they
 send a refused offset again with every later commit, and any application may do that.
 
-The protocol cannot say which assignment a list of owned partitions answers. So a heartbeat that was delayed on a dead
-connection can pass for a release, in Kafka as here. Two consumers then read one partition for a moment. The commit's
-fence does not depend on that, and a heartbeat is dropped if its connection is known to have closed.
+A list of owned partitions does not say which assignment it answers, so a revocation has [an epoch of its own](bugs/bug-2312-late-heartbeat-releases.md).
 
 ## Lost responses
 

@@ -534,7 +534,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2308-held-group-settings](bug-2308-held-group-settings.md) | A cut-off node held a change of a group's settings, and could undo a later one. | The change is decided within two seconds, while its client is connected. | Fixed. |
 | [bug-2310-late-copies-that-look-live](bug-2310-late-copies-that-look-live.md) | Some late copies of a request cannot be told from live ones. | None is possible. | Open. |
 | [bug-2311-commit-unknown-after-a-restore](bug-2311-commit-unknown-after-a-restore.md) | A retried commit is called fenced after a restore, if its client keeps its epoch. | None is possible. | Open. |
-| [bug-2312-late-heartbeat-releases](bug-2312-late-heartbeat-releases.md) | A late heartbeat of KIP-848 passes for a release. | None. | Open. |
+| [bug-2312-late-heartbeat-releases](bug-2312-late-heartbeat-releases.md) | A late heartbeat of KIP-848 passed for a release. | A revocation has an epoch of its own. | Fixed. |
 | [bug-2313-metadata-without-the-control-group](bug-2313-metadata-without-the-control-group.md) | A node without the control group describes topics as they were. | None. | Open. |
 | [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | None. | Open. |
 | [bug-2309-lease-outlasts-the-records](bug-2309-lease-outlasts-the-records.md) | A transaction committed without records that had expired during a stop of its ID's partition. | One that is half an hour overdue can neither stage nor commit on a partition with no head. | Fixed. |
@@ -599,6 +599,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
 | [bug-2352-owner-taken-for-a-zombie](bug-2352-owner-taken-for-a-zombie.md) | An owner that named no member was refused, though the group's offset had passed its events. | Only a transaction overtakes another, and only if one may be a zombie's. | Fixed. |
 | [bug-3200-new-pool-taken-for-a-zombie](bug-3200-new-pool-taken-for-a-zombie.md) | After a crash, a pool's new producer that names no member can be taken for a zombie. | None. Its requests are a zombie's too. | Open. |
+| [bug-3201-count-within-a-transaction](bug-3201-count-within-a-transaction.md) | A limit in bytes deleted live keys, because it counted half of a transaction. | No count ends within one. | Fixed. |
+| [bug-3202-restarted-node-describes-old-topics](bug-3202-restarted-node-describes-old-topics.md) | A node that had been cut off since it started described topics as they were. | It closes the connection. | Fixed. |
+| [bug-3203-short-list-of-dormant-groups](bug-3203-short-list-of-dormant-groups.md) | A short list left out dormant groups. | All Raft groups share the list's room. | Fixed. |
+| [bug-3204-commit-asks-the-groups-coordinator](bug-3204-commit-asks-the-groups-coordinator.md) | A sound commit hung, or was denied, because it asked to describe its group. | It reads only rows. | Fixed. |
 | [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlived a `cancel` whose clock was wrong. | `cancel` takes a second step after a pause, and no date counts. | Fixed. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |

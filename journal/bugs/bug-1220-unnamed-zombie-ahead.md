@@ -11,7 +11,15 @@ The first then sends offset 3 with no member's ID, and commits.
 
 TxnOffsetCommit has only the next offset. The owner's own next request, after event 2, would be the same but for its transactional ID, and an owner may use any number of those.
 
-## What was considered
+## The tests
+
+`a_zombie_that_names_no_member_and_is_ahead_of_the_owner_publishes_nothing_twice`, in `transactions/tests/races`, is expected to fail.
+
+## Kafka
+
+[Kafka 4.4.0](../runs/against-kafka.md) commits the same requests, and pays orders 0 and 1 twice.
+
+## Why no fix is possible
 
 | option | |
 |---|---|
@@ -23,7 +31,3 @@ TxnOffsetCommit has only the next offset. The owner's own next request, after ev
 No rule can do. Take a second history, in which the first process has died, and the owner has a pool of two producers, and uses the other for event 2. Kore gets the same requests in both, apart from the records' contents.
 
 Name the member, or use one transactional ID for each input partition, and take it before reading the committed offset.
-
-## The tests
-
-`a_zombie_that_names_no_member_and_is_ahead_of_the_owner_publishes_nothing_twice`, in `transactions/tests/races`, is expected to fail.

@@ -11,10 +11,14 @@ One copy is enough from a client that [passes for KafkaJS](bug-2300-sarama-taken
 
 The request names no transaction, and a repeat has nothing in it from the answer that asked for it.
 
-## What was considered
-
-To ask for a third copy only moves the bound. To require a pause between the copies rests on timing, which the same network controls. Only an epoch for each transaction ends it, and these clients cannot be told one.
-
 ## The tests
 
 `two_late_copies_on_one_connection_end_no_later_transaction`, in `transactions/tests/races`, is expected to fail.
+
+## Kafka
+
+[Kafka 4.4.0](../runs/against-kafka.md) commits the next transaction on the first late copy. Kore defers that one.
+
+## Why no fix is possible
+
+To ask for a third copy only moves the bound. To require a pause between the copies rests on timing, which the same network controls. Only an epoch for each transaction ends it, and these clients cannot be told one.

@@ -10,10 +10,14 @@ It is what the fix of [bug 2307](bug-2307-committed-transaction-called-fenced.md
 
 Take two histories. In one, transaction 1 commits and its EndTxn is retried. In the other, it is answered, all of transaction 2 is lost, and that one's first EndTxn comes. The row and the request are the same in both.
 
-## What was considered
-
-Success would confirm a lost transaction in the second history. Kafka's coordinator answers a commit by the state alone, so it would do that after an unclean election. That is argued, and was not run.
-
 ## The tests
 
 `a_commit_that_kept_its_epoch_is_confirmed_after_a_restore`, in `transactions/tests/races`, is expected to fail.
+
+## Kafka
+
+[Kafka 4.4.0](../runs/against-kafka.md) answers success in both of the histories below, after its disks are put back. In the second, it confirms a transaction whose record is gone.
+
+## Why no fix is possible
+
+Success would confirm a lost transaction in the second history. So either answer is wrong in one of the two, and only the error hides no loss.

@@ -10,6 +10,10 @@ It is what the fix of [bug 2352](bug-2352-owner-taken-for-a-zombie.md) leaves. A
 
 `a_pool_of_new_ids_commits_its_first_transactions_out_of_order_after_a_crash`, in `transactions/tests/races`, is expected to fail.
 
+## Kafka
+
+[Kafka 4.4.0](../runs/against-kafka.md) commits the pool's transaction. It also commits that of the zombie below, and so pays twice. If the pool crashes between its commits, Kafka skips the order too.
+
 ## Why no fix is possible
 
 Take a second history. The member was only paused, and its successor has one producer, which pays both orders and commits offset 2. The member wakes, takes its ID as KafkaJS does, and sends offset 1.

@@ -34,3 +34,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [leads-on-answers](leads-on-answers.md) | Which suspected wrong answers of the core were real? | Three, which are fixed. |
 | [twenty-six-failing-seeds](twenty-six-failing-seeds.md) | Why did 26 of 100,000 fresh seeds fail? | For nine causes in the product, and three in the simulator. |
 | [testing-passes](testing-passes.md) | What has each pass of independent testing found? | New bugs, every time so far. |
+| [against-kafka](against-kafka.md) | Is Kafka safer in the cases that Kore cannot fix? | No. |
