@@ -42,9 +42,9 @@ impl StandbyCopies {
 
     /// Whether some node may have to load this base, to reach the cut of this date in its series.
     pub fn need(&self, base: &Manifest, cut: Timestamp) -> bool {
-        let follows = |it: &NodeCopy| {
-            it.series == base.series() && (it.taken == cut || it.taken.max(base.taken) < cut)
-        };
+        // Only the points after the base are checked, so an earlier copy may be stuck before it.
+        let follows =
+            |it: &NodeCopy| it.series == base.series() && (base.taken..=cut).contains(&it.taken);
         !(self.are_all() && self.0.iter().all(follows))
     }
 }

@@ -116,6 +116,34 @@ async fn a_lost_sites_promotion_believes_no_old_answer_of_a_machine_that_is_down
     standby(&store, "promote", LOST).failed(1, &["does not match its checksum"]);
 }
 
+#[tokio::test]
+async fn a_lost_sites_promotion_reads_the_base_for_a_machine_that_is_stuck_before_it() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    pay(&kore, 0..5).await;
+    let follower = store.follow(&kore, "--base-every 2s");
+    store.next_point().await;
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    let machine = stand_by(&store, &second, 0).await;
+    signal(&machine, "STOP");
+    store.next_point().await;
+    let point = store.objects("points").pop().unwrap();
+    store.next_point().await;
+    let bases = manifests(&store).len();
+    until("a later base is complete", async || manifests(&store).len() > bases + 1).await;
+    store.next_point().await;
+    drop(follower);
+    flip_a_bit(&point);
+    manifests(&store)[bases..].iter().for_each(|it| damage_objects(it.parent().unwrap()));
+    signal(&machine, "CONT");
+    until("it meets the damage", async || machine.log().contains("is damaged")).await;
+
+    request_and_await_answer(&store).await;
+    standby(&store, "promote", LOST).failed(1, &["--on-damage fall-back"]);
+    promote_with_answer(&store, FALL_BACK).await;
+    take_over(vec![machine], &mut second).await;
+    assert_eq!(events(&second), 5);
+}
+
 async fn falls_back_from(damage: fn(&Store)) {
     let (kore, store) = (Kore::start(1).await, Store::new());
     let follower = store.follow(&kore, "");
@@ -160,11 +188,11 @@ async fn a_cancellation_and_a_decision_stand_though_their_objects_are_damaged_or
     let step = |number| store.0.path().join(format!("log/promotion-{number}"));
     fence(&kore, &store).await;
     standby(&store, "cancel", "").text();
-    flip_a_bit(&step(2));
+    flip_a_bit(&step(3));
     standby(&store, "promote", LOST).text();
-    flip_a_bit(&step(4));
+    flip_a_bit(&step(5));
     standby(&store, "cancel", "").failed(1, &["has been promoted"]);
-    fs::remove_file(step(4)).unwrap();
+    fs::remove_file(step(5)).unwrap();
     standby(&store, "cancel", "").failed(1, &["has been promoted"]);
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
