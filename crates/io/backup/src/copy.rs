@@ -5,7 +5,7 @@
 //! would have a purged tombstone's key without it (`journal/compaction.md`).
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use kore_model::{
 };
 use kore_records::RecordBatch;
 
-use crate::cut::Cut;
+use crate::cut::{Cut, StartsAtCut};
 use crate::manifest::{FileBackup, StreamBackup};
 use crate::protocol::{NodeRequest, NodeResponse, ReadEvents, ReadFile, join_blocks};
 use crate::session::{READ_TIMEOUT, RETRY_PAUSE, STEP_TIMEOUT, Session};
@@ -86,20 +86,20 @@ impl<S: Source> Copier<'_, S> {
         }
     }
 
-    /// Extends `copy` to its `end`, and drops from it what the replicas no longer have before
-    /// `start_at_cut`. It fails if they lack anything from there on.
+    /// Extends `copy` to its `end`, and drops from it what had been deleted at the cut. It fails if the
+    /// replicas lack anything else.
     pub async fn copy_events(
         &self,
         group: RaftGroupId,
         first_term: u64,
-        start_at_cut: Offset,
+        starts: StartsAtCut,
         mut copy: StreamBackup,
     ) -> Result<StreamBackup, Error> {
         let (log @ EventLogId { stream, partition }, end) = (copy.log(group), copy.end);
         let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
         // A replica may still have deleted events on its disk.
-        if from < start_at_cut.min(end) {
-            from = start_at_cut.min(end);
+        if from < starts.earliest.min(end) {
+            from = starts.earliest.min(end);
             (copy.start, copy.objects) = (from, Vec::new());
         }
         add(&self.events, from.0);
@@ -109,7 +109,7 @@ impl<S: Source> Copier<'_, S> {
         loop {
             let bytes = self.session.options.object_bytes;
             let read = ReadEvents { stream, partition, first_term, from, end, bytes };
-            let (contents, start, next) = self.read_events(read, start_at_cut).await?;
+            let (contents, start, next) = self.read_events(read, starts).await?;
             for batch in batches(&contents) {
                 clean_to = clean_to.min(batch.clean_to());
                 if batch.compacted.is_some_and(|it| it.is_purged) {
@@ -146,7 +146,7 @@ impl<S: Source> Copier<'_, S> {
             add(&self.events, next.max(start).0 - from.0);
             from = next.max(start);
             if from == end {
-                return Ok(StreamBackup { start_at_cut: start_at_cut.min(end), ..copy });
+                return Ok(StreamBackup { start_at_cut: starts.earliest.min(end), ..copy });
             }
         }
     }
@@ -209,29 +209,31 @@ impl<S: Source> Copier<'_, S> {
     async fn read_events(
         &self,
         read: ReadEvents,
-        start_at_cut: Offset,
+        starts: StartsAtCut,
     ) -> Result<(Bytes, Offset, Offset), Error> {
         let ReadEvents { stream, partition, from, end, .. } = read;
         let (mut deadline, group) = (None, self.session.map().layout().group_of(partition));
         loop {
-            let mut later_starts = Vec::new();
+            let mut later_starts = BTreeMap::new();
             for node in self.session.replicas(group) {
                 if let NodeResponse::Events { contents, start, next } =
                     self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
                     && are_whole_batches(&contents, from, next)
                 {
                     if next > from || from >= end {
-                        return Ok((contents, start.min(start_at_cut).min(from), next));
+                        return Ok((contents, start.min(starts.earliest).min(from), next));
                     }
-                    later_starts.push(start);
+                    later_starts.insert(node, start);
                 }
             }
             // No replica that answers has them.
-            let start = later_starts.into_iter().min();
-            if let Some(start) = start.map(|it| it.min(start_at_cut)).filter(|&it| it > from) {
+            let (map, start) = (self.session.map(), later_starts.values().copied().min());
+            let mut holders = map.placements[group.0 as usize].holders();
+            let are_all = holders.all(|it| later_starts.contains_key(&it) || map.is_silent(it));
+            let deleted_to = if are_all { starts.latest } else { starts.earliest };
+            if let Some(start) = start.map(|it| it.min(deleted_to)).filter(|&it| it > from) {
                 return Ok((Bytes::new(), start, from));
             }
-            let map = self.session.map();
             let Some((name, _)) = map.catalog.streams.iter().find(|(_, it)| it.id == stream) else {
                 return Err(Error::Stalled("a stream was dropped before it was copied".into()));
             };

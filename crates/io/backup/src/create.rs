@@ -104,7 +104,9 @@ pub(crate) async fn create_in(
         event_bytes: 0.into(),
         events: 0.into(),
     };
-    let (cut, states) = copier.copy_states().await?;
+    let (mut cut, states) = copier.copy_states().await?;
+    // By now the slower replicas have applied the cut too.
+    cut.note_starts(&session.tell_holders(HoldEvents::Renew(cut.id)).await, &BTreeSet::new());
     let groups = copier.copy_all_events(&cut, states).await;
     session.tell_holders(HoldEvents::Release(cut.id)).await;
     let groups = groups?;
@@ -209,14 +211,15 @@ impl<S: Source> Copier<'_, S> {
         }
         let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
         let copy = async |(id, first_term, log, end)| {
-            let reused = self.reusable_events(id, first_term, log, cut.start(log)..end).await?;
-            self.copy_events(id, first_term, cut.start(log), reused).await.map(|copy| (id, copy))
+            let reused =
+                self.reusable_events(id, first_term, log, cut.starts(log).earliest..end).await?;
+            self.copy_events(id, first_term, cut.starts(log), reused).await.map(|copy| (id, copy))
         };
         let copies =
             stream::iter(wanted).map(copy).buffer_unordered(self.session.options.concurrency);
         let progress =
             || Progress::Events { done: self.events.get(), of, bytes: self.event_bytes.get() };
-        let renew = async || self.session.tell_holders(HoldEvents::Renew(cut.id)).await;
+        let renew = async || _ = self.session.tell_holders(HoldEvents::Renew(cut.id)).await;
         let mut copies: Vec<_> = self.supervise(copies.try_collect(), progress, renew).await?;
         copies.sort_by_key(|(_, copy): &(_, StreamBackup)| (copy.stream, copy.partition));
         for (group, copy) in copies {

@@ -14,7 +14,7 @@ use kore_model::{
     Timestamp,
 };
 
-use crate::protocol::HoldEvents;
+use crate::protocol::{HeldEvents, HoldEvents};
 use crate::session::{RETRY_PAUSE, STEP_TIMEOUT, Session};
 use crate::{Error, Progress, Source};
 
@@ -40,17 +40,45 @@ pub struct Cut {
     /// The size of all the groups' states.
     pub state_bytes: u64,
     pub time: Option<TimeOrigin>,
-    /// For each stream partition, the offset before which events had been deleted at the cut.
-    starts: BTreeMap<EventLogId, Offset>,
+    starts: BTreeMap<EventLogId, StartsAtCut>,
+}
+
+/// Where a stream partition's replicas started at the cut. They can differ, because earlier releases
+/// logged no start offset, and may have deleted too much on one replica.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StartsAtCut {
+    /// The backup has no earlier event.
+    pub earliest: Offset,
+    /// It must have every event from here on, and the earlier ones that any replica has.
+    pub latest: Offset,
 }
 
 /// The result of one try: why it failed, if the next may succeed.
 type Try<T> = Result<Result<T, String>, Error>;
 
 impl Cut {
-    /// The backup must have every event from this offset on.
-    pub fn start(&self, log: EventLogId) -> Offset {
+    pub fn starts(&self, log: EventLogId) -> StartsAtCut {
         self.starts.get(&log).copied().unwrap_or_default()
+    }
+
+    /// Only the answers for `awaited` groups can excuse a deletion. Any other may be from a replica that
+    /// has replayed the cut, and had deleted more by then.
+    pub fn note_starts(
+        &mut self,
+        held: &BTreeMap<NodeId, HeldEvents>,
+        awaited: &BTreeSet<RaftGroupId>,
+    ) {
+        for &(stream, partition, start) in held.values().flat_map(|it| &it.starts) {
+            let log = EventLogId { stream, partition };
+            if awaited.contains(&self.map.layout().group_of(partition)) {
+                let known = self
+                    .starts
+                    .entry(log)
+                    .or_insert(StartsAtCut { earliest: start, latest: start });
+                known.latest = known.latest.max(start);
+            }
+            self.starts.entry(log).and_modify(|it| it.earliest = it.earliest.min(start));
+        }
     }
 
     pub fn describe(&self, group: RaftGroupId) -> CutRequest {
@@ -231,12 +259,7 @@ impl<S: Source> Session<'_, S> {
             let with_state = states.iter().filter(|it| matches!(it.2, CutResponse::State(_)));
             let nodes = with_state.map(|&(node, ..)| node).collect();
             let held = self.hold_events(nodes, HoldEvents::Renew(cut.id), STEP_TIMEOUT).await?;
-            for &(stream, partition, start) in held.values().flat_map(|it| &it.starts) {
-                if awaited.contains(&cut.map.layout().group_of(partition)) {
-                    let log = EventLogId { stream, partition };
-                    cut.starts.insert(log, start.max(cut.start(log)));
-                }
-            }
+            cut.note_starts(&held, &awaited);
             let times = held.values().map(|it| it.time).chain(cut.time);
             cut.time = times.max_by_key(|it| (it.epoch, it.reached));
             for (node, group, response) in states {

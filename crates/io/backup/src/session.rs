@@ -228,13 +228,13 @@ impl<'a, S: Source> Session<'a, S> {
 
     /// Tells every node, because any may come to lead or to plan moves. It waits only briefly. One that misses it does no
     /// harm, because a hold lasts for many renewals, and ends by itself.
-    pub async fn tell_holders(&self, request: HoldEvents) {
+    pub async fn tell_holders(&self, request: HoldEvents) -> BTreeMap<NodeId, HeldEvents> {
         let timeout = match request {
             HoldEvents::Renew(_) => STEP_TIMEOUT / 2,
             HoldEvents::Release(_) => RELEASE_TIMEOUT,
         };
         let nodes = self.map().ring.iter().copied().collect();
-        _ = self.hold_events(nodes, request, timeout).await;
+        self.hold_events(nodes, request, timeout).await.unwrap_or_default()
     }
 
     /// The same step for every replica of these groups.

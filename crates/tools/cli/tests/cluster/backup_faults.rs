@@ -17,11 +17,15 @@ use tokio::sync::Mutex;
 use crate::history::start_offset_on_disk;
 use crate::support::{Kore, STREAM, committed, until};
 
+const LATE_START: Offset = Offset(6);
+
 /// Sends the requests for which `admit` returns true. Any other is lost, and its timeout passes at
 /// once.
 struct FaultySource<F> {
     client: Client,
     admit: F,
+    /// These answer as if they had deleted the events before [`LATE_START`].
+    late_nodes: Vec<NodeId>,
     began: std::time::Instant,
     skipped: Cell<Duration>,
 }
@@ -40,7 +44,21 @@ impl<F: AsyncFn(NodeId, &NodeRequest) -> bool> Source for FaultySource<F> {
         }
         let call =
             async { self.client.backup_connection(map, node).await?.call(encode(&request)).await };
-        call.await.map(|it| decode(&it).unwrap()).map_err(|_| SourceError::Unreachable)
+        let mut response = decode(&call.await.map_err(|_| SourceError::Unreachable)?).unwrap();
+        match (&request, &mut response) {
+            _ if !self.late_nodes.contains(&node) => {}
+            (_, NodeResponse::Held(held)) => {
+                held.starts.iter_mut().for_each(|it| it.2 = LATE_START)
+            }
+            (NodeRequest::ReadEvents(read), NodeResponse::Events { contents, start, next }) => {
+                *start = LATE_START;
+                if read.from < LATE_START {
+                    (*contents, *next) = (bytes::Bytes::new(), read.from);
+                }
+            }
+            _ => {}
+        }
+        Ok(response)
     }
 
     async fn sleep(&self, span: Duration) {
@@ -67,8 +85,16 @@ async fn back_up(
     client: Client,
     admit: impl AsyncFn(NodeId, &NodeRequest) -> bool,
 ) -> Result<u64, Error> {
+    back_up_with_late_nodes(client, admit, Vec::new()).await
+}
+
+async fn back_up_with_late_nodes(
+    client: Client,
+    admit: impl AsyncFn(NodeId, &NodeRequest) -> bool,
+    late_nodes: Vec<NodeId>,
+) -> Result<u64, Error> {
     let (map, began, skipped) = (client.map(), std::time::Instant::now(), Cell::default());
-    let source = FaultySource { client, admit, began, skipped };
+    let source = FaultySource { client, admit, late_nodes, began, skipped };
     let directory = tempfile::tempdir().unwrap();
     let store =
         kore_objects::open(directory.path().to_str().unwrap(), IfMissing::Create, Duration::ZERO);
@@ -119,6 +145,22 @@ async fn a_lost_read_does_not_cost_a_backup_its_cut() {
         !is_read || is_lost.replace(!is_lost.get())
     };
     assert_eq!(back_up(kore.client.clone(), lose_every_other_read).await.unwrap(), 10);
+}
+
+#[tokio::test]
+async fn a_backup_has_the_events_that_an_earlier_release_deleted_on_only_one_replica() {
+    let kore = Kore::start(3).await;
+    append(&kore, 10).await;
+    let all = Vec::from_iter(kore.client.map().nodes().map(|(node, _)| node));
+    let events = async |late| {
+        back_up_with_late_nodes(kore.client.clone(), async |_, _: &NodeRequest| true, late)
+            .await
+            .unwrap()
+    };
+    for &node in &all {
+        assert_eq!(events(vec![node]).await, 10, "node {node} starts late");
+    }
+    assert_eq!(events(all).await, 10 - LATE_START.0);
 }
 
 #[tokio::test]
