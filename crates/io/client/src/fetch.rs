@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kore_control::ClusterMap;
 use kore_model::{Invalid, NodeId, NotAttempted, PartitionId};
 use kore_wire::{Fetch, Page};
@@ -49,28 +51,56 @@ impl Client {
             let group = self.map().group_of(raft_partition(&self.map(), fetch)?);
             // A replica that is behind may still use this name for a stream that was dropped.
             let stream_id = fetch.stream_id.or(Some(self.map().catalog.stream(&fetch.stream)?.id));
+            // A replica that was passed over may still answer first, as when it reads from the tier.
+            let mut asked = FuturesUnordered::new();
             for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {
-                let asked = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });
-                match timeout(fetch.wait.saturating_add(attempt_timeout), asked).await {
-                    Ok(Some(Ok(page))) => return Ok(page),
-                    // Our map has both, so the replica's may be stale.
-                    Ok(Some(Err(NotAttempted::Invalid(
-                        Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. },
-                    )))) => {}
-                    Ok(Some(Err(NotAttempted::Invalid(invalid)))) => return Err(invalid.into()),
-                    Ok(Some(Err(
-                        missing @ (NotAttempted::EventsMissing { .. }
-                        | NotAttempted::TierUnreadable { .. }),
-                    ))) => *failure = missing,
-                    Ok(Some(Err(_retryable))) => {}
-                    Ok(None) | Err(_) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
+                let answer = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });
+                asked.push(answer.map(move |it| (node, it)));
+                let answers = async {
+                    while let Some((from, answer)) = asked.next().await {
+                        let result = self.judge_answer(from, answer, failure);
+                        if result.is_some() || from == node {
+                            return result;
+                        }
+                    }
+                    None
+                };
+                match timeout(fetch.wait.saturating_add(attempt_timeout), answers).await {
+                    Ok(Some(result)) => return result,
+                    Ok(None) => {}
+                    Err(_) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
                 }
             }
+            drop(asked);
             sleep(PAUSE_BETWEEN_PASSES).await;
             // The stream may have been dropped, or the partition moved.
             self.describe().await?;
             attempt_timeout = attempt_timeout.saturating_mul(2);
         }
+    }
+
+    /// Returns the fetch's result, unless another replica must be asked.
+    fn judge_answer(
+        &self,
+        node: NodeId,
+        answer: Option<Result<Page, NotAttempted>>,
+        failure: &mut NotAttempted,
+    ) -> Option<Result<Page, Error>> {
+        match answer {
+            Some(Ok(page)) => return Some(Ok(page)),
+            // Our map has both, so the replica's may be stale.
+            Some(Err(NotAttempted::Invalid(
+                Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. },
+            ))) => {}
+            Some(Err(NotAttempted::Invalid(invalid))) => return Some(Err(invalid.into())),
+            Some(Err(
+                missing
+                @ (NotAttempted::EventsMissing { .. } | NotAttempted::TierUnreadable { .. }),
+            )) => *failure = missing,
+            Some(Err(_retryable)) => {}
+            None => self.driver.with(|dispatcher| dispatcher.suspect(node)),
+        }
+        None
     }
 }
 

@@ -17,6 +17,8 @@ const REQUESTS_MAX: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// While requests take this long, less is read ahead. It would only delay the readers that wait.
 const SLOW_REQUEST: Duration = Duration::from_secs(1);
+/// The same for a store that is slow to answer even one request. Twice its latency is then slow, up to this.
+const SLOW_REQUEST_MAX: Duration = Duration::from_secs(4);
 
 /// Admits one node's reads of the store.
 #[derive(Debug)]
@@ -33,6 +35,8 @@ struct Load {
     running: RequestWindow,
     /// Nothing is read ahead while there are this many requests.
     ahead: RequestWindow,
+    /// The quickest request since the last time that nothing was read ahead.
+    latency: Duration,
 }
 
 /// A request that has been admitted, and must be run.
@@ -44,16 +48,11 @@ pub struct QueuedRequest {
 
 impl Default for StoreLink {
     fn default() -> Self {
-        let running = RequestWindow {
-            size: REQUESTS_MAX,
-            sizes: REQUESTS_MIN..=REQUESTS_MAX,
-            slow: REQUEST_TIMEOUT / 2,
-        };
-        let ahead =
-            RequestWindow { size: REQUESTS_MIN, sizes: 1..=REQUESTS_MAX, slow: SLOW_REQUEST };
+        let running = RequestWindow { size: REQUESTS_MAX, sizes: REQUESTS_MIN..=REQUESTS_MAX };
+        let ahead = RequestWindow { size: REQUESTS_MIN, sizes: 1..=REQUESTS_MAX };
         Self {
             permits: Semaphore::new(REQUESTS_MAX),
-            load: Load { requests: 0, running, ahead }.into(),
+            load: Load { requests: 0, running, ahead, latency: Duration::ZERO }.into(),
         }
     }
 }
@@ -78,8 +77,12 @@ impl QueuedRequest {
         let began = Instant::now();
         let answer = timeout(REQUEST_TIMEOUT, request).await;
         let mut load = self.link.load.lock();
-        load.running.note(began.elapsed(), self.at_once);
-        load.ahead.note(began.elapsed(), self.at_once);
+        let took = began.elapsed();
+        let was_alone = self.at_once == 1 && load.requests == 1 && load.ahead.size == 1;
+        load.latency = if was_alone { took } else { load.latency.min(took) };
+        let slow = (2 * load.latency).clamp(SLOW_REQUEST, SLOW_REQUEST_MAX);
+        load.running.note(took > REQUEST_TIMEOUT / 2, self.at_once);
+        load.ahead.note(took > slow, self.at_once);
         answer
     }
 }
@@ -95,14 +98,13 @@ impl Drop for QueuedRequest {
 struct RequestWindow {
     size: usize,
     sizes: RangeInclusive<usize>,
-    slow: Duration,
 }
 
 impl RequestWindow {
     /// Notes a request that began as one of `at_once`. A few quick ones show nothing about many.
-    fn note(&mut self, took: Duration, at_once: usize) {
+    fn note(&mut self, is_slow: bool, at_once: usize) {
         let grown = self.size + usize::from(2 * at_once >= self.size);
-        let size = if took > self.slow { self.size / 2 } else { grown };
+        let size = if is_slow { self.size / 2 } else { grown };
         self.size = size.clamp(*self.sizes.start(), *self.sizes.end());
     }
 }

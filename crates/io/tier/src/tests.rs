@@ -430,14 +430,26 @@ async fn a_large_read_fetches_the_next_chunks_before_they_are_asked_for() {
 
 #[tokio::test(start_paused = true)]
 async fn reading_ahead_makes_no_request_time_out_on_a_slow_link() {
+    replay_through_link(Duration::from_millis(700), 1).await;
+}
+
+/// The clock is simulated, so this counts round trips.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_takes_over_a_second_for_any_request_is_still_read_ahead() {
+    let (latency, began) = (Duration::from_millis(1200), tokio::time::Instant::now());
+    replay_through_link(latency, 1000).await;
+    let round_trips = began.elapsed().div_duration_f64(latency);
+    assert!(round_trips < 30.0, "it took {round_trips} round trips");
+}
+
+async fn replay_through_link(wait_get_per_call: Duration, requests_at_once: usize) {
     let (mut replica, store) = (Replica::with(0..200, 4000), InMemory::new());
     replica.work(LATER);
     for (&name, new) in &replica.store {
         store.put(&LOG.path(name), new.contents.clone().into()).await.unwrap();
     }
-    let link =
-        ThrottleConfig { wait_get_per_call: Duration::from_millis(700), ..Default::default() };
-    let store = Arc::new(LimitStore::new(ThrottledStore::new(store, link), 1));
+    let link = ThrottleConfig { wait_get_per_call, ..Default::default() };
+    let store = Arc::new(LimitStore::new(ThrottledStore::new(store, link), requests_at_once));
     let reader = TierReader::new(store, tokio::runtime::Handle::current(), 1 << 30);
     let mut next = Offset(0);
     while next < Offset(200) {
