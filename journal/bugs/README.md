@@ -608,6 +608,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |
 | [bug-2553-latest-goes-by-a-lost-log](bug-2553-latest-goes-by-a-lost-log.md) | In a doubt, `--at latest` went by the log of a lost history. | Cluster time settles it. | Fixed. |
 | [bug-2554-latest-of-a-long-lost-history](bug-2554-latest-of-a-long-lost-history.md) | In a doubt, `--at latest` gave a backup of a long lost history. | Each backup records what the store had before it. | Fixed. |
+| [bug-3306-restore-to-the-tier-counts-uncompressed](bug-3306-restore-to-the-tier-counts-uncompressed.md) | After `restore --tier`, events counted uncompressed. | The restore measures them. | Fixed. |
 | [bug-3305-fetch-drops-late-answers](bug-3305-fetch-drops-late-answers.md) | A fetch dropped the answers of replicas that waited for the tier. | It listens to all that it has asked. | Fixed. |
 | [bug-3304-slow-store-is-never-read-ahead](bug-3304-slow-store-is-never-read-ahead.md) | A store that took over a second was never read ahead. | Slowness is judged by its latency. | Fixed. |
 | [bug-3303-backup-takes-the-latest-start](bug-3303-backup-takes-the-latest-start.md) | A backup lacked the events that one replica had deleted. | It begins at the earliest start. | Fixed. |

@@ -13,6 +13,8 @@ use crate::Offset;
 /// Two ranges are merged while they have at most one part in this many of the bytes after them. So any
 /// limit can be met to within that part, and a terabyte needs only a few hundred ranges.
 const PRECISION: u64 = 16;
+/// Scaled sizes leave this part of a limit free.
+const HEADROOM_DIVISOR: u64 = 16;
 
 /// The size of the events from the end of the range before this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,6 +88,15 @@ impl EventSizes {
     /// These ranges and then `later`, with the old ones merged.
     pub fn followed_by(&self, later: &Self) -> Self {
         self.0.iter().chain(&later.0).copied().collect()
+    }
+
+    /// What the sizes of copies may add up to, so that they reach no `limit`.
+    pub fn bytes_within(&self, limit: u64) -> u64 {
+        if self.bytes() < limit { self.bytes() } else { Self::with_headroom(limit) }
+    }
+
+    pub fn with_headroom(limit: u64) -> u64 {
+        limit - limit.div_ceil(HEADROOM_DIVISOR)
     }
 
     /// Lowers every size in proportion, so that they add up to at most `bytes`.

@@ -15,7 +15,7 @@ impl Partition {
     }
 
     /// Applies a [`kore_model::TierChange::Measure`]. Returns the new sizes, unless it is refused.
-    pub(crate) fn log_sizes(
+    pub fn log_sizes(
         &mut self,
         log: EventLogId,
         from: Offset,

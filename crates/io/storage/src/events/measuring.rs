@@ -22,8 +22,6 @@ use crate::Result;
 const UNLIMITED_BYTES_MIN: u64 = 4 << 20;
 /// The same for its first events, and for copies.
 const FIRST_BYTES_MIN: u64 = 64 << 10;
-/// Scaled sizes leave this part of a limit free.
-const HEADROOM_DIVISOR: u64 = 16;
 
 /// What limits one stream on this node.
 #[derive(Clone, Copy, Debug)]
@@ -135,9 +133,9 @@ impl PartitionLog {
 
     /// The most that `sizes` may add up to, within the limit in bytes and this log's part of the share.
     fn bytes_that_fit(&self, sizes: &EventSizes, [limit, share]: [u64; 2]) -> u64 {
-        let below = |limit: u64| limit - limit.div_ceil(HEADROOM_DIVISOR);
+        let below = EventSizes::with_headroom;
         let (bytes, of_stream) = (sizes.bytes(), self.directory.streams.bytes(self.id.stream));
-        let by_limit = if bytes < limit { bytes } else { below(limit) };
+        let by_limit = sizes.bytes_within(limit);
         match of_stream < share.max(1) {
             true => by_limit,
             false => by_limit.min((bytes as f64 * below(share) as f64 / of_stream as f64) as u64),

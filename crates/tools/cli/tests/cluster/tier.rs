@@ -530,6 +530,31 @@ async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objec
 }
 
 #[tokio::test]
+async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_compressed() {
+    let (kore, dir) = (Kore::start(1).await, TempDir::new().unwrap());
+    let [backups, tier] = ["backups", "tier"].map(|it| format!("{}/{it}", dir.path().display()));
+    // They fill two objects, but most take too little on disk to be measured.
+    write(&kore, STREAM, 0..4000).await;
+    kore.run(&format!("backup create {backups}")).text();
+    fs::create_dir(&tier).unwrap();
+    let mut cluster = Cluster::prepare(options(&tier, None)).unwrap();
+    let flags = format!("--at latest --tier {tier}");
+    finish(&mut command(&backup::restore(&backups, &flags, &cluster))).text();
+    backup::start(&mut cluster);
+    let shell = kore_stored::Shell::of(&mut cluster);
+    shell.read(&format!("stream alter {STREAM} --retention-bytes 1MiB")).unwrap();
+    let client = backup::connect(&cluster).await;
+    for brief in ["first", "second"] {
+        shell.read(&format!("stream create {brief} --partitions 1 --retention 1s")).unwrap();
+        shell.read(&format!("stream append {brief} value")).unwrap();
+        let fetch = format!("stream fetch {brief}");
+        until("retention has run", async || shell.run(&fetch).is_ok_and(|it| it.is_empty())).await;
+    }
+    let page = client.fetch(Fetch::new(STREAM, FIRST, Start::OLDEST)).await.unwrap();
+    assert_eq!(page.first, Offset(0));
+}
+
+#[tokio::test]
 async fn an_object_that_is_damaged_while_the_disks_have_its_events_is_made_again() {
     let dir = tempfile::tempdir().unwrap();
     let usual = options(dir.path().to_str().unwrap(), None);
