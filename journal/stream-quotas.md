@@ -30,7 +30,7 @@ Nobody sets a quota on the stream that will run away, so there must be a rule fo
 - *The stream that grew most* needs a history, which a restart loses.
 - *The largest stream* is often the payments, and would be stopped for another's growth.
 - *Half of a disk that is 75% full* was chosen. Only one stream can be that, and the others keep the 10% up to the disk's own limit. Its cost: one large stream beside
-  small ones is refused at 75% and no longer at 85%, unless that stream has a quota. It does not stop a runaway beside a larger stream. The status names both from 60%.
+  small ones is refused at 75% and no longer at 85%, unless that stream has a quota. A runaway beside a larger stream is stopped [by its growth](bugs/bug-2213-runaway-stream-with-no-quota.md). The status names both from 60%.
 
 ## Smaller choices
 

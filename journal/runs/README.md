@@ -32,6 +32,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [forty-machines-again](forty-machines-again.md) | Does the whole job run on forty machines through its three failures? | Nearly: 471 of 43.7 million updates failed, and p99 was 1 s. The runs found seven faults. | Measurements. |
 | [promises-with-a-standby](promises-with-a-standby.md) | Do the promises hold with the new apply path, reused files, bundles and a standby? | No run lost or doubled a batch. A restore point with bundles could not be restored, and a fenced cluster fired timers. | Both are fixed. |
 | [leads-on-answers](leads-on-answers.md) | Which suspected wrong answers of the core were real? | Three, which are fixed. |
+| [leads-on-stores](leads-on-stores.md) | What became of the leads on the tier, backups and standbys? | Two were new bugs, and one stands. |
 | [twenty-six-failing-seeds](twenty-six-failing-seeds.md) | Why did 26 of 100,000 fresh seeds fail? | For nine causes in the product, and three in the simulator. |
 | [testing-passes](testing-passes.md) | What has each pass of independent testing found? | New bugs, every time so far. |
 | [against-kafka](against-kafka.md) | Is Kafka safer in the cases that Kore cannot fix? | No. |

@@ -21,6 +21,7 @@ mod rights;
 mod ring;
 mod standby;
 mod stream_change;
+mod stream_growth;
 mod tears;
 mod users;
 mod version;
@@ -40,6 +41,7 @@ pub use recovery::{
 pub use rights::{Grant, Permission, Right, Scope};
 pub use standby::{StandbyChange, StandbyState};
 pub use stream_change::StreamChange;
+pub use stream_growth::StreamGrowth;
 pub use tears::Tears;
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};
 pub use version::{ClusterVersion, NodeVersions};

@@ -41,6 +41,11 @@ impl QuotaShares {
         self.shares.get(&stream).copied()
     }
 
+    /// Whether the stream has no quota, and there is another to leave room for.
+    pub fn has_default(&self, stream: StreamId) -> bool {
+        self.has_several_streams && self.get(stream).is_none()
+    }
+
     /// Whether any stream can be full on a node that uses so much of its disk limit.
     pub fn can_any_be_full(&self, used: u64, limit: u64) -> bool {
         !self.shares.is_empty() || self.default_share(used, limit).is_some()
@@ -61,8 +66,12 @@ impl QuotaShares {
     }
 
     fn default_share(&self, used: u64, limit: u64) -> Option<u64> {
-        (self.has_several_streams && used > limit / 100 * CROWDED_PERCENT).then_some(limit / 2)
+        (self.has_several_streams && is_crowded(used, limit)).then_some(limit / 2)
     }
+}
+
+pub(crate) fn is_crowded(used: u64, limit: u64) -> bool {
+    used > limit / 100 * CROWDED_PERCENT
 }
 
 #[cfg(test)]

@@ -97,7 +97,7 @@ pub enum ProblemCause {
         node: NodeId,
         resource: Resource,
     },
-    /// The stream has reached its quota on some node. One with no quota has half of a crowded disk.
+    /// The stream has reached its quota on some node. One with no quota has half of a crowded disk, or is filling it.
     StreamFull {
         stream: String,
         has_quota: bool,
@@ -332,7 +332,7 @@ impl Display for Problem {
                 let why = if *has_quota {
                     "has reached its quota"
                 } else {
-                    "takes half of a crowded disk"
+                    "takes half of a crowded disk, or is filling it"
                 };
                 writeln!(f, "The stream `{stream}` {why}, so its events may be refused.")?;
                 write!(

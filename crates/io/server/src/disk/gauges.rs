@@ -23,7 +23,7 @@ use crate::shared::{pacing, staging_limit};
 
 /// The percentages of a limit at which a node becomes near it, and stops being near it. The gap
 /// keeps the state from flapping.
-const NEAR_LIMIT_ENTER: u64 = 85;
+pub const NEAR_LIMIT_ENTER: u64 = 85;
 const NEAR_LIMIT_LEAVE: u64 = 80;
 /// The same two percentages for being *at* the disk limit. The rest is reserved for checkpoints of
 /// what the log holds.

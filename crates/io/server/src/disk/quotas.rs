@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Duration;
 
-use kore_control::QuotaShares;
+use kore_control::{QuotaShares, StreamGrowth};
 use kore_node::{Input, WorkerId};
 
-use super::gauges::ResourceGauges;
+use super::gauges::{NEAR_LIMIT_ENTER, ResourceGauges};
 use super::maintenance::is_disk_full_or_halt;
 use crate::shared::node::Node;
 use crate::shared::pacing;
@@ -20,7 +20,7 @@ const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(200);
 /// Checks the quotas for ever.
 pub fn monitor(node: &Node, gauges: &ResourceGauges) {
     let (mut version, mut shares) = (None, QuotaShares::default());
-    let mut last_sizes = BTreeMap::new();
+    let (mut last_sizes, mut growth) = (BTreeMap::new(), StreamGrowth::default());
     loop {
         let (map, disk) = (node.view.map(), gauges.read().disk);
         if version.replace(map.version) != Some(map.version) {
@@ -33,7 +33,9 @@ pub fn monitor(node: &Node, gauges: &ResourceGauges) {
             .can_any_be_full(used, limit)
             .then(|| node.events.quota_sizes(|id| shares.get(id)));
         let mut sizes = sizes.unwrap_or_default();
-        let full = shares.full_streams(&sizes, used, limit);
+        let mut full = shares.full_streams(&sizes, used, limit);
+        let runaways = growth.runaways(&sizes, used, limit, limit / 100 * NEAR_LIMIT_ENTER);
+        full.extend(runaways.into_iter().filter(|&it| shares.has_default(it)));
         sizes.retain(|stream, _| full.contains(stream));
         if std::mem::replace(&mut *gauges.full_streams.lock(), full.clone()) != full {
             node.inbox(WorkerId::SYSTEM).post([Input::FullStreams(full)]);

@@ -111,6 +111,23 @@ async fn a_stream_with_no_quota_is_stopped_before_it_stops_the_others() {
 }
 
 #[tokio::test]
+async fn a_stream_with_no_quota_is_stopped_though_it_has_under_half_of_the_disk() {
+    let mut options = Kore::options(1);
+    options.flags.extend(["--disk-limit=64MiB".into(), "--log-size=1MiB".into()]);
+    let kore = Kore::start_with(options).await;
+    kore.run("stream create audit").text();
+    let event = |stream| Batch::new().append(stream, Event::new("k", noise(100_000)));
+    for stream in ["audit"; 280].into_iter().chain([STREAM; 170]) {
+        committed(kore.client.commit_outcome(event(stream)).await);
+    }
+    // The node measures its disk only a few times a second, and this disk is tiny.
+    while !is_full(&kore, event(STREAM)).await {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    committed(kore.client.commit_outcome(event("audit").put(key("order"), "paid")).await);
+}
+
+#[tokio::test]
 async fn a_full_change_stream_refuses_puts_to_its_table_but_no_delete() {
     let (kore, hold) = (Kore::start(1).await, Key::new("holds", "7"));
     kore.run("table create holds --changes hold-changes").text();
