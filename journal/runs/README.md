@@ -36,3 +36,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [twenty-six-failing-seeds](twenty-six-failing-seeds.md) | Why did 26 of 100,000 fresh seeds fail? | For nine causes in the product, and three in the simulator. |
 | [testing-passes](testing-passes.md) | What has each pass of independent testing found? | New bugs, every time so far. |
 | [against-kafka](against-kafka.md) | Is Kafka safer in the cases that Kore cannot fix? | No. |
+| [timing-of-the-limits](timing-of-the-limits.md) | What does keeping within the limits cost the main job? | No CPU that showed, and perhaps some of the tail. |
