@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use kore_model::group::{GroupRequest, GroupResponse, GroupSummary, StreamPartitionRef};
 use kore_model::{Name, Offset, Request, Response, StreamPartition};
-use kore_wire::CallOptions;
+use kore_wire::{CallOptions, Fetch, Start};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -52,8 +53,8 @@ struct Measurement {
     last_group: Name,
 }
 
-/// A group's offset in each partition of each of its streams. A partition that does not count has none.
-type Offsets = BTreeMap<Name, Vec<Option<Offset>>>;
+/// Where a group goes on in each partition of each of its streams. A partition that does not count has none.
+type Offsets = BTreeMap<Name, Vec<Option<Start>>>;
 
 impl Api {
     pub(super) async fn group_lags(&self) -> Arc<[GroupLag]> {
@@ -79,12 +80,15 @@ impl Api {
             committed.buffer_unordered(GROUPS_IN_FLIGHT).filter_map(ready).collect().await;
 
         // Read the ends after the committed offsets, so that no end is older than its offset.
-        let mut partitions = BTreeSet::new();
+        let mut partitions = BTreeMap::new();
         for (stream, offsets) in committed.iter().flat_map(|(_, it)| it) {
-            partitions.extend(counted(stream, offsets).map(|(partition, _)| partition));
+            for (partition, start) in counted(stream, offsets) {
+                *partitions.entry(partition).or_default() |= start == Start::OLDEST;
+            }
         }
         let cache_time = CACHE_TIME_MIN.max(CACHE_TIME_PER_READ * partitions.len() as u32);
-        let ends: BTreeMap<_, _> = gather(stream::iter(partitions).map(|it| self.end_of(it))).await;
+        let bounds = stream::iter(partitions).map(|(it, is_unread)| self.bounds_of(it, is_unread));
+        let bounds: BTreeMap<_, _> = gather(bounds).await;
 
         let waiting = BTreeSet::from_iter(groups[begun..].iter().map(|it| &it.group));
         let mut lags =
@@ -92,10 +96,13 @@ impl Api {
         for (GroupSummary { group, members, .. }, streams) in committed {
             for (stream, offsets) in streams {
                 let (mut events, mut partitions_unanswered) = (0, 0);
-                for (partition, offset) in counted(&stream, &offsets) {
-                    match ends.get(&partition) {
-                        Some(end) => events += end.0.saturating_sub(offset.0),
-                        None => partitions_unanswered += 1,
+                for (partition, start) in counted(&stream, &offsets) {
+                    match (bounds.get(&partition), start) {
+                        (Some(&Range { end, .. }), Start::Offset(start))
+                        | (Some(&Range { start, end }), _) => {
+                            events += end.0.saturating_sub(start.0)
+                        }
+                        (None, _) => partitions_unanswered += 1,
                     }
                 }
                 let group = group.clone();
@@ -107,7 +114,7 @@ impl Api {
     }
 
     /// Returns the group's committed offsets. An assigned or unread partition that has none counts from
-    /// offset 0.
+    /// its oldest event.
     async fn committed_offsets(&self, group: GroupSummary) -> Option<(GroupSummary, Offsets)> {
         let ask = |request| {
             let name = group.group.clone();
@@ -131,26 +138,39 @@ impl Api {
         };
         let unread = description.unread_partitions(&map.catalog);
         let assigned = description.members.into_iter().flat_map(|member| member.partitions);
-        assigned.chain(unread).for_each(|it| set(it, Offset(0)));
+        assigned.chain(unread).for_each(|it| set(it, Start::OLDEST));
         for page in all.chunks(PAGE_ROWS) {
             let fetch = GroupRequest::FetchOffsets(Some(page.to_vec()));
             let Ok(Ok(GroupResponse::Offsets(committed))) = ask(fetch).await else { return None };
-            committed.into_iter().for_each(|(of, committed)| set(of, committed.offset));
+            committed
+                .into_iter()
+                .for_each(|(of, committed)| set(of, Start::Offset(committed.offset)));
         }
         Some((group, offsets))
     }
 
-    async fn end_of(&self, partition: StreamPartitionRef) -> Option<(StreamPartitionRef, Offset)> {
+    /// The start takes a read of an event, so it is left at 0 unless some group has no offset here.
+    async fn bounds_of(
+        &self,
+        partition: StreamPartitionRef,
+        is_unread: bool,
+    ) -> Option<(StreamPartitionRef, Range<Offset>)> {
         let mut request =
             Request::EndOffset { stream: partition.stream.clone(), partition: partition.partition };
         let options = CallOptions::new(STEP_TIMEOUT);
-        match self
+        let Ok(Response::Offset(end)) = self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, RequestCost::of(0))
             .await
-        {
-            Ok(Response::Offset(end)) => Some((partition, end)),
-            _ => None,
+        else {
+            return None;
+        };
+        let mut start = Offset(0);
+        if is_unread && end > start {
+            let oldest = Fetch::new(partition.stream.clone(), partition.partition, Start::OLDEST);
+            let page = self.fanout.fetch(&Principal::UNCHECKED, Fetch { max_bytes: 1, ..oldest });
+            start = Box::pin(page).await.ok()?.first;
         }
+        Some((partition, start..end))
     }
 }
 
@@ -161,8 +181,8 @@ fn partitions_of(stream: &Name) -> impl Iterator<Item = StreamPartitionRef> {
 /// The partitions that count towards a group's lag in the stream, and their offsets.
 fn counted(
     stream: &Name,
-    offsets: &[Option<Offset>],
-) -> impl Iterator<Item = (StreamPartitionRef, Offset)> {
+    offsets: &[Option<Start>],
+) -> impl Iterator<Item = (StreamPartitionRef, Start)> {
     partitions_of(stream).zip(offsets).filter_map(|(of, &offset)| Some((of, offset?)))
 }
 

@@ -5,7 +5,7 @@ use kore_model::{Batch, Event, Header, Offset, Outcome, StreamPartition};
 use kore_wire::{CallOptions, pb};
 
 use crate::groups::{GROUP, take};
-use crate::support::{Kore, STREAM, TEST_TIMEOUT};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, until};
 
 #[tokio::test]
 async fn an_offset_past_the_end_is_refused() {
@@ -58,6 +58,17 @@ async fn an_empty_group_lags_by_the_events_of_partitions_that_have_no_offset() {
     kore.member().join().await.unwrap().leave().await.unwrap();
     let lag = kore.client.describe_group(GROUP).await.unwrap().lag();
     assert_eq!(lag, Some(2 * u64::from(Kore::PARTITIONS)));
+}
+
+#[tokio::test]
+async fn the_lag_metric_leaves_out_events_that_were_deleted_before_the_group_began() {
+    let kore = Kore::start_with_http(1).await;
+    kore.append_to_each(2).await;
+    kore.run(&format!("stream trim {STREAM} --partition 0 --before 2 --yes")).text();
+    let _member = kore.member().join().await.unwrap();
+    let (http, kept) = (kore.http(0), 2.0 * f64::from(Kore::PARTITIONS - 1));
+    let lag = async || http.metric("kore_group_lag_events").await;
+    until("the lag is of the events that are kept", async || lag().await == kept).await;
 }
 
 #[tokio::test]
