@@ -547,6 +547,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2404-libraries-hide-doubtful-expiries](bug-2404-libraries-hide-doubtful-expiries.md) | Four libraries hid that a scan's expiry times were in doubt. | Each entry says whether its expiry is in doubt. | Fixed. |
 | [bug-2405-python-poll-during-commit](bug-2405-python-poll-during-commit.md) | A Python poll during a commit doubled an event. | A commit's answer marks only the offsets that it sent, and only if nothing has superseded it. | Fixed. |
 | [bug-2406-python-blames-an-old-outage](bug-2406-python-blames-an-old-outage.md) | A Python processor took every failure for an old outage. | The error that its caller was handling excuses no event. | Fixed. |
+| [bug-3500-commit-of-offsets-commits-nothing](bug-3500-commit-of-offsets-commits-nothing.md) | A commit of offsets succeeded and committed nothing. | It has the position since each partition was last assigned. | Fixed. |
+| [bug-3501-java-forgets-an-abandoned-send](bug-3501-java-forgets-an-abandoned-send.md) | Java ran a retry again after an interrupt. | A response that nobody waits for leaves the ID with its first send. | Fixed. |
+| [bug-3502-python-waiting-poll](bug-3502-python-waiting-poll.md) | A waiting Python poll ignored a failed commit. | A poll looks for an unsettled commit whenever it wakes. | Fixed. |
+| [bug-3503-blocking-python-blames-an-old-outage](bug-3503-blocking-python-blames-an-old-outage.md) | Python's blocking processor took every failure for an old outage. | The caller's own thread says which error it is handling. | Fixed. |
+| [bug-3504-rust-dead-letter-loses-its-time](bug-3504-rust-dead-letter-loses-its-time.md) | A Rust dead letter lost its event's time. | A letter's creation time is its original's, or else the original's commit time. | Fixed. |
+| [bug-3505-lag-counts-deleted-events](bug-3505-lag-counts-deleted-events.md) | A group's lag metric counted deleted events. | A partition with no committed offset counts from its oldest event. | Fixed. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |
 | [bug-2408-import-floods-a-slow-link](bug-2408-import-floods-a-slow-link.md) | An import failed on a link of 10 Mbit/s. | An import starts with one batch in flight, and sends more only while they are quick. | Fixed. |
 | [bug-2409-cursor-of-another-stream](bug-2409-cursor-of-another-stream.md) | A search by key took another stream's cursor. | The cursor's checksum covers the stream's ID. | Fixed. |

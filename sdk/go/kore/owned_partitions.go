@@ -170,23 +170,28 @@ func (o *ownedPartitions) commits() []partitionCommit {
 	return slices.SortedFunc(maps.Values(o.uncommitted), func(a, b partitionCommit) int { return cmp.Compare(a.partition, b.partition) })
 }
 
-// stillOwned returns those of the uncommitted offsets whose partitions the member still owns.
+// stillOwned returns the uncommitted offsets of only what was delivered since each partition was last assigned.
 func (o *ownedPartitions) stillOwned() []partitionCommit {
-	return slices.DeleteFunc(o.commits(), func(commit partitionCommit) bool {
-		owned := o.partitions[commit.partition]
-		return owned == nil || owned.generation != commit.generation
-	})
+	commits := make([]partitionCommit, 0, len(o.uncommitted))
+	for partition, commit := range o.uncommitted {
+		switch owned := o.partitions[partition]; {
+		case owned == nil:
+		case owned.generation == commit.generation:
+			commits = append(commits, commit)
+		case owned.isInitialized && owned.next.value > owned.committed:
+			commit.generation, commit.expected, commit.offset = owned.generation, owned.committed, owned.next.value
+			commits = append(commits, commit)
+		}
+	}
+	return commits
 }
 
 // markCommitted returns those of the uncommitted offsets whose partitions the member still owns.
 func (o *ownedPartitions) markCommitted() []partitionCommit {
 	o.isCommitPending = false
-	commits := make([]partitionCommit, 0, len(o.uncommitted))
-	for partition, commit := range o.uncommitted {
-		if owned := o.partitions[partition]; owned != nil && owned.generation == commit.generation {
-			owned.committed = commit.offset
-			commits = append(commits, commit)
-		}
+	commits := o.stillOwned()
+	for _, commit := range commits {
+		o.partitions[commit.partition].committed = commit.offset
 	}
 	clear(o.uncommitted)
 	return commits

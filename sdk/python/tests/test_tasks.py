@@ -1,8 +1,11 @@
 """Consumers and processors among an application's other tasks and errors."""
 
 import asyncio
+import itertools
+import threading
 from contextlib import suppress
 
+import pytest
 from conftest import TIMEOUT
 
 import kore
@@ -41,6 +44,40 @@ def test_a_poll_during_a_commit_doubles_no_event(client: Client, name: str) -> N
     asyncio.run(run())
     row = client.get(count)
     assert row and int(row.value) == client.committed_offsets(name, name)[0]
+
+
+def test_a_waiting_poll_skips_no_event_of_a_commit_that_fails(client: Client, name: str) -> None:
+    client.commit(Batch().append(name, "a", partition=0))
+
+    async def run() -> list[kore.Record]:
+        async with await connect() as other, await other.join(GroupConfig(name, name)) as member:
+            await member.poll()
+            waiting = asyncio.create_task(member.poll())
+            await asyncio.sleep(0)
+            with pytest.raises(kore.AbortedError):
+                await member.commit(Batch().add(Key(name, "count"), 1, ceiling=0))
+            await other.commit(Batch().append(name, "b", partition=0))
+            return await waiting
+
+    assert asyncio.run(run())[0].value == b"a"
+
+
+def test_an_outage_that_its_caller_handles_excuses_no_event_of_a_blocking_processor(client: Client, name: str) -> None:
+    client.create_stream("blocked.dead", partitions=1)
+    client.append(name, "junk")
+    stop, calls = threading.Event(), itertools.count()
+
+    def handler(_: list[kore.Record]) -> None:
+        if next(calls) == 0:
+            client.append(name, "sound")
+            raise ValueError("it is junk")
+        stop.set()
+
+    try:
+        raise kore.UnknownOutcomeError(kore.Reason.TIMED_OUT)
+    except kore.KoreError:
+        client.process(GroupConfig(name, name), kore.RetryPolicy("blocked.dead", attempts=1), handler, stop=stop)
+    assert client.end_offset("blocked.dead", 0) == 1
 
 
 def test_only_an_outage_that_the_handler_has_met_excuses_an_event(client: Client, name: str) -> None:

@@ -126,7 +126,7 @@ export class Consumer {
   commitOffsets(): Promise<void> {
     return this.#alone(async () => {
       if (this.owned.isCommitPending) this.#goBack();
-      const commits = [...this.owned.uncommitted.values()];
+      const commits = this.owned.latestCommits();
       this.#committer.enqueue(this.member, []);
       await this.#committer.flush(this.owned.stillOwned(commits));
       // A commit that was refused meanwhile must still make the next poll go back.

@@ -156,6 +156,16 @@ export class OwnedPartitions {
     });
   }
 
+  /** The uncommitted offsets, of only what was delivered since each partition was last assigned, if anything was. */
+  latestCommits(): Commit[] {
+    return [...this.uncommitted].map(([partition, commit]) => {
+      const owned = this.partitions.get(partition);
+      if (!owned?.isInitialized || owned.generation === commit.generation) return commit;
+      const { generation, committed: expected, next: offset = 0n } = owned;
+      return offset > expected ? { partition, generation, expected, offset } : commit;
+    });
+  }
+
   stillOwned(commits: Commit[]): Commit[] {
     return commits.filter((it) => this.partitions.get(it.partition)?.generation === it.generation);
   }
@@ -163,9 +173,10 @@ export class OwnedPartitions {
   /** Returns those of the commits whose partitions the member still owns. */
   markCommitted(commits: Commit[]): Commit[] {
     this.isCommitPending = false;
-    for (const { partition, offset } of commits) {
+    for (const { partition, generation, offset } of commits) {
       const rest = this.uncommitted.get(partition);
-      if (rest && rest.offset > offset) this.uncommitted.set(partition, { ...rest, expected: offset });
+      if (rest?.generation === generation && rest.offset > offset)
+        this.uncommitted.set(partition, { ...rest, expected: offset });
       else this.uncommitted.delete(partition);
     }
     const stillOwned = this.stillOwned(commits);

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import queue
+import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -186,13 +187,13 @@ class Client:
             jobs.put((records, result))
             return await asyncio.wrap_future(result)
 
-        async def run() -> None:
-            task = asyncio.create_task(self._client.process(config, policy, hand_over))
+        async def run(outer: BaseException | None) -> None:
+            task = asyncio.create_task(self._client._process(config, policy, hand_over, outer))
             asyncio.wrap_future(stopping).add_done_callback(lambda _: task.cancel())
             with suppress(asyncio.CancelledError, HandlerExited):
                 await task
 
-        running = self._loop.submit(run())
+        running = self._loop.submit(run(sys.exception()))
         try:
             while not running.done() and not (stop and stop.is_set()):
                 try:

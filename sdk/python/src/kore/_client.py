@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from datetime import datetime
@@ -253,10 +254,15 @@ class AsyncClient:
         An outage or a rebalance is never an attempt. An error that every event would meet, such as a missing
         table or right, is raised.
         """
+        await self._process(config, policy, handler, sys.exception())
+
+    async def _process(
+        self, config: GroupConfig, policy: RetryPolicy, handler: AsyncHandler, outer: BaseException | None
+    ) -> NoReturn:
         if policy.dead_letters == config.stream or config.auto_commit is not None:
             raise ValueError("a processor needs another stream for its dead letters, and no auto_commit")
         async with await self._join_through_outage(config, policy) as consumer:
-            await Processor(consumer, policy, handler).run()
+            await Processor(consumer, policy, handler, outer).run()
 
     async def _join_through_outage(self, config: GroupConfig, policy: RetryPolicy) -> AsyncConsumer:
         while True:

@@ -133,8 +133,9 @@ class AsyncConsumer:
         if self._owned.is_commit_pending:
             self._go_back()
         self._committer.enqueue(self.member, [])
-        mark = self._owned.marker_for(list(self._owned.uncommitted.values()))
-        await self._committer.flush(self._owned.still_owned())
+        commits = self._owned.still_owned()
+        mark = self._owned.marker_for(list((self._owned.uncommitted | commits).values()))
+        await self._committer.flush(list(commits.values()))
         mark()
 
     def rewind(self) -> None:
@@ -253,6 +254,9 @@ class AsyncConsumer:
         self._check_open()
         if self._session.error:
             raise self._session.error
+        # Another task has begun a commit while this poll waited.
+        if self._owned.is_commit_pending:
+            self._go_back()
         # A new assignment comes before any event, or a busy member would never release a partition.
         if self._session.latest is not self._applied:
             self._apply_latest()

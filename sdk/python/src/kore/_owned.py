@@ -112,9 +112,16 @@ class OwnedPartitions:
             del self.uncommitted[partition]
         self.deliver(partition, offset)
 
-    def still_owned(self) -> list[Commit]:
-        generations = {p: it.generation for p, it in self.partitions.items()}
-        return [it for it in self.uncommitted.values() if generations.get(it.partition) == it.generation]
+    def still_owned(self) -> dict[int, Commit]:
+        """The uncommitted offsets of only what was delivered since each partition was last assigned."""
+        commits = {}
+        for partition in self.uncommitted.keys() & self.partitions.keys():
+            commit, owned = self.uncommitted[partition], self.partitions[partition]
+            if owned.generation == commit.generation:
+                commits[partition] = commit
+            elif owned.is_initialized and (offset := owned.next or 0) > owned.committed:
+                commits[partition] = Commit(partition, owned.generation, owned.committed, offset)
+        return commits
 
     def begin_commit(self) -> None:
         """Unless `mark_committed` follows, the next poll undoes every uncommitted delivery and seek."""
@@ -146,7 +153,7 @@ class OwnedPartitions:
         still_owned = []
         for commit in list(commits):
             rest = self.uncommitted.pop(commit.partition, None)
-            if rest and rest.offset > commit.offset:
+            if rest and rest.generation == commit.generation and rest.offset > commit.offset:
                 self.uncommitted[commit.partition] = rest._replace(expected=commit.offset)
             owned = self.partitions.get(commit.partition)
             if owned and owned.generation == commit.generation:

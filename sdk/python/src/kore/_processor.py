@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import inspect
-import sys
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
@@ -46,17 +45,19 @@ class _Failure:
 
 
 class Processor:
-    def __init__(self, consumer: AsyncConsumer, policy: RetryPolicy, handler: AsyncHandler) -> None:
+    def __init__(
+        self, consumer: AsyncConsumer, policy: RetryPolicy, handler: AsyncHandler, outer: BaseException | None
+    ) -> None:
         self._consumer, self._policy, self._handler = consumer, policy, handler
         self._config = consumer._config
         self._announcer = Announcer(consumer, policy)
         # The last event that failed in each partition.
         self._failures: dict[int, _Failure] = {}
         # What the caller was handling when it started the processor. Python chains every later error to it.
-        self._outer: BaseException | None = None
+        self._outer = outer
 
     async def run(self) -> NoReturn:
-        interruptions, self._outer = 0, sys.exception()
+        interruptions = 0
         while True:
             try:
                 records = await self._poll()

@@ -66,6 +66,8 @@ impl DeadLetter {
             letter
                 .headers
                 .push(Header { name: TIME.into(), value: Some(time.0.to_string().into()) });
+        } else {
+            letter.created.get_or_insert(time);
         }
         letter
     }

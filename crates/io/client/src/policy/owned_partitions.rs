@@ -154,10 +154,25 @@ impl OwnedPartitions {
         self.uncommitted.values().copied()
     }
 
-    /// Returns those of the uncommitted offsets whose partitions this member still owns.
+    /// Returns the uncommitted offsets of only what was delivered since each partition was last assigned.
     pub fn still_owned(&self) -> Vec<PartitionCommit> {
-        let generation = |partition| self.partitions.get(&partition).map(|it| it.generation);
-        self.uncommitted().filter(|it| generation(it.partition) == Some(it.generation)).collect()
+        let own_part = |commit: PartitionCommit| {
+            let &OwnedPartition { generation, cursor, .. } =
+                self.partitions.get(&commit.partition)?;
+            match cursor {
+                _ if generation == commit.generation => Some(commit),
+                Some(Cursor { committed, next: Start::Offset(offset) }) if offset > committed => {
+                    Some(PartitionCommit {
+                        generation,
+                        expected: Some(committed),
+                        offset,
+                        ..commit
+                    })
+                }
+                _ => None,
+            }
+        };
+        self.uncommitted().filter_map(own_part).collect()
     }
 
     /// Records that a batch is about to be sent with the [`Self::uncommitted`] offsets. Unless
@@ -173,15 +188,10 @@ impl OwnedPartitions {
     /// still owns.
     pub fn mark_committed(&mut self) -> Vec<PartitionCommit> {
         self.is_commit_pending = false;
-        let mark = |commit: PartitionCommit| {
-            let owned = self.partitions.get_mut(&commit.partition)?;
-            (owned.generation == commit.generation).then_some(())?;
-            if let Some(cursor) = &mut owned.cursor {
-                cursor.committed = commit.offset;
-            }
-            Some(commit)
-        };
-        take(&mut self.uncommitted).into_values().filter_map(mark).collect()
+        let commits = self.still_owned();
+        self.uncommitted.clear();
+        self.mark_partly_committed(&commits);
+        commits
     }
 
     /// Returns the commits for only those uncommitted events that are before `ends`.

@@ -102,6 +102,21 @@ pub async fn failed_offsets(lab: &Relayed<'_>) -> Result<()> {
     Ok(())
 }
 
+/// The member loses its partition with events uncommitted, and gets it back.
+pub async fn offsets_after_removal(lab: &Relayed<'_>) -> Result<()> {
+    let it = Members::new(lab, "regained", 1).await?;
+    it.append(0, 4).await?;
+    it.join("a", MemberOptions::default()).await?;
+    it.expect("a", 0..4).await?;
+    it.remove_member().await?;
+    it.expect("a", 0..4).await?;
+    it.driver.ok::<Done>(Op::CommitOffsets { reader: "a".into() }).await?;
+    ensure!(it.committed(0).await? == 4, "it succeeded, and committed nothing");
+    it.append(0, 2).await?;
+    it.expect("a", 4..6).await?;
+    it.commit_at("a", 6).await
+}
+
 /// The member gathers the same events twice for one commit, before and after its group is deleted.
 pub async fn deleted_group(lab: &Relayed<'_>) -> Result<()> {
     let it = Members::new(lab, "deleted", 1).await?;

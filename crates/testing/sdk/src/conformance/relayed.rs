@@ -85,9 +85,11 @@ async fn failures(
     ];
     let others = vec![
         ("a failed commit of offsets can be rewound", members::failed_offsets(it).boxed_local()),
+        ("a rejoined member commits offsets", members::offsets_after_removal(it).boxed_local()),
         ("an update that read old rows starts again", it.stale_update().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
+        ("a dead letter keeps its event's time", it.undated_dead_letter().boxed_local()),
         ("a clock set back hides no age", late_retries::after_clock_is_set_back(it).boxed_local()),
     ];
     let late = vec![
@@ -224,6 +226,20 @@ impl Relayed<'_> {
         let replayed = replay("second").await;
         let end = admin.end_offset("retries", StreamPartition(0)).await?;
         ensure!(replayed.is_err() && end == Offset(5), "another event was replayed: {replayed:?}");
+        Ok(())
+    }
+
+    async fn undated_dead_letter(&self) -> Result<()> {
+        let (job, admin) = (self.processors.prepare("undated").await?, self.admin);
+        admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        admin.append(&*job.stream, Event::new("key", "x".repeat(5000))).await?;
+        self.processors.run(&job, self.processors.catch_up(&job)).await?.context("it crashed")?;
+        let first_of = async |stream: &str| {
+            let page = admin.fetch(Fetch::new(stream, StreamPartition(0), Start::OLDEST)).await?;
+            anyhow::Ok(page.records().next().context("the page is empty")??)
+        };
+        let (original, letter) = (first_of(&job.stream).await?, first_of(&job.dead_letters).await?);
+        ensure!(letter.event.created == Some(original.time), "it has {:?}", letter.event.created);
         Ok(())
     }
 

@@ -200,6 +200,10 @@ abstract class Call<T> {
       return future.get();
     } catch (InterruptedException e) {
       future.cancel(false);
+      // The response may have come just then, and the caller does not get it.
+      if (call != null) {
+        call.noteUnsettled();
+      }
       Thread.currentThread().interrupt();
       throw new UnknownOutcomeException(
           Reason.INTERRUPTED, call == null ? null : call.id, "the thread was interrupted");

@@ -18,6 +18,9 @@ final class ChosenIdCall extends BatchCall {
   /** A late retry's first step, until it has found an outcome. */
   private OutcomeCall cancel;
 
+  /** Set once the caller has stopped waiting. A later response settles nothing for it. */
+  private boolean isAbandoned;
+
   ChosenIdCall(Router router, dev.kore.proto.v1.Batch batch, RequestId id, long timeout) {
     super(router, batch);
     this.id = id;
@@ -79,14 +82,14 @@ final class ChosenIdCall extends BatchCall {
       throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
     }
     Receipt receipt = super.decode(response);
-    id.unsettled.set(null);
+    noteSettled();
     return receipt;
   }
 
   @Override
   RuntimeException report(RuntimeException failure) {
     if (failure instanceof AbortedException) {
-      id.unsettled.set(null);
+      noteSettled();
     } else if (failure instanceof UnknownOutcomeException) {
       noteUnsettled();
     }
@@ -94,7 +97,14 @@ final class ChosenIdCall extends BatchCall {
   }
 
   @Override
-  void noteUnsettled() {
-    id.unsettled.compareAndSet(null, began);
+  synchronized void noteUnsettled() {
+    isAbandoned = true;
+    id.unsettled.compareAndSet(null, earlier == null ? began : earlier);
+  }
+
+  private synchronized void noteSettled() {
+    if (!isAbandoned) {
+      id.unsettled.set(null);
+    }
   }
 }

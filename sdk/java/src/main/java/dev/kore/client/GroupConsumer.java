@@ -227,7 +227,7 @@ public final class GroupConsumer implements AutoCloseable {
       restartReading();
     }
     committer.enqueue(member(), List.of());
-    committer.flush(owned.uncommitted.values().stream().filter(owned::isStillOwned).toList());
+    committer.flush(owned.stillOwned());
     owned.markCommitted();
   }
 

@@ -207,27 +207,35 @@ final class OwnedPartitions {
   /** Returns those of the uncommitted offsets whose partitions the member still owns. */
   List<PartitionCommit> markCommitted() {
     isCommitPending = false;
-    var commits = new ArrayList<PartitionCommit>(uncommitted.size());
-    for (PartitionCommit commit : uncommitted.values()) {
-      if (advance(commit)) {
-        commits.add(commit);
-      }
-    }
+    List<PartitionCommit> commits = stillOwned();
+    commits.forEach(this::advance);
     uncommitted.clear();
     return commits;
   }
 
-  private boolean advance(PartitionCommit commit) {
-    boolean isOwned = isStillOwned(commit);
-    if (isOwned) {
-      partitions.get(commit.getPartition()).committed = commit.getOffset();
+  private void advance(PartitionCommit commit) {
+    Owned owned = partitions.get(commit.getPartition());
+    if (owned != null && owned.generation == commit.getGeneration()) {
+      owned.committed = commit.getOffset();
     }
-    return isOwned;
   }
 
-  boolean isStillOwned(PartitionCommit commit) {
-    Owned owned = partitions.get(commit.getPartition());
-    return owned != null && owned.generation == commit.getGeneration();
+  /** Returns the offsets of only what was delivered since each partition was last assigned. */
+  List<PartitionCommit> stillOwned() {
+    var commits = new ArrayList<PartitionCommit>(uncommitted.size());
+    for (PartitionCommit commit : uncommitted.values()) {
+      Owned owned = partitions.get(commit.getPartition());
+      if (owned == null) {
+        continue;
+      }
+      if (owned.generation == commit.getGeneration()) {
+        commits.add(commit);
+      } else if (owned.isInitialized && owned.next.value > owned.committed) {
+        var own = commit.toBuilder().setGeneration(owned.generation).setExpected(owned.committed);
+        commits.add(own.setOffset(owned.next.value).build());
+      }
+    }
+    return commits;
   }
 
   /**

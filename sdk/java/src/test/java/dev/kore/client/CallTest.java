@@ -2,6 +2,7 @@ package dev.kore.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -252,6 +253,20 @@ class CallTest {
     assertTrue(
         assertThrows(UnknownOutcomeException.class, () -> client.commit(batch)).id().isPresent());
     assertTrue(Thread.interrupted());
+  }
+
+  @Test
+  void aReceiptThatNobodyWaitsForLeavesTheIdWithItsFirstSend() {
+    respondWith(COMMITTED);
+    client.commit(batch);
+    var id = RequestId.chosen("pay", Duration.ofHours(1));
+    // The node cannot respond meanwhile.
+    synchronized (this) {
+      client.commitAsync(new Batch().put(Key.of("t", "k"), "v").withId(id)).cancel(false);
+    }
+    client.commit(batch);
+    assertEquals(3, calls.size());
+    assertNotNull(id.firstSent());
   }
 
   @Test
