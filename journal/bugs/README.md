@@ -595,7 +595,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2201-throttled-tier-starves-a-fetch](bug-2201-throttled-tier-starves-a-fetch.md) | Throttled reads of the tier kept a Kafka consumer from a healthy topic. | A fetch reads in the background whatever its node lacks. | Fixed. |
 | [bug-2250-rehearsed-upgrade-deletes-objects](bug-2250-rehearsed-upgrade-deletes-objects.md) | A copy that rehearsed an upgrade deleted the original's objects. | An earlier release's tier awaits an operator. | Fixed. |
 | [bug-2251-cloned-volume-deletes-objects](bug-2251-cloned-volume-deletes-objects.md) | A clone of the volumes deleted the original's objects. | A place includes its device. | Fixed. |
-| [bug-2252-laggard-vouches-for-a-checkpoint](bug-2252-laggard-vouches-for-a-checkpoint.md) | Two replicas discard an unreadable checkpoint, though the third is behind. | None. | Open. |
+| [bug-2252-laggard-vouches-for-a-checkpoint](bug-2252-laggard-vouches-for-a-checkpoint.md) | Two replicas discarded an unreadable checkpoint, though the third was behind. | A peer must have all that the node's log lacks. | Fixed. |
 | [bug-2253-bad-mirror-stops-a-lone-node](bug-2253-bad-mirror-stops-a-lone-node.md) | A bad sector in one copy of its map stopped a lone node. | It uses the other copy. | Fixed. |
 | [bug-2450-inspect-hides-a-forgotten-commit](bug-2450-inspect-hides-a-forgotten-commit.md) | HTTP's inspection said `no_outcome` of a forgotten commit. | It says `too_old` once cluster time is past the first send plus the time to keep. | Fixed. |
 | [bug-2451-far-import-with-expiries](bug-2451-far-import-with-expiries.md) | A distant import with expiries sent one batch at a time. | It sends more while its batches hardly wait for each other. | Fixed. |

@@ -14,6 +14,7 @@ mod events;
 mod file_number;
 pub mod identity;
 mod mirrored;
+mod owner;
 mod wal;
 
 pub use checkpoints::{CheckpointPosition, Checkpoints};
@@ -24,4 +25,5 @@ pub use events::{
     CompactionPass, EventLookup, EventStore, EventStoreConfig, Evictable, FetchedEvents, Hole,
     LocalLimits, ObjectList, ReadMiss, RetentionPlan, StoreTime, StreamLimits,
 };
+pub use owner::FileOwner;
 pub use wal::{Flush, Wal, WalConfig, WalHealth, WalPreallocator, WalReader, WalReplay};

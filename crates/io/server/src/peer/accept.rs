@@ -4,6 +4,7 @@
 use std::io;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kore_control::{ClusterMap, DiskId, MetadataChange, MetadataProposal};
 use kore_model::Response;
 use kore_node::{Envelope, Epoch, EpochOrder, Input, Job, LinkEvent, WorkerId};
@@ -13,11 +14,12 @@ use tracing::warn;
 
 use super::callers::CallerLog;
 use super::dial::post_accepted_before;
-use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
+use super::handshake::{self, ConnectionPurpose, DialerInfo, GroupCopy, Hello, HelloResponse};
 use super::{Peers, enable_keepalive, reset_on_close};
 use crate::cluster::node_info::NodeInfo;
 use crate::os::clock;
 use crate::shared::inbox::RequestCost;
+use crate::shared::node::Node;
 use crate::shared::peer_frames::{FrameReader, malformed};
 
 /// How long an admission may take. It is well within the caller's timeout, and the caller retries.
@@ -86,7 +88,9 @@ pub async fn serve(
             local.node_info_in_turn().await
         }
         (
-            Hello::Envelopes(DialerInfo { expected_disk, .. }) | Hello::GetEpoch(expected_disk),
+            Hello::Envelopes(DialerInfo { expected_disk, .. })
+            | Hello::GetEpoch(expected_disk)
+            | Hello::GetCopies(expected_disk),
             _,
         ) if expected_disk != local.info.disk => {
             if local.saved_map.is_none() {
@@ -98,10 +102,12 @@ pub async fn serve(
         (Hello::Relay(cluster, to), Some(peers)) => {
             return super::detour::relay(socket, cluster, to, &peers.node).await;
         }
-        (Hello::Envelopes(_) | Hello::GetEpoch(_) | Hello::Relay(..), None) => {
-            HelloResponse::Starting
-        }
+        (
+            Hello::Envelopes(_) | Hello::GetEpoch(_) | Hello::GetCopies(_) | Hello::Relay(..),
+            None,
+        ) => HelloResponse::Starting,
         (Hello::GetEpoch(_), Some(peers)) => HelloResponse::Epoch(peers.fence.epoch),
+        (Hello::GetCopies(_), Some(peers)) => HelloResponse::Copies(copies(&peers.node).await),
         (Hello::Envelopes(dialer), Some(peers)) => {
             let map = peers.node.view.map();
             if dialer.cluster != map.cluster || dialer.node == peers.node.id {
@@ -119,6 +125,19 @@ pub async fn serve(
         }
     };
     handshake::respond(&mut socket, &response).await
+}
+
+async fn copies(node: &Node) -> Vec<GroupCopy> {
+    let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
+    let mut missing = node.events.missing_events();
+    missing.retain(|_, count| *count > 0);
+    let whole = statuses.into_iter().flat_map(|it| it.replicas).filter(|it| !it.restoring);
+    Vec::from_iter(whole.map(|replica| GroupCopy {
+        group: replica.group,
+        last_entry: replica.recovery.last_entry,
+        is_leader: replica.serving,
+        lacks_events: missing.keys().any(|&it| replica.group == node.layout.group_of(it).into()),
+    }))
 }
 
 /// Returns `None` if we accept this process of the peer, or else the response that turns it away.

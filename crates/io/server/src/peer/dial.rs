@@ -61,6 +61,7 @@ pub async fn dial(
         | HelloResponse::NodeInfo(_)
         | HelloResponse::Waiting(_)
         | HelloResponse::Relaying
+        | HelloResponse::Copies(_)
         | HelloResponse::Epoch(_) => {}
     }
     Ok(None)

@@ -8,8 +8,8 @@
 use std::io;
 use std::time::Duration;
 
-use kore_control::{ClusterId, ClusterVersion, DiskId, MetadataProposal};
-use kore_model::NodeId;
+use kore_control::{ClusterId, ClusterVersion, DiskId, GroupId, MetadataProposal};
+use kore_model::{LogIndex, NodeId, Term};
 use kore_node::{Epoch, StampEcho};
 use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
@@ -53,6 +53,8 @@ pub enum Hello {
     Order(Order),
     /// Asks the node to connect to this member, and to copy all that follows in both directions.
     Relay(ClusterId, NodeId),
+    /// Asks what the running node with this disk could restore a peer from.
+    GetCopies(DiskId),
 }
 
 /// An operator's order to an empty node. It lapses unless it is repeated.
@@ -124,6 +126,18 @@ pub enum HelloResponse {
     Revoked,
     /// An empty node's response to `Order`.
     Waiting(Option<Waiting>),
+    /// The response to `GetCopies`.
+    Copies(Vec<GroupCopy>),
+}
+
+/// A replica whose state and log together have every entry up to its last.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GroupCopy {
+    pub group: GroupId,
+    pub last_entry: (Term, LogIndex),
+    pub is_leader: bool,
+    /// Whether it has yet to backfill some events.
+    pub lacks_events: bool,
 }
 
 /// The error for a peer that speaks this version of the protocol.

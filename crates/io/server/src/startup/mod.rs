@@ -222,6 +222,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         security.clone(),
         listener.node_info(),
         map.clone(),
+        &wal,
     )));
     let checkpoints = Checkpoints::open(disk.clone())?;
     let sizes = EventStoreConfig::within(options.memory_limit);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use super::privacy::{self, create_private_directory};
 use super::writeback::{self, Writeback};
 use super::{Disk, File, directory_of};
-use crate::{Error, Result};
+use crate::{Error, FileOwner, Result};
 
 const LOCK: &str = "lock";
 /// The smallest unit that the page cache writes to the device.
@@ -42,7 +42,7 @@ pub struct RealDisk {
 }
 
 /// Says whether another node has a copy of what this one cannot read. It may block.
-pub type MayDiscard = Arc<dyn Fn() -> bool + Send + Sync>;
+pub type MayDiscard = Arc<dyn Fn(FileOwner) -> bool + Send + Sync>;
 
 /// What a read that keeps failing means.
 #[derive(Clone, Default)]
@@ -305,9 +305,9 @@ impl File for RealFile {
 }
 
 impl FailedReads {
-    fn may_discard(&self) -> bool {
+    fn may_discard(&self, path: &str) -> bool {
         let guard = self.guard.lock().clone();
-        guard.is_none_or(|may_discard| may_discard())
+        guard.is_none_or(|may_discard| may_discard(FileOwner::of(path)))
     }
 
     fn repeat<T>(&self, path: &str, at: u64, mut read: impl FnMut() -> io::Result<T>) -> Result<T> {
@@ -321,7 +321,7 @@ impl FailedReads {
             let Error::Unreadable { path, at } = error else { return Err(error) };
             match pauses.next() {
                 Some(pause) => sleep(pause),
-                None if !self.may_discard() => {
+                None if !self.may_discard(&path) => {
                     return Err(Error::OnlyCopyUnreadable { path, at });
                 }
                 None => return Err(Error::Unreadable { path, at }),

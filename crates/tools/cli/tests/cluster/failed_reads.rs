@@ -88,7 +88,6 @@ async fn a_lone_node_starts_though_it_cannot_read_a_file_that_it_does_not_need()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 2252")]
 async fn a_checkpoint_is_kept_if_the_only_replica_that_can_read_its_own_is_behind() {
     let mut bad_sectors = BadSectors::new().unwrap();
     let mut kore = start(Kore::options(3), bad_sectors.env()).await;
@@ -102,13 +101,21 @@ async fn a_checkpoint_is_kept_if_the_only_replica_that_can_read_its_own_is_behin
     kore.nodes.kill_all();
     (0..2).for_each(|node| bad_sectors.add(&checkpoint(&kore, node), 0).unwrap());
     (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
-    let mut is_kept = false;
     for node in 0..2 {
-        until("it stops, or deletes the file", async || {
-            is_kept |= kore.nodes.exit_status(node).is_some();
-            is_kept || !checkpoint(&kore, node).exists()
+        until("it stops", async || {
+            assert!(checkpoint(&kore, node).exists(), "it was deleted on a laggard's word");
+            kore.nodes.exit_status(node).is_some()
         })
         .await;
     }
-    assert!(is_kept, "known issue 2252");
+    // One peer that is not behind is enough, though it has no leader.
+    kore.nodes.kill(2);
+    bad_sectors.remove(|_| true).unwrap();
+    bad_sectors.add(&checkpoint(&kore, 0), 0).unwrap();
+    let unreadable = fs::read(checkpoint(&kore, 0)).ok();
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    until("it is discarded", async || fs::read(checkpoint(&kore, 0)).ok() != unreadable).await;
+    kore.nodes.restart(2).unwrap();
+    kore.settle().await;
+    assert_kept(&kore, count).await;
 }
