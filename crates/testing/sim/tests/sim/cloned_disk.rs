@@ -99,13 +99,17 @@ fn a_peer_that_has_restarted_and_got_ahead_does_not_excuse_an_original() -> Judg
 /// C keeps only the last two epochs of A, so the original's own could push the clone's out.
 #[test]
 fn an_original_that_is_killed_at_any_point_of_its_starts_is_not_excused() -> Judgement {
-    for doublings in 0..12 {
+    for (doublings, is_isolated) in (0..12).flat_map(|it| [(it, false), (it, true)]) {
         let mut world = an_order_that_is_pending()?;
         let clone = a_clone_that_both_reach(&mut world)?;
         lagging(&mut world);
         assert!(clone_and_b_commit(&mut world, clone, "paid")?);
         world.cluster.destroy_clone();
         world.cluster.kill(B);
+        // Otherwise C may tell the first of these processes of the clone, and the disk remembers that.
+        if is_isolated {
+            world.cluster.isolate(A);
+        }
         for _ in 0..3 {
             world.cluster.start(A);
             world.run_for(std::time::Duration::from_micros(50 << doublings))?;
