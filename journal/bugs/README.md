@@ -586,6 +586,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3000-fetched-file-outgrows-its-state](bug-3000-fetched-file-outgrows-its-state.md) | A transfer had to read a file many times the size of its state. | A peer that is too far from the end gets a new file. | Fixed. |
 | [bug-3001-reload-reads-a-slice-at-a-time](bug-3001-reload-reads-a-slice-at-a-time.md) | `recover` was slow on a survivor that had unloaded its state. | It reads larger chunks. | Fixed. |
 | [bug-3002-mark-outlives-its-map](bug-3002-mark-outlives-its-map.md) | A killed node waited for all its peers, if its map had just been written. | The log keeps the map that the last mark speaks for. | Fixed. |
+| [bug-3003-tied-votes-split-the-time](bug-3003-tied-votes-split-the-time.md) | After a pause, tied votes keep the time of a large cluster split. | None. | Open. |
 | [bug-2004-upgrade-on-a-full-disk](bug-2004-upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk. | The identity's second copy gives up its room. | Fixed. |
 | [bug-2600-old-backup-counts-as-synchronised](bug-2600-old-backup-counts-as-synchronised.md) | A backup of 0.1.0 counted as one of synchronised clocks, so with no NTP every restored key with a TTL waited. | It counts as one with no NTP. | Fixed. |
 | [bug-2601-cut-off-follower-reads-a-dropped-table](bug-2601-cut-off-follower-reads-a-dropped-table.md) | A replica that was cut off served a dropped table's pages. | A follower serves a page only to its leader. | Fixed. |

@@ -44,6 +44,54 @@ fn a_minority_that_was_paused_with_most_of_its_neighbours_catches_up() -> Judgem
     Ok(())
 }
 
+/// Hosts that each have most of their votes among themselves. Their other neighbours all have exactly half.
+fn neighbourhood_behind_ties(world: &World) -> Option<Vec<HostId>> {
+    let (map, hosts) = (world.cluster.map(), Vec::from_iter(world.cluster.hosts()));
+    let node = |host: HostId| -> NodeId { world.cluster[host].node().expect("it has joined") };
+    let set_of = |bits: u32| hosts.iter().copied().filter(|it| bits >> it.0 & 1 == 1).collect();
+    (1..(1 << hosts.len()) - 1).map(set_of).find(|set: &Vec<HostId>| {
+        hosts.iter().all(|host| {
+            let neighbours = map.neighbours(node(*host));
+            let inside = set.iter().filter(|&&it| neighbours.contains(&node(it))).count();
+            match set.contains(host) {
+                true => 2 * (inside + 1) > neighbours.len() + 1,
+                false => inside == 0 || 2 * inside == neighbours.len() + 1,
+            }
+        })
+    })
+}
+
+/// How far apart the hosts' times are.
+fn spread(world: &World) -> Duration {
+    let times = world.cluster.hosts().filter_map(|host| world.cluster[host].process()?.time);
+    let lags = Vec::from_iter(times.map(|(date, at)| wall_clock(at) - date));
+    let (least, most) = lags.iter().min().zip(lags.iter().max()).expect("they have times");
+    *most - *least
+}
+
+#[test]
+#[should_panic(expected = "known issue 3003")]
+fn a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied() {
+    let spread_after_the_pause = |has_few_neighbours: bool| -> Judgement<Duration> {
+        let mut world = World::new(Shape { has_few_neighbours, ..Shape::plain(11, 5) }, 0)?;
+        world.run_for(3 * SECOND)?;
+        let paused = neighbourhood_behind_ties(&world).expect("this shape has one");
+        paused.iter().for_each(|&host| world.cluster.pause(host));
+        world.run_for(2 * SECOND)?;
+        paused.iter().for_each(|&host| world.cluster.resume_machine(host, 2 * SECOND));
+        paused.iter().for_each(|&host| world.cluster.set_clock(host, 0));
+        world.run_for(10 * SECOND)?;
+        let unaided = spread(&world);
+        world.cluster.accept_clocks_after_pause(paused[0]);
+        world.run_for(10 * SECOND)?;
+        assert!(spread(&world) < SECOND, "accepting the clocks does not help");
+        Ok(unaided)
+    };
+    assert!(spread_after_the_pause(false).unwrap() < SECOND, "a small cluster stays split");
+    let spread = spread_after_the_pause(true).unwrap();
+    assert!(spread < SECOND, "known issue 3003: the times stay {spread:?} apart");
+}
+
 #[test]
 fn a_neighbourhood_that_wakes_cut_off_from_the_rest_ends_no_lifetime_early() -> Judgement {
     wake_a_neighbourhood(|_, _| Ok(()))
