@@ -103,7 +103,10 @@ async fn a_checkpoint_is_kept_if_the_only_replica_that_can_read_its_own_is_behin
     (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
     for node in 0..2 {
         until("it stops", async || {
-            assert!(checkpoint(&kore, node).exists(), "it was deleted on a laggard's word");
+            assert!(
+                checkpoint(&kore, node).exists(),
+                "it was deleted on a lagging follower's word"
+            );
             kore.nodes.exit_status(node).is_some()
         })
         .await;
