@@ -196,23 +196,25 @@ impl PartitionReplica {
         self.applier.backlog_bytes > cx.state.config.backlog_bytes
     }
 
-    /// Drops the entries that have piled up since a snapshot was installed, if memory or the log
+    /// Drops the entries that have piled up since a snapshot was installed, if memory or the disk
     /// has no room for them. The transfer keeps what it has loaded, and goes on to a later
     /// checkpoint in the same file, which has each row once however often it was written.
+    ///
+    /// If they only pin the log, they leave the log and stay in memory. No commit has counted on them.
     fn skip_entries_without_room(&mut self, cx: &mut Context) {
         let needs_memory = self.applier.backlog_bytes > cx.state.config.slice_bytes
             && self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory());
         let is_short = cx.is_disk_scarce() || cx.is_short_of(cx.id(), Resource::Memory);
         let pins_log = self.raft.pins_log(cx);
         let lacks_room = self.is_backlog_full(cx) || needs_memory || (is_short && pins_log);
-        if self.raft.is_log_uncounted()
-            && (lacks_room
-                || (pins_log && self.transfer.as_mut().is_some_and(|it| it.try_to_prolong())))
-        {
+        if self.raft.is_log_uncounted() && lacks_room {
             rare!("a restoring replica dropped its backlog");
-            self.transfer.iter_mut().filter(|_| lacks_room).for_each(|it| it.speed_up());
+            self.transfer.iter_mut().for_each(|it| it.speed_up());
             self.raft.skip_committed(cx);
             self.applier.drop_backlog_through(LogIndex::MAX);
+        } else if self.raft.is_log_uncounted() && pins_log && self.gap().is_some() {
+            self.backlog_base = self.gap_entry();
+            self.raft.skip_committed(cx);
         } else if self.is_backlog_full(cx) && self.raft.is_led_from_later_epoch() {
             // We can take no checkpoint of that epoch until our log has entered it. The log keeps
             // these entries.
@@ -398,7 +400,13 @@ impl PartitionReplica {
     /// The entry that a fetched state must include, if we need one.
     fn entry_to_fetch(&self) -> Option<LogId> {
         let smaller = self.smaller_state.filter(|it| it.index() > self.applier.partition.index());
-        self.gap().map(|index| self.raft.committed_log_id(index)).or(smaller)
+        self.gap_entry().or(smaller)
+    }
+
+    fn gap_entry(&self) -> Option<LogId> {
+        let index = self.gap()?;
+        let skipped = self.backlog_base.filter(|it| it.index() == index);
+        Some(skipped.unwrap_or_else(|| self.raft.committed_log_id(index)))
     }
 
     fn gap(&self) -> Option<LogIndex> {

@@ -34,6 +34,8 @@ pub(super) struct PartitionReplica {
     pub own_file_read: Option<Box<OwnFileRead>>,
     /// An entry at which the leader's state was smaller than one that we have no room to save.
     pub smaller_state: Option<LogId>,
+    /// The entry that the backlog follows, if the log has let go of it.
+    pub backlog_base: Option<LogId>,
     /// The last snapshot that we were offered and had no memory for.
     oversized_snapshot: Option<LogIndex>,
     pub rebuild: RebuildRecord,
@@ -80,6 +82,7 @@ impl PartitionReplica {
             transfer: None,
             own_file_read: None,
             smaller_state: None,
+            backlog_base: None,
             oversized_snapshot: None,
             rebuild: RebuildRecord::default(),
             is_writing_empty_checkpoint: false,

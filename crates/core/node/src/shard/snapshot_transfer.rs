@@ -49,9 +49,6 @@ const STUCK_AFTER_TRIES: usize = 2;
 /// How long a transfer that has run out of memory keeps what it has loaded. It is drawn at random, so
 /// that the first to give up makes room for the others.
 const MEMORY_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
-/// How often a transfer goes on to a later checkpoint only to keep the log within its size. One that is
-/// slower than the log's turnover would otherwise never end.
-const PROLONGINGS_MAX: usize = 3;
 /// How far a pass may fall behind half of the last one's rate, and still have its file kept.
 const KEEP_SLACK: Duration = Duration::from_secs(5);
 
@@ -85,7 +82,6 @@ pub(super) struct SnapshotTransfer {
     /// When to give up what is loaded, if memory has run out.
     gives_up_at: Option<Instant>,
     is_too_large: bool,
-    prolongings: usize,
 }
 
 /// The chunks that a sender's disk is reading, and since when. If each request that is sent again
@@ -150,7 +146,6 @@ impl SnapshotTransfer {
             chunk_slices: 1,
             gives_up_at: None,
             is_too_large: false,
-            prolongings: 0,
         }
     }
 
@@ -310,12 +305,6 @@ impl SnapshotTransfer {
             | TransferMessage::FileReplaced(_) => {}
         }
         None
-    }
-
-    /// Returns whether the backlog may be dropped once more, on a node that has room for it.
-    pub fn try_to_prolong(&mut self) -> bool {
-        self.prolongings += 1;
-        self.prolongings <= PROLONGINGS_MAX
     }
 
     /// Asks for larger chunks from now on, because the writes have outrun the transfer.

@@ -72,22 +72,47 @@ fn nothing_is_lost_in_a_crash_after_a_backlog_was_dropped() -> Judgement {
     })
 }
 
-/// B's disk has room, and its transfer outlasts eight logs of writes.
+#[test]
+fn a_log_keeps_to_its_size_through_a_long_transfer() -> Judgement {
+    [false, true].into_iter().try_for_each(|crashes| {
+        let mut story = outlast_eight_logs(false)?;
+        let [ours, usual] = [story.b, story.c].map(|host| story.log_bytes(host));
+        assert!(ours < 2 * usual, "it has {ours} bytes, and a healthy log {usual}");
+
+        if crashes {
+            story.world.cluster.cut_power(story.b);
+        }
+        story.world.recover()?;
+        story.b_can_stand_in()
+    })
+}
+
 #[test]
 #[should_panic(expected = "known issue 2050")]
-fn a_log_keeps_to_its_size_through_a_long_transfer() {
-    let mut story = Story::with_b_far_behind().unwrap();
-    let Story { b, c, .. } = story;
+fn a_log_keeps_to_its_size_through_a_long_transfer_after_a_restart() {
+    let story = outlast_eight_logs(true).unwrap();
+    let [ours, usual] = [story.b, story.c].map(|host| story.log_bytes(host));
+    assert!(ours < 2 * usual, "known issue 2050: it has {ours} bytes, and a healthy log {usual}");
+}
+
+/// B's disk has room, and its transfer outlasts eight logs of writes.
+fn outlast_eight_logs(restarts: bool) -> Judgement<Story> {
+    let mut story = Story::with_b_far_behind()?;
+    let b = story.b;
     story.world.cluster.start(b);
-    story.run_until("B is restoring", |story| story.replica(b).restoring).unwrap();
     story.slow_transfers();
+    story.run_until("B is restoring", |story| story.replica(b).restoring)?;
+    if restarts {
+        story.world.run_for(A_MOMENT)?;
+        story.world.cluster.kill(b);
+        story.world.cluster.start(b);
+    }
     for _ in 0..8 * LOG_BYTES as usize / ROW_BYTES {
-        story.write(1).unwrap();
-        story.world.run_for(Duration::from_millis(10)).unwrap();
+        story.write(1)?;
+        story.world.run_for(Duration::from_millis(10))?;
     }
     assert!(story.replica(b).restoring);
-    let [ours, usual] = [b, c].map(|host| story.log_bytes(host));
-    assert!(ours < 2 * usual, "known issue 2050: it has {ours} bytes, and a healthy log {usual}");
+    Ok(story)
 }
 
 /// The sender keeps its file for B, and that gets every version of every row.

@@ -373,7 +373,9 @@ fn writes_wait_for_a_kept_file_only_while_its_transfer_goes_on() -> Judgement {
 /// A chunk still comes each second or so, and so B never finds its sender silent.
 #[test]
 fn a_transfer_that_slows_to_a_trickle_ceases_to_hold_up_writes() -> Judgement {
-    let mut story = Story::with_b_far_behind()?;
+    // B drops its backlog, so it needs the later checkpoints in the file too.
+    let shape = Shape { backlog_bytes: 40 * ROW_BYTES, ..Story::shape(1) };
+    let mut story = Story::shaped(shape, 0)?.leave_b_behind()?;
     story.hold_chunks();
     story.world.cluster.start(story.b);
     let (mut step, mut refused) = (0, 0);
