@@ -94,7 +94,6 @@ cause, so this needs a quiet one.
 ## What is left
 
 - A node's return still costs one second at three times the usual p99.
-- Loss of packets on their way *to* a node is mostly not seen.
 - A hot leader that is short of CPU is excused, unless that also shows in its round trips.
-- Of two slow neighbours, only one is demoted.
+- Of two mildly slow neighbours, only one is demoted. Bugs [3401](bugs/bug-3401-incoming-loss.md) and [3402](bugs/bug-3402-two-slow-neighbours.md) changed these rules.
 - `kore bench` has no slow link, since that needs `netem` or a delay that can change while a node runs.

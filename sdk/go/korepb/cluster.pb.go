@@ -87,7 +87,7 @@ const (
 	Slowness_CPU Slowness_Bottleneck = 1
 	// Microseconds for a round trip to its nearest peer.
 	Slowness_LINK Slowness_Bottleneck = 2
-	// Retransmissions per million TCP segments.
+	// Retransmissions, or arrivals out of order, per million TCP segments.
 	Slowness_LOSS Slowness_Bottleneck = 3
 )
 

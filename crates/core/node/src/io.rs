@@ -146,9 +146,9 @@ pub enum Input {
     FullStreams(std::collections::BTreeSet<kore_model::StreamId>),
     /// Tells the system worker how much room this node has for staged records, whenever that changes.
     StagingRoom(StagingRoom),
-    /// Tells the system worker the fraction of recent packets that were lost, whenever that
-    /// changes.
-    PacketLoss { ppm: u32 },
+    /// Tells the system worker the fractions of recent packets that were sent again, and that
+    /// arrived out of order, whenever either changes.
+    PacketLoss { ppm: u32, out_of_order_ppm: u32 },
     /// Tells the system worker that nobody had asked for the standby's promotion by this instant.
     GrantSiteLease { as_of: Instant },
     /// Tells every worker that the process will soon end. Its groups transfer their leadership

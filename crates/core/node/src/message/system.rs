@@ -38,6 +38,8 @@ pub(crate) struct NodeHeartbeat {
 pub(crate) struct SpeedReport {
     /// One figure for each [`Bottleneck`], in the units of [`kore_model::Slowness`].
     pub figures: [u32; 4],
+    /// The share of its incoming segments that arrive out of order, as those after a lost one do.
+    pub out_of_order_ppm: u32,
     /// The node's work per second. See [`crate::context::WorkerState::work`].
     pub work: u32,
     pub severity: u32,

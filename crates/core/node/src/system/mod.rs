@@ -314,7 +314,9 @@ impl SystemWorker {
             Input::StagingRoom(room) => self.pressure.set_staging_room(room, cx),
             Input::FullStreams(streams) => self.pressure.set_full_streams(streams, cx),
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
-            Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
+            Input::PacketLoss { ppm, out_of_order_ppm } => {
+                (self.gauges.loss_ppm, self.gauges.out_of_order_ppm) = (ppm, out_of_order_ppm);
+            }
             Input::TrustDisk => {
                 self.trust.begin();
                 self.announce_trust(cx);

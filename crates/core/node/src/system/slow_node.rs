@@ -5,7 +5,8 @@
 //! median of its neighbours'. That needs neither the control group nor the node's own disk.
 //!
 //! - A cluster that is slow everywhere demotes nobody, since no node stands out.
-//! - Of two neighbours at most one stays demoted, so every group keeps replicas that may lead.
+//! - Of two neighbours at most one stays demoted, unless both are far over their limits. So a node
+//!   that slows down under a neighbour's leaders is not demoted in turn.
 //! - A node that does more work than its peers is allowed to be slower than they are.
 //! - A node without leaders has less to do, and so may only seem to have recovered. Each relapse
 //!   therefore doubles the time for which it must look healthy.
@@ -29,12 +30,17 @@ const FACTOR: u64 = 3;
 /// So many usual round trips, of at most so many microseconds, are added to the floors.
 const FLOOR_ROUND_TRIPS: u64 = 4;
 const FLOOR_ROUND_TRIP_MAX: u32 = 10_000;
+/// The least share of segments out of order that counts as a loss. It is above the floor of
+/// retransmissions, because one lost segment can put many out of order.
+const OUT_OF_ORDER_FLOOR: u64 = 10_000;
 /// A node whose round trip is this much longer than its peers' has a queue of packets.
 const QUEUE_MICROS: u32 = 3000;
 /// A severity is a figure as a percentage of that limit. The gap between these two thresholds
 /// prevents flapping.
 const SLOW: u32 = 100;
 const HEALTHY: u32 = 70;
+/// At this multiple of those thresholds, a node is demoted whatever its neighbours are.
+const SEVERE: u32 = 4;
 /// How long a node must be slow before it is demoted. If its peers have slowed down at the same
 /// moment, they report that within this time.
 const CONFIRM_WAIT: Duration = Duration::from_millis(500);
@@ -57,6 +63,7 @@ pub(super) struct SpeedSample {
     pub sync: Duration,
     pub shard_delay: Duration,
     pub loss_ppm: u32,
+    pub out_of_order_ppm: u32,
     pub work_per_second: u32,
 }
 
@@ -66,6 +73,7 @@ pub(super) struct SlowNodeDetector {
     syncs: Window,
     shard_delays: Window,
     losses: Window,
+    out_of_order: Window,
     work: Window,
     peers: BTreeMap<NodeId, Peer>,
     report: SpeedReport,
@@ -140,7 +148,7 @@ impl SlowNodeDetector {
         self.report.severity = worst.map_or(0, |(severity, _)| severity);
         match self.demotion {
             None => self.consider_demotion(worst, now),
-            Some(demotion) => self.consider_recovery(demotion, id, now),
+            Some(demotion) => self.consider_recovery(demotion, worst, id, now),
         }
         self.report.is_demoted = self.demotion.is_some();
     }
@@ -155,6 +163,7 @@ impl SlowNodeDetector {
             links.min().unwrap_or(0),
             self.losses.push(sample.loss_ppm),
         ];
+        self.report.out_of_order_ppm = self.out_of_order.push(sample.out_of_order_ppm);
         self.report.work = self.work.push(sample.work_per_second);
     }
 
@@ -177,14 +186,13 @@ impl SlowNodeDetector {
         // A node that has taken over one more group is only a little busier, but that can fill its
         // network's queues. Its leaders would fill those of its neighbours in turn.
         let is_a_little_busier = 5 * u64::from(self.report.work) > 6 * u64::from(usual_work);
-        let usual = |of: Bottleneck| sorted(&|it| it.figures[of as usize])[reports.len() / 2];
+        let median = |figure: &dyn Fn(&SpeedReport) -> u32| sorted(figure)[reports.len() / 2];
         let link = self.report.figures[Bottleneck::Link as usize];
-        let round_trip = usual(Bottleneck::Link);
+        let round_trip = median(&|it| it.figures[Bottleneck::Link as usize]);
         let has_queue = link > round_trip.saturating_add(QUEUE_MICROS);
-        let judge = |bottleneck: Bottleneck| {
-            let measured = self.report.figures[bottleneck as usize];
-            let usual = usual(bottleneck);
-            let limit = floor(bottleneck, round_trip).max(FACTOR * u64::from(usual));
+        let judge = |bottleneck, floor: u64, figure: &dyn Fn(&SpeedReport) -> u32| {
+            let (measured, usual) = (figure(&self.report), median(figure));
+            let limit = floor.max(FACTOR * u64::from(usual));
             let limit = match bottleneck {
                 // The busiest node's queues would only move with its leaders. Balancing load is the
                 // planner's job.
@@ -198,16 +206,21 @@ impl SlowNodeDetector {
             let severity = (100 * u64::from(measured) / limit) as u32;
             Some((severity, Slowness { bottleneck, measured, usual }))
         };
-        Bottleneck::ALL.into_iter().filter_map(judge).max()
+        // A node that loses incoming packets has little to send again. Its peers have, and so would
+        // be demoted in its place.
+        let incoming = judge(Bottleneck::Loss, OUT_OF_ORDER_FLOOR, &|it| it.out_of_order_ppm);
+        let judge_one = |of| judge(of, floor(of, round_trip), &|it| it.figures[of as usize]);
+        Bottleneck::ALL.into_iter().filter_map(judge_one).chain(incoming).max()
     }
 
     fn consider_demotion(&mut self, worst: Option<(u32, Slowness)>, now: Instant) {
-        // Beside a demoted neighbour, we must be at least twice as bad. CPU does not count then,
-        // because we may be short of it only from taking over that neighbour's leaders.
+        // Beside a demoted neighbour, we must be severely slow, or twice as bad. CPU does not count
+        // then, because we may be short of it only from taking over that neighbour's leaders.
         let is_clearly_worst = |&(severity, cause): &(u32, Slowness)| {
             let mut demoted = self.peers.values().map(|it| it.report).filter(|it| it.is_demoted);
             demoted.all(|other| {
-                cause.bottleneck != Bottleneck::Cpu && severity / 2 >= other.severity.max(SLOW)
+                cause.bottleneck != Bottleneck::Cpu
+                    && severity >= other.severity.saturating_mul(2).clamp(2 * SLOW, SEVERE * SLOW)
             })
         };
         let Some((_, cause)) = worst.filter(|it| it.0 >= SLOW).filter(is_clearly_worst) else {
@@ -225,14 +238,24 @@ impl SlowNodeDetector {
         }
     }
 
-    fn consider_recovery(&mut self, mut demotion: Demotion, id: NodeId, now: Instant) {
+    fn consider_recovery(
+        &mut self,
+        mut demotion: Demotion,
+        worst: Option<(u32, Slowness)>,
+        id: NodeId,
+        now: Instant,
+    ) {
         if self.report.severity >= HEALTHY {
             demotion.last_unhealthy = now;
         }
         let is_displaced = self.peers.iter().any(|(&node, Peer { report, .. })| {
             report.is_demoted && (report.severity, node) > (self.report.severity, id)
         });
-        let is_over = is_displaced || now - demotion.last_unhealthy >= demotion.recovery;
+        let is_severe = worst.is_some_and(|(severity, cause)| {
+            cause.bottleneck != Bottleneck::Cpu && severity >= SEVERE * HEALTHY
+        });
+        let is_over =
+            (is_displaced && !is_severe) || now - demotion.last_unhealthy >= demotion.recovery;
         self.demotion = (!is_over).then_some(demotion);
         if is_over {
             self.last_recovery = Some((now, demotion.recovery));
@@ -264,8 +287,13 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const SOUND: SpeedSample =
-        SpeedSample { sync: MS, shard_delay: MS, loss_ppm: 0, work_per_second: 1000 };
+    const SOUND: SpeedSample = SpeedSample {
+        sync: MS,
+        shard_delay: MS,
+        loss_ppm: 0,
+        out_of_order_ppm: 0,
+        work_per_second: 1000,
+    };
     const SLOW_DISK: SpeedSample = SpeedSample { sync: Duration::from_millis(150), ..SOUND };
     const STARVED: SpeedSample = SpeedSample { shard_delay: Duration::from_millis(200), ..SOUND };
 
@@ -314,6 +342,14 @@ mod tests {
     }
 
     #[test]
+    fn a_lossy_node_is_demoted_and_not_the_peer_that_sees_a_part_of_its_loss() {
+        let sending = |loss_ppm| SpeedSample { loss_ppm, ..SOUND };
+        let receiving = |out_of_order_ppm| SpeedSample { out_of_order_ppm, ..SOUND };
+        assert_eq!(Nodes::default().run(3, &[receiving(35_000), sending(11_000)]), [0]);
+        assert_eq!(Nodes::default().run(3, &[sending(35_000), receiving(11_000)]), [0]);
+    }
+
+    #[test]
     fn the_busiest_node_is_excused_its_queues_but_not_its_disk() {
         let busy = |sample| SpeedSample { work_per_second: 2000, ..sample };
         assert_eq!(Nodes::default().run(5, &[busy(STARVED)]), [0; 0]);
@@ -338,11 +374,23 @@ mod tests {
     }
 
     #[test]
-    fn only_one_of_two_neighbours_stays_demoted() {
-        let mut nodes = Nodes::default();
-        assert_eq!(nodes.run(3, &[SLOW_DISK; 2]), [1]);
+    fn only_one_of_two_mildly_slow_neighbours_stays_demoted() {
+        let (mut nodes, mild) = (Nodes::default(), SpeedSample { sync: 60 * MS, ..SOUND });
+        assert_eq!(nodes.run(3, &[mild; 2]), [1]);
         assert_eq!(nodes.run(5, &[STARVED, SOUND]), [1]);
-        assert_eq!(nodes.run(3, &[SLOW_DISK, SOUND]), [0]);
+        assert_eq!(nodes.run(3, &[mild, SOUND]), [0]);
+    }
+
+    #[test]
+    fn two_neighbours_far_over_their_limits_are_both_demoted_unless_they_lack_cpu() {
+        for sample in [SLOW_DISK, SpeedSample { loss_ppm: 35_000, ..SOUND }] {
+            let mut nodes = Nodes::default();
+            assert_eq!(nodes.run(3, &[sample]), [0]);
+            assert_eq!(nodes.run(3, &[sample; 2]), [0, 1]);
+            assert_eq!(nodes.run(30, &[sample; 2]), [0, 1]);
+            assert_eq!(nodes.run(3, &[sample]), [0]);
+        }
+        assert_eq!(Nodes::default().run(3, &[STARVED; 2]), [1]);
     }
 
     #[test]

@@ -19,6 +19,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct SpeedGauges {
     pub sync: Duration,
     pub loss_ppm: u32,
+    pub out_of_order_ppm: u32,
     shard_delay: Duration,
     /// When we sent the timed probe that no shard has answered yet.
     probed: Option<Instant>,
@@ -42,6 +43,7 @@ impl SpeedGauges {
         Self {
             sync: Duration::ZERO,
             loss_ppm: 0,
+            out_of_order_ppm: 0,
             shard_delay: Duration::ZERO,
             probed: None,
             last_logged: None,
@@ -65,6 +67,7 @@ impl SpeedGauges {
             sync: if cx.state.limits.is_disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,
+            out_of_order_ppm: self.out_of_order_ppm,
             work_per_second: self
                 .shards
                 .iter()

@@ -1,8 +1,8 @@
-//! Tells the system worker what share of this machine's TCP segments are retransmissions. See
-//! `journal/slow-nodes.md`.
+//! Tells the system worker what share of this machine's TCP segments are sent again, and what share
+//! arrive out of order. See `journal/slow-nodes.md`.
 //!
 //! Heartbeats are too few to show a loss of a few percent within a second. The kernel counts every
-//! segment, including those to clients. It works only on Linux.
+//! segment, including those of clients. It works only on Linux.
 
 use std::fs::read_to_string;
 use std::sync::Arc;
@@ -14,34 +14,44 @@ use tokio::time::sleep;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_millis(200);
-/// Fewer retransmissions count as none, because one may be a probe of a peer that was only late.
-const RETRANSMISSIONS_MIN: u64 = 2;
+/// Fewer segments count as none, because one may be a probe of a peer that was only late.
+const SEGMENTS_MIN: u64 = 2;
 
 pub async fn run(node: Arc<Node>) {
-    let read = || segments(&read_to_string("/proc/net/snmp").ok()?);
-    let (Some(mut earlier), mut reported) = (read(), 0) else { return };
+    let (Some(mut earlier), mut reported) = (read_counters(), [0; 2]) else { return };
     loop {
         sleep(PERIOD).await;
-        let Some(counts) = read() else { continue };
-        let [sent, retransmitted] = [0, 1].map(|nth| counts[nth].saturating_sub(earlier[nth]));
-        let ppm = if retransmitted < RETRANSMISSIONS_MIN {
-            0
-        } else {
-            1_000_000 * retransmitted / (sent + retransmitted)
-        };
+        let Some(counts) = read_counters() else { continue };
+        let [sent, retransmitted, received, out_of_order] =
+            std::array::from_fn(|nth| counts[nth].saturating_sub(earlier[nth]));
         earlier = counts;
-        if std::mem::replace(&mut reported, ppm) != ppm {
-            node.inboxes[WorkerId::SYSTEM.0].post([Input::PacketLoss { ppm: ppm as u32 }]);
+        let shares @ [ppm, out_of_order_ppm] =
+            [per_million(retransmitted, sent + retransmitted), per_million(out_of_order, received)];
+        if std::mem::replace(&mut reported, shares) != shares {
+            node.inboxes[WorkerId::SYSTEM.0].post([Input::PacketLoss { ppm, out_of_order_ppm }]);
         }
     }
 }
 
-/// Parses how many segments were sent for the first time, and how many were retransmitted.
-fn segments(snmp: &str) -> Option<[u64; 2]> {
-    let mut lines = snmp.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
-    let counters = lines.next()?.zip(lines.next()?);
-    let count = |name| counters.clone().find(|it| it.0 == name)?.1.parse().ok();
-    Some([count("OutSegs")?, count("RetransSegs")?])
+/// The counters are not read at one instant, so the part can exceed the whole.
+fn per_million(part: u64, whole: u64) -> u32 {
+    if part < SEGMENTS_MIN { 0 } else { (1_000_000 * part / whole.max(part)) as u32 }
+}
+
+/// How many segments were sent for the first time, sent again, received, and received out of order.
+fn read_counters() -> Option<[u64; 4]> {
+    let snmp = read_to_string("/proc/net/snmp").ok()?;
+    // Some sandboxes lack the extended counters.
+    let netstat = read_to_string("/proc/net/netstat").unwrap_or_default();
+    let out_of_order = counter(&netstat, "TcpExt:", "TCPOFOQueue").unwrap_or(0);
+    let tcp = |name| counter(&snmp, "Tcp:", name);
+    Some([tcp("OutSegs")?, tcp("RetransSegs")?, tcp("InSegs")?, out_of_order])
+}
+
+/// A section of these files has a line of names, and then a line of values.
+fn counter(file: &str, section: &str, name: &str) -> Option<u64> {
+    let mut lines = file.lines().filter(|it| it.starts_with(section)).map(str::split_whitespace);
+    lines.next()?.zip(lines.next()?).find(|it| it.0 == name)?.1.parse().ok()
 }
 
 #[cfg(test)]
@@ -50,6 +60,7 @@ mod tests {
     fn the_counters_are_found_by_name() {
         let snmp =
             "Ip: A\nIp: 1\nTcp: MaxConn OutSegs RetransSegs\nTcp: -1 900 7\nUdp: B\nUdp: 2\n";
-        assert_eq!(super::segments(snmp), Some([900, 7]));
+        let found = ["OutSegs", "RetransSegs", "B"].map(|name| super::counter(snmp, "Tcp:", name));
+        assert_eq!(found, [Some(900), Some(7), None]);
     }
 }

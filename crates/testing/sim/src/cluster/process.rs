@@ -204,7 +204,8 @@ impl Cluster {
 
     /// The host's kernel reports this share of retransmissions, to its present process.
     pub fn report_packet_loss(&mut self, host: HostId, percent: u32) {
-        self.post(host, WorkerId::SYSTEM, Input::PacketLoss { ppm: percent * 10_000 });
+        let loss = Input::PacketLoss { ppm: percent * 10_000, out_of_order_ppm: 0 };
+        self.post(host, WorkerId::SYSTEM, loss);
     }
 
     pub fn worker_statuses(&mut self, host: HostId) -> Vec<WorkerStatus> {

@@ -42,6 +42,21 @@ fn leaders_leave_a_slow_link() -> Judgement {
     Ok(())
 }
 
+#[test]
+fn leaders_leave_both_of_two_slow_neighbours() -> Judgement {
+    let mut world = settled(10, true)?;
+    let slow = [A, HostId(1)];
+    slow.into_iter().for_each(|host| world.cluster[host].sync_micros = SLOW_SYNC_MICROS);
+    // A group has no leader in the middle of a transfer.
+    let led = |world: &World, is_slow: bool| {
+        let leaders = (0..PARTITIONS).flat_map(|it| world.cluster.leaders(RaftGroupId(it).into()));
+        leaders.filter(|leader| slow.contains(leader) == is_slow).count()
+    };
+    assert!(world.run_until(2 * SOON, |world| led(world, false) == PARTITIONS as usize)?);
+    assert!(!world.run_until(LONG, |world| led(world, true) > 0)?);
+    world.recover()
+}
+
 /// The shards' connections that A dialled carry both ways, so only its system worker hears nothing.
 #[test]
 fn leaders_leave_a_node_whose_port_is_blocked_and_come_back() -> Judgement {
