@@ -638,3 +638,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2471-naive-first-send](bug-2471-naive-first-send.md) | Python took a first send with no zone for local time. | It counts as local time or UTC, whichever is earlier. | Fixed. |
 | [bug-2472-slightly-fast-caller](bug-2472-slightly-fast-caller.md) | A caller's clock that was a little fast made a late retry run again. | A node allows for the 10 seconds by which it lets that clock be fast. | Fixed. |
 | [bug-2802-maps-written-without-end](bug-2802-maps-written-without-end.md) | In a small log, a node wrote its map again without end. | Its own writes call for no renewal before the next tick. | Fixed. |
+| [bug-3400-stale-route](bug-3400-stale-route.md) | A peer's stale route replaced the right one. | A route is taken only if the member's disk answers there. | Fixed. |
+| [bug-3401-incoming-loss](bug-3401-incoming-loss.md) | A node that lost incoming packets kept its leaders. | It counts segments that arrive out of order. | Fixed. |
+| [bug-3402-two-slow-neighbours](bug-3402-two-slow-neighbours.md) | Of two slow neighbours, one kept its leaders. | Both are demoted if they are far over their limits. | Fixed. |
+| [bug-3403-client-cut-from-a-leader](bug-3403-client-cut-from-a-leader.md) | A client does not route round its broken link to a leader. | None. | Open. |

@@ -10,4 +10,4 @@ from its neighbours, so a node that has moved also asks two of the peers that it
 
 The test is `voters_that_all_move_find_each_other_through_a_seed`. It changes the peer protocol.
 
-**Review.** An independent review ran the first reproduction again, which passes. By reading, a stale route from a peer can replace a right one, if a node has moved twice while the map could not change. That lasts until that node dials again. It was not reproduced.
+**Review.** An independent review ran the first reproduction again, which passes. By reading, a stale route from a peer can replace a right one, if a node has moved twice while the map could not change. That was [bug 3400](bug-3400-stale-route.md).

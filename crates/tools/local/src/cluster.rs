@@ -125,6 +125,11 @@ impl Cluster {
         fs::write(&file, self.addresses().join("\n")).map_err(Error::io("write", &file))
     }
 
+    /// Has a node that has a host of its own listen at this port from its next start.
+    pub fn change_port(&mut self, node: usize, port: u16) {
+        self.hosts[node].address = format!("{}:{port}", self.hosts[node].name());
+    }
+
     /// Gives each of two nodes that are not running the other's address.
     pub fn swap_addresses(&mut self, one: usize, other: usize) {
         self.hosts.swap(one, other);

@@ -13,7 +13,8 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use crate::{Error, Host, skip_test_without};
 
-const PORT: u16 = 7420;
+/// Where each node listens at first.
+pub const PORT: u16 = 7420;
 const ENCLOSED: &str = "KORE_ENCLOSED";
 
 /// A command that runs this program in network and mount namespaces of its own. It needs
@@ -135,6 +136,12 @@ pub fn isolate(node: usize, nodes: usize) -> Result<(), Error> {
 /// Drops this share of all that the node is sent, by clients too.
 pub fn lose(node: usize, percent: u32) -> Result<(), Error> {
     nft(node, &format!("add rule cuts in numgen random mod 100 < {percent} drop"))
+}
+
+/// As [`lose`], but bare acknowledgements arrive, so the node has nothing to send again.
+pub fn lose_data(node: usize, percent: u32) -> Result<(), Error> {
+    let chosen = format!("tcp flags & psh != 0 numgen random mod 100 < {percent}");
+    nft(node, &format!("add rule cuts in {chosen} drop"))
 }
 
 /// Drops this share of all that the node sends, to clients too. The receivers drop it, because a

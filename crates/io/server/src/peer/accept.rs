@@ -178,7 +178,7 @@ async fn check_dialer(dialer: &DialerInfo, peers: &Peers) -> io::Result<Option<H
 }
 
 /// The epoch of the process that runs this disk at the address.
-async fn epoch_at(address: &str, disk: DiskId, peers: &Peers) -> io::Result<Epoch> {
+pub async fn epoch_at(address: &str, disk: DiskId, peers: &Peers) -> io::Result<Epoch> {
     match handshake::dial(&peers.node.security, address, &Hello::GetEpoch(disk)).await?.1 {
         HelloResponse::Epoch(epoch) => Ok(epoch),
         _ => Err(io::Error::other("the caller is not at its node's address")),

@@ -37,7 +37,7 @@ use socket2::{SockRef, TcpKeepalive};
 use self::channel::Channels;
 use self::rollback::RollbackGuard;
 use crate::shared::node::Node;
-pub use accept::{LocalNode, serve};
+pub use accept::{LocalNode, epoch_at, serve};
 pub use fence::Fence;
 pub use inbound::PeerInbound;
 pub use outbound::PeerOutbox;

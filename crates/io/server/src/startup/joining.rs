@@ -1,13 +1,15 @@
 //! The IO of bootstrap: it asks the seeds, and does what [`super::bootstrap`] decides. It also
 //! keeps the node's entry in the cluster map right afterwards.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use kore_control::{
-    ClusterId, ClusterMap, ClusterSettings, MetadataChange, MetadataProposal, NodeKey,
+    ClusterId, ClusterMap, ClusterSettings, DiskId, MetadataChange, MetadataProposal, NodeKey,
 };
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
@@ -19,8 +21,8 @@ use super::settings::GivenSettings;
 use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
 use crate::error::IdentityMismatch;
 use crate::listener::native::NativeListener;
-use crate::peer::Peers;
 use crate::peer::handshake::{self, Hello, HelloResponse};
+use crate::peer::{Peers, epoch_at};
 use crate::security::Security;
 use crate::shared::node::Node;
 use crate::{Error, halt};
@@ -34,6 +36,8 @@ const BACKOFF_MAX_PER_NODE: Duration = Duration::from_millis(5);
 const REPORTS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many peers a node that has moved asks for routes at a time, besides the seeds.
 const PEERS_ASKED: usize = 2;
+/// Each check takes a file descriptor, and a whole fleet may have moved.
+const ROUTES_CHECKED_AT_ONCE: usize = 64;
 const RETIREMENT_PERIOD: Duration = Duration::from_secs(2);
 const LOG_PERIOD: Duration = Duration::from_secs(3);
 /// The most that one frozen seed can add to a restart.
@@ -239,19 +243,28 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
         let answered = responses.iter().flatten().map(|seed| (seed.disk, &seed.address));
         let routes = responses.iter().flatten().flat_map(|it| &it.routes);
         let routes = routes.map(|(disk, address)| (*disk, address));
-        for (disk, address) in
-            listed.chain(routes).chain(answered).filter(|&(disk, _)| disk != me.disk)
-        {
-            if let Some(peer) = map.node_with_disk(disk) {
-                addresses.set(&map, peer, address);
-            }
-        }
+        let heard = listed.chain(routes).chain(answered).filter(|&(disk, _)| disk != me.disk);
+        let heard: BTreeSet<_> = heard.map(|(disk, address)| (disk, address.clone())).collect();
+        let check = |(disk, address)| check_route(&peers, disk, address);
+        stream::iter(heard).for_each_concurrent(ROUTES_CHECKED_AT_ONCE, check).await;
         if is_accepted.load(Relaxed) || map.nodes().count() == 1 {
             let change = MetadataChange::SetAddress { node: node.id, address: me.address.clone() };
             let proposal = MetadataProposal { token: rand::random(), change };
             propose(security, &addresses.correct(map), proposal).await;
         }
         sleep(backoff.next(node.view.map().ring.len()).max(BACKOFF_MAX)).await;
+    }
+}
+
+/// Takes a route that another node has given, if that disk's node answers there. The giver may have
+/// missed a later move.
+async fn check_route(peers: &Peers, disk: DiskId, address: String) {
+    let (view, map) = (&peers.node.view, peers.node.view.map());
+    let Some(peer) = map.node_with_disk(disk).filter(|&it| !map.is_retired(it)) else { return };
+    if view.addresses.of(&map, peer).as_ref() != Some(&address)
+        && let Ok(Ok(_)) = timeout(VERIFY_TIMEOUT, epoch_at(&address, disk, peers)).await
+    {
+        view.addresses.set(&view.map(), peer, &address);
     }
 }
 

@@ -1,21 +1,29 @@
-//! Links between nodes that fail while all the nodes run, and clients reach them all.
+//! Links that break or lose packets while the nodes at their ends run.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
 use kore_client::{Connector, NodeId};
 use kore_local::{Options, network};
-use kore_model::Batch;
-use kore_wire::pb;
+use kore_model::{Batch, Bottleneck};
+use kore_wire::{ClusterDescription, pb};
 use tonic::transport::Endpoint;
 
-use crate::support::{Kore, TEST_TIMEOUT, until};
+use crate::support::{Kore, TEST_TIMEOUT, key, noise, until};
 
 /// Returns `None` once it has run the test in a network of its own.
 async fn in_own_network(test: &str, secure: bool) -> Option<Kore> {
+    in_own_network_with(test, Options { secure, ..Kore::options(3) }).await
+}
+
+async fn in_own_network_with(test: &str, options: Options) -> Option<Kore> {
     if !network::is_enclosed() {
         network::run_test_enclosed(&format!("broken_links::{test}"));
         return None;
     }
-    let hosts = network::build(3).unwrap();
-    let mut kore = Kore::start_with(Options { hosts, secure, ..Kore::options(3) }).await;
+    let hosts = network::build(options.nodes).unwrap();
+    let mut kore = Kore::start_with(Options { hosts, ..options }).await;
     kore.settle().await;
     Some(kore)
 }
@@ -62,7 +70,7 @@ async fn a_secured_node_serves_its_users_beyond_a_cut_link() {
     let user = kore_client::Client::builder().timeout(TEST_TIMEOUT).tls(tls).token(token);
     cut_link();
     // By now the node would have stopped trusting a map that it could not confirm.
-    tokio::time::sleep(std::time::Duration::from_secs(16)).await;
+    tokio::time::sleep(Duration::from_secs(16)).await;
     put_everywhere(&kore, &user, 2).await;
 }
 
@@ -78,4 +86,88 @@ async fn the_status_reports_a_node_that_accepts_no_new_connection_from_its_peers
     assert!(peers.iter().all(|&it| it == NodeId(3)), "{peers:?}");
     network::heal(2).unwrap();
     until("it is healthy again", async || status()["healthy"] == true).await;
+}
+
+#[tokio::test]
+async fn a_peers_stale_route_does_not_replace_the_right_one() {
+    let test = "a_peers_stale_route_does_not_replace_the_right_one";
+    let Some(mut kore) = in_own_network_with(test, Kore::options(5)).await else { return };
+    let (mover, seed, asker) = (2, 3, 4);
+    kore.run("cluster voters 1,2,3").text();
+    until("the control group has moved", async || {
+        let map = kore.client.describe().await.unwrap();
+        !map.control.is_held_by(NodeId(4)) && !map.control.is_held_by(NodeId(5))
+    })
+    .await;
+    kore.settle().await;
+    // From now on, the map cannot change.
+    [0, 1, mover, asker].into_iter().for_each(|node| kore.nodes.kill(node));
+    let seeds = format!("--seeds={}", kore.nodes.address(seed));
+    kore.nodes.options_mut().flags.push(seeds);
+    let knows_mover = async |kore: &Kore, node| {
+        let mut grpc = kore.grpc(node, &kore.client.to_builder());
+        let described = grpc.describe(pb::DescribeRequest::default()).await.ok()?;
+        let map = ClusterDescription::try_from(described.into_inner()).unwrap().map?;
+        Some(map.members[&NodeId(3)].address == kore.nodes.address(mover))
+    };
+    let restart_at = |kore: &mut Kore, node, port| {
+        kore.nodes.change_port(node, port);
+        kore.nodes.restart(node).unwrap();
+    };
+
+    // The seed sees the node move, but not that it moves back.
+    restart_at(&mut kore, mover, 7500);
+    until("the seed has a route", async || knows_mover(&kore, seed).await == Some(true)).await;
+    network::cut(mover, seed).unwrap();
+    restart_at(&mut kore, mover, network::PORT);
+
+    restart_at(&mut kore, asker, 7500);
+    until("it has started", async || knows_mover(&kore, asker).await.is_some()).await;
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(4) {
+        assert_eq!(knows_mover(&kore, asker).await, Some(true), "it took the stale route");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(knows_mover(&kore, seed).await, Some(false));
+}
+
+#[tokio::test]
+async fn a_node_that_loses_only_incoming_packets_gives_up_its_leaders() {
+    let test = "a_node_that_loses_only_incoming_packets_gives_up_its_leaders";
+    let Some(kore) = in_own_network(test, false).await else { return };
+    network::lose_data(2, 10).unwrap();
+    let write = async |nth| loop {
+        _ = kore.client.put(key(nth), noise(100)).await;
+    };
+    let demoted = until("it is demoted for its loss, and leads nothing", async || {
+        let status = kore.client.status().await;
+        let slowness = status.members[2].status.as_ref().ok().and_then(|it| it.slowness);
+        slowness.is_some_and(|it| it.bottleneck == Bottleneck::Loss)
+            && status.leaders().values().all(|&leader| leader != NodeId(3))
+    });
+    tokio::select! {
+        _ = join_all((0..64).map(write)) => unreachable!("the writers never end"),
+        () = demoted => {}
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 3403")]
+async fn a_client_commits_at_a_leader_that_only_other_nodes_reach() {
+    // With one replica, no election can move the leader to a node that the client reaches.
+    let flags = vec!["--replicas=1".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    kore.settle().await;
+    put_everywhere(&kore, &kore.client.to_builder(), 0).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut map = kore.client.describe().await.unwrap();
+    let leader = Arc::make_mut(&mut map).members.get_mut(&NodeId(3)).unwrap();
+    leader.address = silent.local_addr().unwrap().to_string();
+    // No later map may bring the right address back.
+    Arc::make_mut(&mut map).version += 1000;
+    let client = kore.client.to_builder().with_map(map);
+    client.put(kore.key_on(0, "order"), "paid").await.unwrap();
+    let put =
+        client.with_timeout(Duration::from_secs(5)).put(kore.key_on(2, "order"), "paid").await;
+    assert!(put.is_ok(), "known issue 3403: {put:?}");
 }
