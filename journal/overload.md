@@ -145,6 +145,6 @@ When the three seconds of grace end, the whole backlog is refused at once, and c
 
 - The two longest runs committed less, and terms rose in both. The count includes handovers, and
   the cause was not found: in the traced run no turn took over 58 ms, nor any sync over 85. The
-  generator's threads were full and the shards were not. No run lasted a minute.
+  generator's threads were full and the shards were not. [A later run](runs/faults-within-capacity.md#overload) of four minutes showed neither.
 - No uneven cluster was tried. One swamped node among many hardly moves the mean wait for a vote.
 - Batches also wait in the lobby while the log is 200 ms behind. Only the simulator has tested that.

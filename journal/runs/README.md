@@ -30,6 +30,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [ci-after-shared-groups](ci-after-shared-groups.md) | What failed when that work was merged? | Two faults of the product, and some failures with no known cause. | A record. |
 | [kept-beside-fixed-threads](kept-beside-fixed-threads.md) | Which code was built and not merged? | A shared lock for hot balances, and six trials. | The first awaits a review. |
 | [forty-machines-again](forty-machines-again.md) | Does the whole job run on forty machines through its three failures? | Nearly: 471 of 43.7 million updates failed, and p99 was 1 s. The runs found seven faults. | Measurements. |
+| [faults-within-capacity](faults-within-capacity.md) | Do power cuts stall bystanders without saturation, and does overload grow worse as it lasts? | Neither did. | Measurements. |
 | [promises-with-a-standby](promises-with-a-standby.md) | Do the promises hold with the new apply path, reused files, bundles and a standby? | No run lost or doubled a batch. A restore point with bundles could not be restored, and a fenced cluster fired timers. | Both are fixed. |
 | [leads-on-answers](leads-on-answers.md) | Which suspected wrong answers of the core were real? | Three, which are fixed. |
 | [leads-on-stores](leads-on-stores.md) | What became of the leads on the tier, backups and standbys? | Two were new bugs, and one stands. |
