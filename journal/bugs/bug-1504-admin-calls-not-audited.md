@@ -7,4 +7,4 @@
 - **Cause:** Each handler had to remember to call `audited`.
 - **Fix:** The check that grants `admin` writes an entry itself, unless it is part of `audited`. A group's settings are committed through that.
 - **Cost:** `admin.log` has more entries, with the outcome `allowed`.
-- **Test:** `every_rpc_that_needs_admin_leaves_an_audit_entry` and `every_request_that_needs_admin_is_audited_with_its_outcome`.
+- **Test:** `every_call_of_every_interface_checks_rights_and_is_audited_if_it_needs_admin`.

@@ -5,5 +5,5 @@ mod api;
 mod console;
 mod keyed_events;
 mod monitoring;
-mod security;
+pub mod security;
 mod traces;

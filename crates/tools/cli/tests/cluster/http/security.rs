@@ -1,23 +1,14 @@
 //! On a secured node, every route is behind TLS, the login and its rights.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::Bytes;
 use futures::future::join_all;
-use http_body_util::Full;
-use hyper::client::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo};
 use kore_client::{Grant, Quotas, Start, Token, UserChange};
 use kore_local::Options;
 use kore_model::Event;
-use kore_tls::Connector;
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
-use tonic::Code;
 
 use crate::support::http::{Answer, Http};
 use crate::support::{Kore, STREAM, TABLE, key, until};
-
-const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
 
 /// They need `read:cluster`.
 const CLUSTER_ROUTES: [&str; 13] = [
@@ -36,7 +27,7 @@ const CLUSTER_ROUTES: [&str; 13] = [
     "/readyz",
 ];
 /// They need a right on what they name.
-const DATA_ROUTES: [&str; 7] = [
+pub const DATA_ROUTES: [&str; 7] = [
     "/v1/batch",
     "/v1/tables/{table}/rows",
     "/v1/tables/{table}/count",
@@ -46,9 +37,13 @@ const DATA_ROUTES: [&str; 7] = [
     "/v1/streams/{stream}/events",
 ];
 /// They show only what the caller may read.
-const LISTS: [&str; 2] = ["/v1/tables", "/v1/streams"];
+pub const LISTS: [&str; 2] = ["/v1/tables", "/v1/streams"];
 /// They concern only the caller's own request IDs. `outcomes.rs` tests that they are private.
-const ID_ROUTES: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
+pub const ID_ROUTES: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
+
+pub fn routes() -> Vec<&'static str> {
+    [&DATA_ROUTES[..], &LISTS, &ID_ROUTES, &CLUSTER_ROUTES].concat()
+}
 
 pub async fn secured(nodes: usize, flags: &[&str]) -> Kore {
     let flags = flags.iter().map(|&flag| flag.into()).collect();
@@ -61,7 +56,7 @@ pub async fn user(kore: &Kore, name: &str, grants: &[&str]) -> Token {
     kore.client.create_user(name, grants, Quotas::default()).await.unwrap().0
 }
 
-fn bearer(http: &Http, token: &Token) -> Http {
+pub fn bearer(http: &Http, token: &Token) -> Http {
     http.with("authorization", &format!("Bearer {}", token.expose()))
 }
 
@@ -72,9 +67,9 @@ fn payment(order: &str) -> Value {
     ] })
 }
 
-async fn status(http: &Http, route: &str) -> u16 {
+pub async fn status(http: &Http, route: &str) -> u16 {
     let path = route.replace("{table}", TABLE).replace("{stream}", STREAM);
-    let path = path.replace("{key}", "present").replace("{partition}", "0");
+    let path = path.replace("{key}", "k").replace("{partition}", "0");
     let keyed = http.with("idempotency-key", "tried");
     let opened = match route {
         "/v1/batch" => keyed.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
@@ -86,67 +81,29 @@ async fn status(http: &Http, route: &str) -> u16 {
     opened.unwrap().status().as_u16()
 }
 
-/// A router cannot list its routes, so this reads their source.
-#[test]
-fn these_tests_try_every_route_with_its_only_method() {
-    let tested = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &ID_ROUTES].concat();
-    let route = regex::Regex::new(
-        r#"\.(route|route_service|nest|nest_service)\(\s*"(.*?)",\s*(\w+)\((.*)"#,
-    )
-    .unwrap();
-    let mut paths =
-        vec![std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../io/server/src/api")];
-    let mut found = 0;
-    while let Some(path) = paths.pop() {
-        paths.extend(path.read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
-        for captures in route.captures_iter(&std::fs::read_to_string(path).unwrap_or_default()) {
-            let [_, route, method, rest] = captures.extract().1;
-            let tried =
-                if ["/v1/batch", "/v1/batch/cancel"].contains(&route) { "post" } else { "get" };
-            assert!(tested.contains(&&*route.replace('*', "")), "{route} is not tried");
-            assert!(method == tried && !rest.contains(")."), "a method of {route} is not tried");
-            found += 1;
-        }
-    }
-    assert!(found > DATA_ROUTES.len());
-}
-
 #[tokio::test]
-async fn every_route_refuses_missing_wrong_and_revoked_tokens_and_missing_rights() {
-    let routes = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &ID_ROUTES].concat();
-    let documented = OPENAPI.lines().filter_map(|line| line.strip_prefix("  ")?.strip_suffix(':'));
-    for route in documented.filter(|it| it.starts_with('/')) {
-        assert!(routes.contains(&route), "{route} is not tested");
-    }
-    let kore = secured(1, &[]).await;
-    kore.client.put(key("present"), "yes").await.unwrap();
-    let all = ["read:cluster", "read,write:table:*", "read,write:stream:*"];
-    let (good, gone) = (user(&kore, "good", &all).await, user(&kore, "gone", &all).await);
-    let elsewhere = user(&kore, "elsewhere", &["admin:table:other", "admin:stream:other"]).await;
+async fn a_login_is_basic_or_bearer_over_tls_and_a_refusal_is_audited() {
+    let (kore, routes) = (secured(1, &[]).await, routes());
+    kore.client.put(key("k"), "yes").await.unwrap();
+    let good =
+        user(&kore, "good", &["read:cluster", "read,write:table:*", "read,write:stream:*"]).await;
     let anonymous = kore.http(0);
-    assert_eq!(status(&bearer(&anonymous, &gone), "/metrics").await, 200);
-    kore.client.alter_user("gone", UserChange::RevokeToken(gone.hash().id())).await.unwrap();
-
-    let wrong = Token::new("good", rand::random());
     let no_colon =
         anonymous.with("authorization", &format!("Basic {}", BASE64_STANDARD.encode("good")));
+    for route in &routes {
+        assert_eq!(status(&no_colon, route).await, 401, "{route}");
+    }
+    let gone = user(&kore, "gone", &[]).await;
+    kore.revoke(&gone).await;
+    let wrong = Token::new("good", rand::random());
     for caller in
         [anonymous.clone(), no_colon, bearer(&anonymous, &wrong), bearer(&anonymous, &gone)]
     {
-        let asked = routes.iter().chain(&["/no/such/route"]).map(async |route| {
-            assert_eq!(status(&caller, route).await, 401, "{route}");
-        });
-        join_all(asked).await;
+        assert_eq!(status(&caller, "/no/such/route").await, 401);
     }
-    let elsewhere = bearer(&anonymous, &elsewhere);
-    for route in CLUSTER_ROUTES.iter().chain(&DATA_ROUTES) {
-        assert_eq!(status(&elsewhere, route).await, 403, "{route}");
-    }
-    assert_eq!(elsewhere.get("/v1/streams/unknown/tail").await.status, 403);
-    assert_eq!(elsewhere.get("/v1/tables").await.json(200), json!({ "tables": [] }));
-    assert_eq!(elsewhere.get("/v1/streams").await.json(200), json!({ "streams": [] }));
     let reader = bearer(&anonymous, &user(&kore, "reader", &["read:table:*"]).await);
     assert_eq!(status(&reader, "/v1/batch/cancel").await, 403);
+    assert_eq!(reader.get("/v1/streams/unknown/tail").await.status, 403);
     let half = bearer(&anonymous, &user(&kore, "half", &["write:table:*"]).await);
     assert_eq!(status(&half, "/v1/batch").await, 403);
     let unencrypted = bearer(&Http::new(&kore.nodes.http_address(0).unwrap()), &good);
@@ -282,36 +239,4 @@ async fn open_probes_open_nothing_else() {
         let expected = if ["/livez", "/readyz"].contains(&route) { 200 } else { 401 };
         assert_eq!(status(&kore.http(0), route).await, expected, "{route}");
     }
-}
-
-#[tokio::test]
-async fn grpc_health_and_reflection_need_a_token_and_activity_needs_an_admin() {
-    let kore = secured(1, &[]).await;
-    let (address, tls) =
-        (kore.nodes.address(0), Connector::trusting(kore.nodes.ca_file()).unwrap());
-    let socket = tls.handshake(TcpStream::connect(address).await.unwrap(), address).await.unwrap();
-    let opening = http2::handshake(TokioExecutor::new(), TokioIo::new(socket));
-    let (mut sender, connection) = opening.await.unwrap();
-    tokio::spawn(connection);
-    // The status of a call with one empty message, unless that got past the login.
-    let mut refusal = async |method: &str, token: &str| {
-        let request = hyper::Request::post(format!("https://{address}/{method}"))
-            .header("content-type", "application/grpc")
-            .header("authorization", format!("Bearer {token}"));
-        let request = request.body(Full::new(Bytes::from_static(&[0; 5]))).unwrap();
-        let response = sender.send_request(request).await.unwrap();
-        response.headers().get("grpc-status").map(|code| Code::from_bytes(code.as_bytes()))
-    };
-    let token = user(&kore, "watcher", &["read:cluster"]).await;
-    for method in [
-        "grpc.health.v1.Health/Check",
-        "grpc.health.v1.Health/Watch",
-        "grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
-        "grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
-    ] {
-        assert_eq!(refusal(method, token.expose()).await, None, "{method}");
-        assert_eq!(refusal(method, "").await, Some(Code::Unauthenticated), "{method}");
-    }
-    let activity = refusal("kore.v1.Kore/NodeActivity", token.expose()).await;
-    assert_eq!(activity, Some(Code::PermissionDenied));
 }

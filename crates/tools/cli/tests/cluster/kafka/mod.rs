@@ -1,20 +1,19 @@
 //! The Kafka protocol, request by request. Real clients are in `crates/testing/kafka-clients/conformance`.
 
-mod admin;
+pub mod admin;
 mod exactly_once;
 mod fetching;
 mod greedy_users;
 mod groups;
 mod hostility;
 mod key_placement;
-mod kip848;
+pub mod kip848;
 mod memory;
 mod patterns;
-mod producing;
-mod rights;
-mod security;
+pub mod producing;
+pub mod security;
 mod starts;
-mod topics;
-mod transactions;
+pub mod topics;
+pub mod transactions;
 pub mod wire;
 mod zombies;

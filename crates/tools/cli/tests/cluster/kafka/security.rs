@@ -5,52 +5,37 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::create_topics_request::CreatableTopic;
-use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
-use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::offset_commit_request::*;
-use kafka_protocol::messages::offset_delete_request::*;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, HeaderVersion, Request};
-use kore_client::{Quotas, Start, Token, UserChange};
+use kore_client::{Quotas, Token, UserChange};
 use kore_model::Offset;
 use kore_tls::MaybeTlsStream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::admin::{delete_before, edit, grow};
+use super::admin::delete_before;
 use super::topics::about;
 use super::transactions::{init, offset_commit, transactional};
 use super::wire::*;
 use crate::support::users::grants;
 use crate::support::{Kore, STREAM, soon, until};
 
-const TOPIC: i16 = 29;
-const GROUP: i16 = 30;
-const CLUSTER: i16 = 31;
-const ID: i16 = 53;
-/// These tell no more than the map, which every user may have.
-const OPEN: [ApiKey; 4] = [
-    ApiKey::DescribeCluster,
-    ApiKey::FindCoordinator,
-    ApiKey::DescribeAcls,
-    ApiKey::ListPartitionReassignments,
-];
+pub const TOPIC: i16 = 29;
+pub const GROUP: i16 = 30;
+pub const ID: i16 = 53;
 
-fn add_first_partition() -> AddPartitionsToTxnRequest {
+pub fn add_first_partition() -> AddPartitionsToTxnRequest {
     let topic = add_partitions_to_txn_request::AddPartitionsToTxnTopic::default();
     AddPartitionsToTxnRequest::default()
         .with_v3_and_below_transactional_id(text("tx"))
         .with_v3_and_below_topics(vec![topic.with_name(text(STREAM)).with_partitions(vec![0])])
 }
 
-/// A connection, and the keys of the requests that it has sent.
-pub struct SecureWire(MaybeTlsStream, Vec<i16>);
+pub struct SecureWire(MaybeTlsStream);
 
 impl SecureWire {
-    async fn to(kore: &Kore) -> Self {
-        Self(kore.tls(&kore.nodes.kafka_address(0)).await, Vec::new())
+    pub async fn to(kore: &Kore) -> Self {
+        Self(kore.tls(&kore.nodes.kafka_address(0)).await)
     }
 
     pub async fn log_in(kore: &Kore, token: &Token) -> Self {
@@ -60,7 +45,7 @@ impl SecureWire {
         wire
     }
 
-    async fn authenticate(&mut self, message: String) -> Result<(), Code> {
+    pub async fn authenticate(&mut self, message: String) -> Result<(), Code> {
         let handshake = SaslHandshakeRequest::default().with_mechanism(text("PLAIN"));
         assert_eq!(self.call(1, &handshake).await.error_code, 0);
         let request = SaslAuthenticateRequest::default().with_auth_bytes(message.into());
@@ -73,12 +58,11 @@ impl SecureWire {
     }
 
     pub async fn send<R: Request>(&mut self, version: i16, request: &R) {
-        self.1.push(R::KEY);
         _ = self.0.write_all(&frame(version, request)).await;
     }
 
     /// `None` if the node closes the connection instead.
-    async fn receive<R: Request>(&mut self, version: i16) -> Option<R::Response> {
+    pub async fn receive<R: Request>(&mut self, version: i16) -> Option<R::Response> {
         let mut bytes = vec![0; soon(self.0.read_u32()).await.ok()? as usize];
         self.0.read_exact(&mut bytes).await.unwrap();
         let mut bytes = Bytes::from(bytes);
@@ -141,125 +125,6 @@ async fn nothing_is_served_before_a_login_with_the_users_own_valid_token() {
         answer.is_none_or(|it| it.responses.iter().all(|it| records(&it.partitions[0]).is_empty()))
     );
     assert!(wire.is_refused_a_produce().await);
-}
-
-#[tokio::test]
-async fn every_request_needs_its_right() {
-    let kore = Kore::secured(1).await;
-    kore.client.append(STREAM, kore.event_on(0, "secret")).await.unwrap();
-    kore.client.reset_group("ledger", STREAM, Start::End).await.unwrap();
-    let positions = kore.client.committed_offsets("ledger").await.unwrap();
-    let rights = "admin:table:* admin:stream:pay read,write:group:own";
-    let mut wire = SecureWire::log_in(&kore, &kore.create_user("other", rights).await).await;
-    let (topic, ledger) = (|| text::<TopicName>(STREAM), || text::<GroupId>("ledger"));
-
-    let produced = wire.call(PRODUCE, &produce(0, batch(&events([1])))).await;
-    assert_eq!(appended(produced), Err(Code::TopicAuthorizationFailed));
-    let mut by_id = fetch(&[(0, 0)]);
-    let root = Token::from(&*std::fs::read_to_string(kore.nodes.root_token_file()).unwrap());
-    let all = MetadataRequest::default().with_topics(None);
-    by_id.topics[0].topic_id =
-        SecureWire::log_in(&kore, &root).await.call(12, &all).await.topics[0].topic_id;
-    for version in [4, 12, 13] {
-        let data = &wire.call(version, &by_id).await.responses[0].partitions[0];
-        assert_eq!((data.error_code, data.high_watermark, records(data).len()), (TOPIC, -1, 0));
-    }
-    for time in [-2, -1, 0] {
-        let partition = ListOffsetsPartition::default().with_timestamp(time);
-        let asked = ListOffsetsTopic::default().with_name(topic()).with_partitions(vec![partition]);
-        let listed = wire.call(6, &ListOffsetsRequest::default().with_topics(vec![asked])).await;
-        assert_eq!(listed.topics[0].partitions[0].error_code, TOPIC);
-    }
-    assert_eq!(wire.call(12, &all).await.topics, []);
-    let named = MetadataRequestTopic::default().with_name(Some(topic()));
-    assert_eq!(
-        wire.call(12, &all.with_topics(Some(vec![named]))).await.topics[0].error_code,
-        TOPIC
-    );
-    let resource = DescribeConfigsResource::default().with_resource_type(2);
-    let resources = vec![resource.with_resource_name(text(STREAM))];
-    let configs = DescribeConfigsRequest::default().with_resources(resources);
-    assert_eq!(wire.call(4, &configs).await.results[0].error_code, TOPIC);
-    let new = CreatableTopic::default().with_name(text("new")).with_num_partitions(1);
-    let create = CreateTopicsRequest::default().with_topics(vec![new.with_replication_factor(1)]);
-    assert_eq!(wire.call(7, &create).await.topics[0].error_code, TOPIC);
-    let delete = DeleteTopicsRequest::default().with_topic_names(vec![topic()]);
-    assert_eq!(wire.call(5, &delete).await.responses[0].error_code, TOPIC);
-
-    assert_eq!(wire.call(3, &grow(STREAM, 5)).await.results[0].error_code, TOPIC);
-    let shorten = edit(STREAM, &[(0, "retention.ms", "1")]);
-    assert_eq!(wire.call(1, &shorten).await.responses[0].error_code, TOPIC);
-    assert_eq!(wire.call(2, &delete_before(1)).await.topics[0].partitions[0].error_code, TOPIC);
-    let first_use = wire.call(12, &about(&["new"])).await.topics[0].error_code;
-    assert_eq!(result(first_use), Err(Code::UnknownTopicOrPartition));
-    let broker =
-        DescribeConfigsResource::default().with_resource_type(4).with_resource_name(text(1));
-    let configs = DescribeConfigsRequest::default().with_resources(vec![broker]);
-    assert_eq!(wire.call(4, &configs).await.results[0].error_code, CLUSTER);
-    assert_eq!(wire.call(4, &DescribeLogDirsRequest::default()).await.error_code, CLUSTER);
-
-    let join = JoinGroupRequest::default().with_group_id(ledger()).with_session_timeout_ms(9000);
-    assert_eq!(wire.call(5, &join).await.error_code, GROUP);
-    let sync = SyncGroupRequest::default().with_group_id(ledger());
-    assert_eq!(wire.call(3, &sync).await.error_code, GROUP);
-    let beat = HeartbeatRequest::default().with_group_id(ledger());
-    assert_eq!(wire.call(3, &beat).await.error_code, GROUP);
-    let leave = LeaveGroupRequest::default().with_group_id(ledger()).with_member_id(text("m"));
-    assert_eq!(wire.call(2, &leave).await.error_code, GROUP);
-    for (group, code) in [("ledger", GROUP), ("own", TOPIC)] {
-        let partitions = vec![OffsetCommitRequestPartition::default()];
-        let asked = OffsetCommitRequestTopic::default().with_name(topic());
-        let commit = OffsetCommitRequest::default().with_group_id(text(group));
-        let commit = commit.with_topics(vec![asked.with_partitions(partitions)]);
-        assert_eq!(wire.call(8, &commit).await.topics[0].partitions[0].error_code, code);
-
-        let partitions = vec![OffsetDeleteRequestPartition::default()];
-        let asked = OffsetDeleteRequestTopic::default().with_name(topic());
-        let delete = OffsetDeleteRequest::default().with_group_id(text(group));
-        let delete = delete.with_topics(vec![asked.with_partitions(partitions)]);
-        assert_eq!(wire.call(0, &delete).await.error_code, code);
-    }
-    let offsets = OffsetFetchRequest::default().with_group_id(ledger()).with_topics(None);
-    let offsets = wire.call(7, &offsets).await;
-    assert_eq!((offsets.error_code, offsets.topics.len()), (GROUP, 0));
-    let describe = DescribeGroupsRequest::default().with_groups(vec![ledger()]);
-    assert_eq!(wire.call(5, &describe).await.groups[0].error_code, GROUP);
-    let delete = DeleteGroupsRequest::default().with_groups_names(vec![ledger()]);
-    assert_eq!(wire.call(2, &delete).await.results[0].error_code, GROUP);
-    assert_eq!(wire.call(4, &ListGroupsRequest::default()).await.groups, []);
-    assert_eq!(wire.call(1, &super::kip848::join("ledger", "a")).await.error_code, GROUP);
-    let describe = ConsumerGroupDescribeRequest::default().with_group_ids(vec![ledger()]);
-    assert_eq!(wire.call(1, &describe).await.groups[0].error_code, GROUP);
-    assert_eq!(
-        wire.call(2, &super::rights::replace_settings(STREAM)).await.responses[0].error_code,
-        TOPIC
-    );
-    let producers = wire.call(0, &super::producing::describe_producers()).await;
-    assert_eq!(producers.topics[0].partitions[0].error_code, TOPIC);
-
-    let mut owner = SecureWire::log_in(&kore, &root).await;
-    until("there is an ID", async || owner.call(5, &init(60_000)).await.error_code == 0).await;
-    assert_eq!(wire.call(5, &init(60_000)).await.error_code, ID);
-    let added = wire.call(3, &add_first_partition()).await.results_by_topic_v3_and_below;
-    assert_eq!(added[0].results_by_partition[0].partition_error_code, ID);
-    let add_group = AddOffsetsToTxnRequest::default().with_transactional_id(text("tx"));
-    assert_eq!(wire.call(4, &add_group.with_group_id(text("own"))).await.error_code, ID);
-    assert_eq!(
-        wire.call(5, &offset_commit("own", 1)).await.topics[0].partitions[0].error_code,
-        TOPIC
-    );
-    let end = EndTxnRequest::default().with_transactional_id(text("tx"));
-    assert_eq!(wire.call(5, &end).await.error_code, ID);
-    let describe = DescribeTransactionsRequest::default().with_transactional_ids(vec![text("tx")]);
-    assert_eq!(wire.call(0, &describe).await.transaction_states[0].error_code, ID);
-    assert_eq!(wire.call(1, &ListTransactionsRequest::default()).await.transaction_states, []);
-
-    for offered in wire.call(3, &ApiVersionsRequest::default()).await.api_keys {
-        let key = ApiKey::try_from(offered.api_key).unwrap();
-        assert!(OPEN.contains(&key) || wire.1.contains(&offered.api_key), "{key:?} is not tried");
-    }
-    assert_eq!((kore.end(0).await, kore.client.streams().await.unwrap().len()), (Offset(1), 1));
-    assert_eq!(kore.client.committed_offsets("ledger").await.unwrap(), positions);
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
-//! Nobody gets more than their rights. Kafka's port has its own tests, in `kafka/security.rs`.
+//! Nobody gets more than their rights. `kafka/security.rs` and `http/security.rs` have what is special to those ports.
 
 mod audit;
 mod chosen_ids;
+mod every_call;
 mod nodes;
 mod quotas;
 mod requests;
