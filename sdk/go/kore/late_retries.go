@@ -17,6 +17,12 @@ func (c *Client) commitChosen(ctx context.Context, batch *Batch) (receipt *Recei
 		receipt, err = c.answerLateRetry(ctx, batch, earlier)
 	} else {
 		receipt, err = c.commitAs(ctx, batch, id)
+		// The ID may have been forgotten, and aborted anew, while this retry was on its way.
+		var abort *AbortedError
+		isStored := errors.As(err, &abort) && abort.Replayed || errors.Is(err, Cancelled)
+		if isStored && !earlier.IsZero() && mayHideACommit(id, earlier, err) {
+			err = &UnknownOutcomeError{Reason: TooOld, ID: id}
+		}
 	}
 	switch it := err.(type) {
 	case *UnknownOutcomeError:

@@ -26,8 +26,8 @@ func (c *Client) Cancel(ctx context.Context, id RequestID) (*Receipt, error) {
 	return c.CancelSince(ctx, id, time.Time{})
 }
 
-// CancelSince is like Cancel, for a chosen ID. The outcome is [TooOld] only if the ID's time to keep has
-// passed since firstSent, and the ID is then still cancelled. That must be the time that the batch was
+// CancelSince is like Cancel, for a chosen ID. The outcome is [TooOld] only if the ID's time to keep, less 10 s,
+// has passed since firstSent, and the ID is then still cancelled. That must be the time that the batch was
 // sent with.
 func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.Time) (*Receipt, error) {
 	return c.lookUp(ctx, id, firstSent, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
@@ -37,12 +37,13 @@ func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.T
 const clockSkewMax = 10 * time.Second
 
 // mayHideACommit says whether the batch may have committed and been forgotten before this error was
-// stored. With no time of the first send, any cancellation may have come too late.
+// stored. With no time of the first send, any cancellation may have come too late. That time may be
+// another machine's, whose clock is a little fast.
 func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
 	if firstSent.IsZero() {
 		return id.isChosen && errors.Is(err, Cancelled)
 	}
-	return id.isChosen && errors.Is(err, ErrAborted) && ageOf(firstSent) >= id.keep
+	return id.isChosen && errors.Is(err, ErrAborted) && ageOf(firstSent) >= id.keep-clockSkewMax
 }
 
 // ageOf asks both clocks, because the wall clock can be set back, and the monotonic one stops in a suspend.

@@ -13,6 +13,11 @@ export class FirstSend {
     this.#monotonic = monotonic() - Math.max(Date.now() - this.#wall, 0);
   }
 
+  /** The time may be another machine's, whose clock is a little fast. */
+  mayBePast(keepMs: number): boolean {
+    return this.ageMs() + CLOCK_SKEW_MAX >= keepMs;
+  }
+
   ageMs(): number {
     const age = Date.now() - this.#wall;
     return age >= -CLOCK_SKEW_MAX ? Math.max(age, Math.ceil(monotonic() - this.#monotonic)) : Infinity;

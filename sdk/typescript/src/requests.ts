@@ -95,6 +95,12 @@ export class Requests extends Caller {
       unsettled.delete(id);
       return receipt;
     } catch (error) {
+      const isStoredAbort = error instanceof AbortedError && (error.replayed || error.reason === "cancelled");
+      // The ID may have been forgotten, and aborted anew, while this retry was on its way.
+      if (isStoredAbort && earlier?.mayBePast(id.keepMs)) {
+        unsettled.set(id, oldestSend(id, earlier));
+        throw new UnknownOutcomeError("too_old", "", id);
+      }
       if (error instanceof AbortedError) unsettled.delete(id);
       if (error instanceof UnknownOutcomeError) unsettled.set(id, oldestSend(id, earlier ?? began));
       throw error;
@@ -129,7 +135,7 @@ export class Requests extends Caller {
       throw new UnknownOutcomeError(reason, `the lookup failed as ${error.reason}`, id);
     });
     if (response.aborted && id instanceof ChosenId) {
-      const isRemembered = firstSent ? firstSent.ageMs() < id.keepMs : !response.aborted.cancelled;
+      const isRemembered = firstSent ? !firstSent.mayBePast(id.keepMs) : !response.aborted.cancelled;
       if (!isRemembered) throw new UnknownOutcomeError("too_old", "", id);
     }
     return receiptOf(response, id);

@@ -15,6 +15,7 @@ mod event_sizes;
 mod events_change;
 pub mod forgetting;
 pub mod group;
+mod id_age;
 mod ids;
 mod key_placement;
 mod layout;
@@ -55,6 +56,7 @@ pub use early_dates::EarlyDates;
 pub use event_ages::EventAges;
 pub use event_sizes::{EventSizes, FirstCompression, LoggedSizes, SizedRange};
 pub use events_change::EventsChange;
+pub use id_age::{CallersTime, IdAge};
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
     TableId, Term, Version,

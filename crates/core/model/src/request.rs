@@ -92,6 +92,11 @@ impl Response {
         }
     }
 
+    /// Whether a batch got this abort from its ID, as even a copy that is too old to run does.
+    pub fn is_stored_abort(&self) -> bool {
+        matches!(self, Self::Replayed(Err(_)) | Self::Final(Err(AbortReason::Cancelled)))
+    }
+
     /// What to tell a late retry, if a cancel found its ID with a batch's outcome, and this answers the copy
     /// that [only replays](Batch::only_replays). A cancellation then means that the ID was forgotten in between.
     pub fn after_vain_cancel(self) -> Self {

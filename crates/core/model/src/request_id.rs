@@ -47,7 +47,7 @@ pub fn place_digest(digest: u128, partition: PartitionId) -> u128 {
 }
 
 /// How far the clock that gave a time of the first send may be ahead of the one that judges it.
-const CLOCK_SKEW_MAX: Duration = Duration::from_secs(10);
+pub(crate) const CLOCK_SKEW_MAX: Duration = Duration::from_secs(10);
 
 impl GeneratedId {
     pub fn new(created: Timestamp, partition: PartitionId, random: u64) -> Self {
@@ -95,6 +95,12 @@ impl RequestId {
     pub fn is_too_old_to_send(&self, age: Duration, timeout: Duration) -> bool {
         let Self::Chosen { keep, .. } = *self else { return false };
         age >= keep - timeout.saturating_add(crate::limits::COPY_DELAY).min(keep / 2)
+    }
+
+    /// The same, for an [age by another clock](Self::age_by_another_clock).
+    pub fn is_too_old_to_send_by_another_clock(&self, age: Duration, timeout: Duration) -> bool {
+        self.may_hide_a_commit(&AbortReason::Cancelled, Some(age))
+            || self.is_too_old_to_send(age.saturating_sub(CLOCK_SKEW_MAX), timeout)
     }
 
     /// Returns a fixed-size digest of the ID. It is unique in practice, even against a caller who

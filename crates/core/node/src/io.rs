@@ -345,6 +345,8 @@ pub enum Effect {
     },
     /// Reports the state of the node's clocks, about once a second.
     Clocks(ClockStatus),
+    /// Reports the time by which to judge the ages of chosen IDs, after each vote.
+    CallersTime(Box<kore_model::CallersTime>),
     /// This node's replica has learned of a change in its group's leader.
     Leader {
         group: GroupId,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
+use kore_model::{CallersTime, ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::ClockBounds;
@@ -23,6 +23,8 @@ use crate::{
 const SLEW_PERIOD: Duration = Duration::from_secs(1);
 /// Nodes slew at different instants, so they may differ by this much without being corrected.
 const SLACK: Duration = Duration::from_millis(3);
+/// The fastest clock gains one part in so many. Linux lets NTP change a clock's rate by half of that.
+const TIME_PER_GAIN_MIN: u32 = 5;
 /// A slew forward would end lifetimes early. So the time is set instead, once synchronised clocks
 /// have been this far ahead for [`STEP_WAIT`].
 const STEP_MIN: Duration = Duration::from_millis(250);
@@ -64,6 +66,8 @@ pub struct ClusterClock {
     led_since: Option<Instant>,
     last: Option<NodeTime>,
     reported: ClockStatus,
+    /// The last cluster time at which the wall clocks were near it.
+    followed: Timestamp,
 }
 
 /// The cluster time that an incarnation leaves in the WAL for the next.
@@ -334,7 +338,34 @@ impl ClusterClock {
     /// How the wall clocks compare with cluster time. The figures change only by a second or more,
     /// so that jitter does not look like a new problem.
     pub fn status(&mut self, heard: Option<&Heard>) -> ClockStatus {
-        let new = self.ours.zip(heard).map_or_else(ClockStatus::default, |(ours, heard)| {
+        let new = self.compare(heard);
+        let old = self.reported;
+        let moved = old.own_ahead_ms.abs_diff(new.own_ahead_ms);
+        if old.state != new.state
+            || moved.max(old.median_ahead_ms.abs_diff(new.median_ahead_ms)) >= 1000
+        {
+            self.reported = new;
+        }
+        self.reported
+    }
+
+    /// What the last update shows of callers' clocks.
+    pub fn callers_time(&mut self, heard: &Heard) -> Option<CallersTime> {
+        let (ours, read) = (self.last?.ours, heard.now);
+        let ClockStatus { state, median_ahead_ms, .. } = self.compare(Some(heard));
+        let (cluster, elapsed) = (ours.date().earliest.at(read), ours.elapsed.earliest.at(read));
+        if state == ClockState::Following {
+            self.followed = cluster;
+        }
+        // If we have been set back, it is not known when a majority agreed.
+        let unchecked = if ours.agreed <= elapsed { elapsed - ours.agreed } else { Duration::MAX };
+        let agreed = Instant(0) + (read - Instant(0)).saturating_sub(unchecked);
+        let (checked, walls_ahead) = (self.last?.heard_since.max(agreed), span(median_ahead_ms));
+        Some(CallersTime { cluster, read, checked, state, walls_ahead, followed: self.followed })
+    }
+
+    fn compare(&self, heard: Option<&Heard>) -> ClockStatus {
+        self.ours.zip(heard).map_or_else(ClockStatus::default, |(ours, heard)| {
             let (date, walls) = (ours.date(), heard.walls());
             let awaits_ntp = ours.source == Source::Floor && ours.was_synchronised;
             let state = match ours.source == Source::Floor || self.lag.is_some() {
@@ -347,15 +378,7 @@ impl ClusterClock {
             };
             let own_ahead_ms = heard.own_wall().ahead_of(date);
             ClockStatus { state, own_ahead_ms, median_ahead_ms: walls.ahead_of(date) }
-        });
-        let old = self.reported;
-        let moved = old.own_ahead_ms.abs_diff(new.own_ahead_ms);
-        if old.state != new.state
-            || moved.max(old.median_ahead_ms.abs_diff(new.median_ahead_ms)) >= 1000
-        {
-            self.reported = new;
-        }
-        self.reported
+        })
     }
 }
 
@@ -391,8 +414,18 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
         let reached = it.agreed.min(it.elapsed.earliest.at(heard.now));
         it.source == Source::Own && is_known(it) && reached - voted.latest.at(heard.now) > LEAP_MIN
     };
+    // No clock runs so fast, so the others have stood still since they agreed with this one. If they have set
+    // their time since, that may have made up for it.
+    let has_run_alone = |it: &Estimate, voted: ClockBounds| {
+        let apart = it.elapsed.earliest.at(heard.now) - it.agreed;
+        it.source == Source::Own
+            && is_known(it)
+            && it.agreed > it.stopped
+            && (it.leaps.epoch, it.leaps.set_ms) == (leaps.epoch, leaps.set_ms)
+            && it.elapsed.earliest - voted.latest > LEAP_MIN.max(apart / TIME_PER_GAIN_MIN)
+    };
     let voted = voted.map(|voted| {
-        let ahead = all.clone().filter(|it| has_outrun(it, voted));
+        let ahead = all.clone().filter(|it| has_outrun(it, voted) || has_run_alone(it, voted));
         ahead.map(|it| it.elapsed).fold(voted, ClockBounds::later)
     });
     let mut ours = match (voted, floor) {

@@ -135,14 +135,21 @@ impl Client {
             return Response::NotAttempted(NotAttempted::Unavailable { partition: None });
         };
         let date_max = batch.last_safe_date(date, retry_time(&batch));
-        self.forward(Request::Batch(Batch { date_max, ..batch }), deadline - Instant::now()).await
+        let copy = Request::Batch(Batch { date_max, ..batch.clone() });
+        let response = self.forward(copy, deadline - Instant::now()).await;
+        let is_old =
+            |id: &RequestId| id.may_hide_a_commit(&AbortReason::Cancelled, age_max(&batch));
+        match response.is_stored_abort() && batch.id.as_ref().is_some_and(is_old) {
+            true => Response::Unknown(UnknownOutcome::TooOld),
+            false => response,
+        }
     }
 
     /// Cancels the ID in place of running the batch. It gives the first outcome if that is still known.
     async fn answer_late_retry(&self, batch: Batch) -> Response {
-        let (id, sent) = batch.id.clone().zip(batch.first_sent).expect("a late retry has both");
+        let id = batch.id.clone().expect("a late retry has one");
         let deadline = Instant::now() + self.timeout;
-        match self.cancel_aged(id, || Some(RequestId::age(sent, retry_time(&batch)))).await {
+        match self.cancel_aged(id, || age_max(&batch)).await {
             Ok(cancelled @ Err(AbortReason::Cancelled)) => Response::Replayed(cancelled),
             Ok(_) => {
                 let replay = Request::Batch(Batch { only_replays: true, ..batch });
@@ -157,6 +164,10 @@ impl Client {
     pub fn commit_outcome(&self, batch: Batch) -> impl Future<Output = Outcome> {
         self.send_batch(batch).map(outcome)
     }
+}
+
+fn age_max(batch: &Batch) -> Option<Duration> {
+    batch.first_sent.map(|sent| RequestId::age_by_another_clock(sent, retry_time(batch)))
 }
 
 fn monotonic_time() -> Duration {

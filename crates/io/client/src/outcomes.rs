@@ -76,14 +76,14 @@ impl Client {
 
     /// Like [`Self::cancel`], for a chosen ID, which stays cancelled for its time to keep. That must be
     /// the time that the batch was sent with. It fails with [`UnknownOutcome::TooOld`] only if that time
-    /// has passed since `first_sent`, and the ID is then still cancelled.
+    /// ends within 10 s or has ended, counted from `first_sent`, and the ID is then still cancelled.
     pub async fn cancel_since(
         &self,
         id: RequestId,
         first_sent: SystemTime,
     ) -> Result<FinalOutcome, Error> {
         let sent = Timestamp(0) + first_sent.duration_since(UNIX_EPOCH).unwrap_or_default();
-        self.cancel_aged(id, || Some(RequestId::age(sent, wall_time()))).await
+        self.cancel_aged(id, || Some(RequestId::age_by_another_clock(sent, wall_time()))).await
     }
 
     /// The ID may be forgotten while the call is on its way, so its age is taken afterwards.

@@ -27,6 +27,10 @@ class FirstSend:
         age = time() - self._wall
         return math.inf if age < -_CLOCK_SKEW_MAX else max(age, monotonic() - self._monotonic)
 
+    def may_be_past(self, keep: float) -> bool:
+        """The time may be another machine's, whose clock is a little fast."""
+        return self.age() + _CLOCK_SKEW_MAX >= keep
+
     def __reduce__(self) -> tuple[type[FirstSend], tuple[float]]:
         # A monotonic reading means nothing on another machine.
         return FirstSend, (self._wall,)

@@ -98,7 +98,10 @@ class Requests(Caller):
         except (UnknownOutcomeError, asyncio.CancelledError):
             id._unsettled[:] = [max([*id._unsettled, earlier or began], key=FirstSend.age)]
             raise
-        except AbortedError:
+        except AbortedError as abort:
+            # The ID may have been forgotten, and aborted anew, while this retry was on its way.
+            if earlier and (abort.replayed or abort.reason is Reason.CANCELLED) and earlier.may_be_past(keep):
+                raise UnknownOutcomeError(Reason.TOO_OLD, id=id) from None
             id._unsettled.clear()
             raise
         id._unsettled.clear()
@@ -138,7 +141,7 @@ class Requests(Caller):
             if first_sent is None:
                 may_be_forgotten = response.aborted.HasField("cancelled")
             else:
-                may_be_forgotten = first_sent.age() >= to_seconds(id.keep)
+                may_be_forgotten = first_sent.may_be_past(to_seconds(id.keep))
             if may_be_forgotten:
                 raise UnknownOutcomeError(Reason.TOO_OLD, id=id)
         return receipt_of(response, id, None)

@@ -134,6 +134,8 @@ impl NodeClock {
                 origin: time.origin(now),
             });
         }
+        let callers = usable.and_then(|heard| self.clock.callers_time(heard));
+        cx.effects.extend(callers.map(|it| Effect::CallersTime(it.into())));
     }
 }
 

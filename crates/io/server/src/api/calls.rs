@@ -76,6 +76,10 @@ impl Api {
                     return Box::pin(self.respond_to_retry(principal, batch, options, permit.cost))
                         .await;
                 }
+                let mut options = options;
+                if let Request::Batch(batch) = &mut request {
+                    self.date_by_arrival(batch, &mut options).await?;
+                }
                 self.respond(principal, &mut request, options, &mut generated_id, permit.cost).await
             };
             let Some(action) = action else { return run.await };

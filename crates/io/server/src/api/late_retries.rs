@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    AbortReason, Batch, ClockState, CopyDate, NotAttempted, Request, RequestId, Response,
-    Timestamp, UnknownOutcome,
+    AbortReason, Batch, CallersTime, CopyDate, IdAge, Instant, NotAttempted, Request, RequestId,
+    Response, Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::CallOptions;
 
@@ -15,69 +15,73 @@ use crate::os::clock;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
 
-/// How long to wait for a date, or for a better one.
+/// How long to wait for a better date.
 const DATE_DELAY: Duration = Duration::from_millis(100);
+const TOO_OLD: Response = Response::Unknown(UnknownOutcome::TooOld);
+const UNAVAILABLE: NotAttempted = NotAttempted::Unavailable { partition: None };
 
 impl Api {
-    /// The time as callers have it. Cluster time is behind most wall clocks while a stop is in doubt. This
-    /// node's own clock has only its vote.
-    fn callers_time(&self) -> Timestamp {
-        self.node.view.now().moved(self.node.view.clocks().median_ahead_ms.max(0))
+    /// The time of callers' clocks, once our peers have checked ours since that instant.
+    async fn callers_time(
+        &self,
+        since: Instant,
+        deadline: Instant,
+    ) -> Result<CallersTime, NotAttempted> {
+        let mut times = self.node.view.callers_time.subscribe();
+        let checked = times.wait_for(|it| it.is_some_and(|it| it.checked >= since));
+        let time = tokio::time::timeout(deadline - clock::instant(), checked).await;
+        time.ok().and_then(|it| *it.ok()?).map(|it| it.at(clock::instant())).ok_or(UNAVAILABLE)
     }
 
-    /// The most time that can have passed since the caller's clock showed `sent`.
-    fn age_of(&self, sent: Timestamp) -> Duration {
-        match self.node.view.clocks().state {
-            ClockState::Unconfirmed | ClockState::Behind => Duration::MAX,
-            ClockState::Unknown | ClockState::Following | ClockState::Holding => {
-                RequestId::age_by_another_clock(sent, self.callers_time())
-            }
-        }
+    fn age_in_doubt(&self, id: &RequestId) -> NotAttempted {
+        let partition = self.node.view.map().catalog.partition_of_id(id);
+        partition.map_or(UNAVAILABLE, |partition| NotAttempted::ClocksInDoubt { partition })
     }
 
-    /// Replaces the answer to an inspection or a cancellation, if it could hide a forgotten commit. "Too old"
-    /// is final, so it needs both cluster time and the wall clocks. If they differ, the caller must ask again.
-    pub(super) fn check_age(
+    /// Replaces what has just been found under the ID, if that could hide a forgotten commit. Our machine
+    /// may have been paused, so this waits for a round of heartbeats.
+    pub(super) async fn check_age(
         &self,
         id: &RequestId,
         first_sent: Option<Timestamp>,
         response: Response,
-    ) -> Response {
-        let (view, too_old) = (&self.node.view, Response::Unknown(UnknownOutcome::TooOld));
-        let is_past_keep = |age| id.may_hide_a_commit(&AbortReason::Cancelled, Some(age));
-        let has_time = view.cluster_time().is_some();
-        let times = [view.now(), self.callers_time()];
-        let (may_be_old, is_old) = match (&response, first_sent) {
-            // An inspection cancels nothing, so it must not say too soon that no copy will run.
-            (Response::NoOutcome, Some(sent)) => {
-                (is_past_keep(self.callers_time() - sent), is_past_keep(view.now() - sent))
-            }
-            (Response::Final(Err(_)) | Response::Replayed(Err(_)), Some(sent)) => {
-                let age_at = |now| match view.clocks().state {
-                    // A first send in the future may then be right.
-                    ClockState::Behind => now - sent,
-                    _ => RequestId::age_by_another_clock(sent, now),
-                };
-                (is_past_keep(self.age_of(sent)), times.map(age_at).into_iter().all(is_past_keep))
-            }
-            (Response::Final(Err(abort)) | Response::Replayed(Err(abort)), None)
-                if id.may_hide_a_commit(abort, None) =>
-            {
-                return too_old;
-            }
-            _ => return response,
+        deadline: Instant,
+    ) -> Result<Response, NotAttempted> {
+        let abort = match &response {
+            Response::Final(Err(abort)) | Response::Replayed(Err(abort)) => Some(abort),
+            Response::NoOutcome => None,
+            _ => return Ok(response),
         };
-        if has_time && is_old {
-            too_old
-        } else if may_be_old || !has_time && is_past_keep(Duration::MAX) {
-            let partition = view.map().catalog.partition_of_id(id).ok();
-            Response::NotAttempted(match partition.filter(|_| has_time) {
-                Some(partition) => NotAttempted::ClocksInDoubt { partition },
-                None => NotAttempted::Unavailable { partition },
-            })
-        } else {
-            response
+        let (&RequestId::Chosen { keep, .. }, Some(sent)) = (id, first_sent) else {
+            let is_hiding = abort.is_some_and(|it| id.may_hide_a_commit(it, None));
+            return Ok(if is_hiding { TOO_OLD } else { response });
+        };
+        let judge =
+            if abort.is_some() { CallersTime::judge_abort } else { CallersTime::judge_absence };
+        match judge(&self.callers_time(clock::instant(), deadline).await?, sent, keep) {
+            IdAge::Young => Ok(response),
+            IdAge::InDoubt => Err(self.age_in_doubt(id)),
+            IdAge::TooOld => Ok(TOO_OLD),
         }
+    }
+
+    /// Dates a batch by its arrival, if we could hold it for longer than its ID is kept. A retry or a
+    /// cancellation may overtake it.
+    pub(super) async fn date_by_arrival(
+        &self,
+        batch: &mut Batch,
+        options: &mut CallOptions,
+    ) -> Result<(), NotAttempted> {
+        let Some(RequestId::Chosen { keep, .. }) = batch.id else { return Ok(()) };
+        if !options.direct && keep < options.timeout.saturating_add(limits::COPY_DELAY) {
+            let arrived = clock::instant();
+            Box::pin(self.callers_time(Instant(0), arrived + options.timeout)).await?;
+            let (date, waited) = (self.node.view.date(), clock::instant() - arrived);
+            let date = date.ok_or(UNAVAILABLE)?.0.saturating_sub(waited.as_millis() as u64);
+            batch.date_max = Some(CopyDate(date & !1));
+            options.timeout = options.timeout.saturating_sub(waited);
+        }
+        Ok(())
     }
 
     /// Like [`Self::respond`], for a batch that has a chosen ID and says when it was first sent.
@@ -91,30 +95,30 @@ impl Api {
         let deadline = clock::instant() + options.timeout;
         let (id, sent) = batch.id.clone().zip(batch.first_sent).expect("a retry has both");
         loop {
-            // Until we have cluster time, only our own wall clock says that a retry is late.
-            let has_time = self.node.view.cluster_time().is_some();
-            let (date, now) = (self.node.view.date().filter(|_| has_time), self.callers_time());
+            // The leader checks the copy's date, so our time need not be checked.
+            let time = self.callers_time(Instant(0), deadline).await?;
             let timeout = deadline - clock::instant();
-            let age_max = RequestId::age_by_another_clock(sent, now);
-            let may_be_forgotten = id.may_hide_a_commit(&AbortReason::Cancelled, Some(age_max));
-            if has_time && (may_be_forgotten || batch.is_late_retry(now, timeout)) {
+            let is_late = |age| id.is_too_old_to_send_by_another_clock(age, timeout);
+            if is_late(time.age_min(sent)) {
                 return self.answer_late_retry(owner, batch, timeout, cost).await;
             }
-            if let Some(date) = date {
-                // An odd date would say that it has moved on.
-                let date_max = batch
-                    .last_safe_date(date, sent + age_max)
-                    .map(|it| CopyDate(it.min(date).0 & !1));
-                let mut copy = Request::Batch(Batch { date_max, ..batch.clone() });
-                let options = CallOptions { timeout, ..options };
-                let response = self.respond(owner, &mut copy, options, &mut None, cost).await?;
-                // Otherwise only this copy was refused, for its date. The ID is not cancelled.
-                if response != Response::Unknown(UnknownOutcome::TooOld) {
-                    return Ok(response);
+            let (age, date) = (time.age_max(sent), self.node.view.date().ok_or(UNAVAILABLE)?);
+            let only_replays = is_late(age);
+            // An odd date would say that it has moved on.
+            let date_max =
+                batch.last_safe_date(date, sent + age).map(|it| CopyDate(it.min(date).0 & !1));
+            let mut copy = Request::Batch(Batch { date_max, only_replays, ..batch.clone() });
+            let options = CallOptions { timeout, ..options };
+            match self.respond(owner, &mut copy, options, &mut None, cost).await? {
+                // Only this copy was refused, for its date. The ID is not cancelled.
+                Response::Unknown(UnknownOutcome::TooOld) => {}
+                stored if stored.is_stored_abort() => {
+                    return self.check_age(&id, Some(sent), stored, deadline).await;
                 }
+                response => return Ok(response),
             }
             if deadline - clock::instant() < 2 * DATE_DELAY {
-                return Err(NotAttempted::Unavailable { partition: None });
+                return Err(if only_replays { self.age_in_doubt(&id) } else { UNAVAILABLE });
             }
             tokio::time::sleep(DATE_DELAY).await;
         }
@@ -134,12 +138,11 @@ impl Api {
             let options = CallOptions::new(deadline - clock::instant());
             self.respond(owner, &mut request, options, &mut None, cost).await
         };
-        Ok(match ask(Request::Cancel(id.clone())).await.map(Response::ignoring_replay) {
-            Ok(Response::Final(Err(abort)))
-                if id.may_hide_a_commit(&abort, Some(self.age_of(sent))) =>
-            {
-                Response::Unknown(UnknownOutcome::TooOld)
-            }
+        let found = async {
+            let found = ask(Request::Cancel(id.clone())).await?;
+            self.check_age(&id, Some(sent), found.ignoring_replay(), deadline).await
+        };
+        Ok(match found.await {
             Ok(Response::Final(cancelled @ Err(AbortReason::Cancelled))) => {
                 Response::Replayed(cancelled)
             }

@@ -13,7 +13,7 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{ClockStatus, CopyDate, Instant, NodeId, TimeOrigin, Timestamp};
 use kore_wire::Leadership;
 use parking_lot::RwLock;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use super::addresses::AddressBook;
 use crate::os::clock;
@@ -44,6 +44,7 @@ pub struct LocalView {
     date_origin: AtomicU64,
     time_for_backups: RwLock<Option<TimeOrigin>>,
     clocks: RwLock<ClockStatus>,
+    pub callers_time: watch::Sender<Option<kore_model::CallersTime>>,
     slow_nodes: RwLock<Vec<NodeId>>,
 }
 
@@ -57,6 +58,7 @@ impl LocalView {
     pub fn new(map: ClusterMap) -> Self {
         Self {
             addresses: AddressBook::default(),
+            callers_time: watch::Sender::new(None),
             map: ArcSwap::from_pointee(map),
             map_changed: Notify::new(),
             map_current_as_of: RwLock::default(),

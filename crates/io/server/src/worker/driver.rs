@@ -242,6 +242,7 @@ impl WorkerDriver {
                 node.view.set_time_for_backups(origin);
             }
             Effect::Clocks(status) => node.view.set_clocks(status),
+            Effect::CallersTime(time) => _ = node.view.callers_time.send_replace(Some(*time)),
             Effect::Map(map) if map.is_retired(node.id) => {
                 halt(Error::IdentityMismatch(IdentityMismatch::Retired))
             }

@@ -91,6 +91,21 @@ pub async fn held_retry(lab: &Relayed<'_>) -> Result<()> {
     Ok(())
 }
 
+/// As above, but the ID has also been cancelled by then.
+pub async fn held_past_a_late_cancel(lab: &Relayed<'_>) -> Result<()> {
+    let (name, keep) = ("overtaken-retry", Duration::from_secs(2));
+    let (it, sent) = (Payments::new(lab, "overtaken", keep).await?, UNIX_EPOCH.elapsed()?);
+    let held = lab.relay.hold(name);
+    let cancel = async {
+        sleep(keep).await;
+        _ = lab.admin.cancel(RequestId::chosen(name.into(), DAY)).await;
+        drop(held);
+    };
+    let got = tokio::join!(it.pay(name, 1, Some(sent)), cancel).0?;
+    ensure!(got != "cancelled", "an earlier copy may have committed, and been forgotten");
+    Ok(())
+}
+
 pub async fn with_first_send(lab: &Relayed<'_>) -> Result<()> {
     let (it, now) = (Payments::new(lab, "dated", DAY).await?, UNIX_EPOCH.elapsed()?);
     for (name, delta, sent, expected) in [
@@ -98,6 +113,7 @@ pub async fn with_first_send(lab: &Relayed<'_>) -> Result<()> {
         ("in time", 1, now - DAY, "committed"),
         ("in time", 2, now - DAY, "id_reused"),
         ("nearly late", 1, now - DAY + Duration::from_secs(120), "cancelled"),
+        ("late by another clock", 1, now - DAY + Duration::from_secs(9), "too_old"),
         ("late", 1, now - DAY, "too_old"),
         ("by a fast clock", 1, now + DAY, "too_old"),
     ] {

@@ -100,6 +100,10 @@ async fn failures(
     let plodding = vec![
         ("slow members do not fence each other", members::slow(it).boxed_local()),
         ("a held retry does not outlive its ID", late_retries::held_retry(it).boxed_local()),
+        (
+            "a held retry gets no late abort",
+            late_retries::held_past_a_late_cancel(it).boxed_local(),
+        ),
     ];
     let random =
         vec![("random steps count each event once", random_members::run(it, seed).boxed_local())];

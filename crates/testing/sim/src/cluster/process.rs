@@ -527,6 +527,7 @@ impl Cluster {
                 Effect::Events(change) => self.change_events(host, change),
                 Effect::Hot(partition) => self.observations.push_back(Observation::Hot(partition)),
                 Effect::Clocks(status) => process.clocks = status,
+                Effect::CallersTime(_) => {}
                 Effect::Compaction { from: to, progress } => {
                     let progress = process.events.hear_progress(to, progress);
                     if !progress.is_empty() {

@@ -233,3 +233,25 @@ fn a_paused_majority_shortens_no_lifetime_though_one_of_it_comes_back_with_an_ol
     }
     Ok(())
 }
+
+#[test]
+fn a_paused_majority_takes_the_time_of_a_node_that_ran_throughout() -> Judgement {
+    for (nodes, seed) in [3, 5, 7].into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed))) {
+        let mut world = World::new(Shape::plain(nodes, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let end = world.now() + MINUTE;
+        world.call(claim(), CALL_TIMEOUT)?;
+        world.run_for(3 * SECOND)?;
+        let paused = Vec::from_iter(world.cluster.hosts().filter(|it| it.0 as u64 != seed % 3));
+        paused.iter().for_each(|&host| world.cluster.pause_machine(host));
+        world.run_for(20 * SECOND)?;
+        paused.iter().for_each(|&host| world.cluster.resume(host));
+        let get = || Request::Get(Key::new(TABLE, "lease"));
+        world.run_for(end - SECOND - world.now())?;
+        assert_ne!(world.call(get(), SECOND / 10)?, Response::Row(None), "the key went early");
+        world.run_for(2 * SECOND)?;
+        let lease = world.call(get(), SECOND / 10)?;
+        assert!(!matches!(lease, Response::Row(Some(_))), "the key outlived its TTL");
+    }
+    Ok(())
+}

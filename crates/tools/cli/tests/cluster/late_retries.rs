@@ -4,11 +4,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kore_client::{CommitFailure, Inspection};
 use kore_local::{Options, network};
-use kore_model::{AbortReason, Add, Batch, Invalid, Outcome, RequestId, Timestamp, UnknownOutcome};
+use kore_model::{
+    AbortReason, Add, Batch, ClockState, Invalid, Outcome, RequestId, Timestamp, UnknownOutcome,
+};
 use kore_wire::{CallOptions, pb};
 use serde_json::json;
 
-use crate::clocks::{HOUR, WallClock};
+use crate::clocks::{HOUR, WallClock, until_all_are};
 use crate::support::http::Http;
 use crate::support::{Kore, TABLE, TEST_TIMEOUT, key, until};
 
@@ -196,6 +198,63 @@ async fn a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id() {
     };
     tokio::join!(retry, heal);
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+/// One request is a first send with no date, and is cancelled in time. The other is a retry, whose ID is
+/// cancelled too late.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cancel_that_overtakes_a_request_at_a_cut_off_node_gives_no_wrong_answer() {
+    if !network::is_enclosed() {
+        return network::run_test_enclosed(
+            "late_retries::a_cancel_that_overtakes_a_request_at_a_cut_off_node_gives_no_wrong_answer",
+        );
+    }
+    let hosts = network::build(3).unwrap();
+    let flags = vec!["--http-listen=0.0.0.0:8421".into()];
+    let kore = Kore::start_with(Options { hosts, flags, ..Kore::options(3) }).await;
+    let address = format!("{}:8421", kore.nodes.address(0).split_once(':').unwrap().0);
+    let pay = async |name, sent: Option<SystemTime>| {
+        let mut http =
+            Http::new(&address).with("idempotency-key", name).with("idempotency-keep", "12s");
+        if let Some(sent) = sent {
+            http =
+                http.with("idempotency-first-sent", &humantime::format_rfc3339(sent).to_string());
+        }
+        http.batch(&json!({ "parts": [{ "add": { "table": TABLE, "key": name, "delta": 1 } }] }))
+            .await
+    };
+    network::isolate(0, 3).unwrap();
+    until("it knows no leader", async || {
+        let status = kore.client.node_status(kore.nodes.address(0)).await.unwrap();
+        status.replicas.iter().all(|it| it.leader.is_none())
+    })
+    .await;
+    let overtake = async {
+        // The first send may reach its node some time after the cancel.
+        let first = RequestId::chosen("first".into(), Duration::from_secs(24));
+        _ = kore.client.cancel(first.clone()).await;
+        until("it is forgotten", async || {
+            kore.client.inspect(first.clone()).await == Ok(Inspection::NoOutcome)
+        })
+        .await;
+        _ = kore.client.cancel(RequestId::chosen("retry".into(), DAY)).await;
+        network::heal(0).unwrap();
+    };
+    let (_, retry, ()) =
+        tokio::join!(pay("first", None), pay("retry", Some(SystemTime::now())), overtake);
+    assert_eq!((kore.value(&key("first")).await, retry.status == 409), (None, false));
+}
+
+#[tokio::test]
+async fn a_jump_of_all_wall_clocks_cancels_no_fresh_batch() {
+    let options = Options { reserves_http: true, ..Kore::options(3) };
+    let Some((clock, kore)) = WallClock::found_with(0, options).await else { return };
+    clock.set(HOUR);
+    until_all_are(&kore, ClockState::Holding).await;
+    let sent = humantime::format_rfc3339(SystemTime::now()).to_string();
+    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-keep", "30m");
+    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
+    http.with("idempotency-first-sent", &sent).batch(&json!({ "parts": [add] })).await.json(200);
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use kafka_protocol::messages::list_offsets_request::*;
 use kore_client::{Client, Fetch, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{Add, Batch, ClockState, Offset, RequestId, StreamPartition, Timestamp};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::task::block_in_place;
 
@@ -334,6 +334,28 @@ async fn http_calls_no_fresh_id_too_old_while_the_stop_is_in_doubt() {
         assert_eq!(answer.json(409)["reason"], "condition_failed");
     }
     assert_eq!(ask(questions[0], "old", old).await.json(504)["reason"], "too_old");
+}
+
+/// The clocks lack the stop, so a retry that is as old as the stop looks fresh.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_dated_retry_runs_while_the_clocks_await_ntp() {
+    let Some(machines) = Machines::new(true) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    machines.set_synchronised(false);
+    let options = kore.nodes.options_mut();
+    (options.binary, options.reserves_http) = (machines.rebooted_binary(), true);
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    block_in_place(|| kore.nodes.wait_ready()).unwrap();
+    until_all_are(&kore, ClockState::Behind).await;
+
+    let sent = humantime::format_rfc3339(SystemTime::now() - STOP).to_string();
+    let http = kore.http(0).with("idempotency-key", "late").with("idempotency-keep", "10m");
+    let http = http.with("idempotency-first-sent", &sent);
+    let add = json!({ "parts": [{ "add": { "table": TABLE, "key": "again", "delta": 1 } }] });
+    let answer = http.send("POST", "/v1/batch?timeout=3s", Some(&add)).await.unwrap();
+    assert!([503, 504].contains(&answer.status), "{answer:?}");
+    assert_eq!(kore.value(&key("again")).await, None);
 }
 
 #[tokio::test(flavor = "multi_thread")]

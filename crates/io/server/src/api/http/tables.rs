@@ -29,6 +29,7 @@ use super::error::{HttpError, malformed};
 use super::guard::HttpConnection;
 use super::{GatewayState, HttpGateway, json_response, rfc3339};
 use crate::api::Api;
+use crate::os::clock;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 
@@ -119,8 +120,9 @@ async fn response_to(
     timeout: Option<Duration>,
     question: fn(RequestId) -> Request,
 ) -> Result<Response, HttpError> {
+    let deadline = clock::instant() + timeout.unwrap_or(DEFAULT_TIMEOUT);
     let called = call(api, principal, question(id.clone()), 0, timeout).await?;
-    Ok(api.check_age(id, first_sent, called.response))
+    Ok(api.check_age(id, first_sent, called.response, deadline).await?)
 }
 
 /// When the caller first sent the batch that it asks about, if it says.

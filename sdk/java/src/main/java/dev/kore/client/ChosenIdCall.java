@@ -78,7 +78,10 @@ final class ChosenIdCall extends BatchCall {
 
   @Override
   Receipt decode(CallResponse response) {
-    if (isLate && response.getAborted().hasCancelled()) {
+    boolean isCancelled = response.getAborted().hasCancelled();
+    boolean isStoredAbort = isCancelled || response.hasAborted() && response.getReplayed();
+    // The ID may have been forgotten, and aborted anew, while this retry was on its way.
+    if (isLate && isCancelled || isStoredAbort && earlier != null && earlier.mayBePast(keepMs)) {
       throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
     }
     Receipt receipt = super.decode(response);

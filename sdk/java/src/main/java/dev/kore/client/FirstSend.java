@@ -29,6 +29,11 @@ final class FirstSend implements Serializable {
         : Math.max(age, Time.now() / Time.MS - monotonicMs);
   }
 
+  /** The time may be another machine's, whose clock is a little fast. */
+  boolean mayBePast(long keepMs) {
+    return ageMs() >= keepMs - CLOCK_SKEW_MS_MAX;
+  }
+
   private long wallAgeMs() {
     return Duration.between(wall, Instant.now()).toMillis();
   }

@@ -44,7 +44,7 @@ final class OutcomeCall extends Call<Receipt> {
       boolean mayBeForgotten =
           firstSent == null
               ? response.getAborted().hasCancelled()
-              : firstSent.ageMs() >= id.message.getChosen().getKeepMs();
+              : firstSent.mayBePast(id.message.getChosen().getKeepMs());
       if (mayBeForgotten) {
         throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
       }
