@@ -625,7 +625,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
 | [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |
-| [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | None yet. | Open. |
+| [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | None. To answer "too old" let a cancelled batch commit. | Open. |
 | [bug-3100-outvoted-node-keeps-a-lead](bug-3100-outvoted-node-keeps-a-lead.md) | A node that was outvoted stayed up to 100 ms ahead. | A reading of a clock is as exact as a round trip. | Fixed. |
 | [bug-3101-search-in-a-doubt-goes-too-far-back](bug-3101-search-in-a-doubt-goes-too-far-back.md) | Kafka's search by time went too far back in a doubt. | The stop's bound is narrower, and the check knows of early dates. | Fixed. |
 | [bug-3102-fresh-id-too-old-in-a-doubt](bug-3102-fresh-id-too-old-in-a-doubt.md) | In a doubt, HTTP called a fresh ID too old. | It says that the clocks are in doubt. | Fixed. |

@@ -17,3 +17,6 @@ So it shows the key in both. An ID that was generated early in that hour has the
 A count of stops in the ID would not help, since libraries make IDs with no answer from the cluster, and a batch that is retried across the short stop must still run.
 
 **Test.** `clocks_that_come_back_behind_show_no_expired_key_before_ntp_answers` passes. `no_expired_key_is_shown_after_a_stop_that_the_wall_clocks_leave_out` is expected to fail.
+
+**A second attempt.** A review held that the rule for all clusters has only a price. It was built again, and it does pass that test. But 12 of the other 61 stories of stops then failed.
+Every older key with a TTL waits, and so does each scan of its table, from any power cut until an operator comes. Release 0.2.0 promises that a cluster with no NTP serves after such a stop, and holds only the keys that its clocks put in doubt. So the rule breaks another promise, and by the two runs above no weaker one can help.

@@ -11,6 +11,7 @@
 **Fix.** Each library also keeps a monotonic reading with the ID or batch, and takes the greater age. The wall clock still counts, because the monotonic one stops in a suspend. That age decides whether the retry runs, dates its copies, and judges its cancellation.
 
 **What is left.** A stored time, or a serialized ID, has no second reading. Nor has a time that is given to a plain cancel, except in Go. After a step back, such a call has the same bytes and meets the same cluster as that of a young batch that never arrived. So Kore must run both or neither. The caller would have to store cluster time instead, which needs a new interface.
+A library [allows 10 s for a fast clock](bug-3106-waiting-retry-gets-a-late-abort.md) only when it judges an abort. When it sends, the margin is half the ID's time, which is less for an ID that is kept for under 20 s.
 
 **Cost.** None.
 

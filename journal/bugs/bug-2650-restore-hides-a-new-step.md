@@ -9,4 +9,6 @@ Meanwhile a new event was dated 44 s early, which was the backup's age: that is 
 
 **Cause.** Such a backup does not say whether its clocks were synchronised, so NTP never ends the doubt. To believe it again could end keys early, which is worse.
 
+The status no longer says to wait for NTP there: see [bug 3103](bug-3103-status-waits-for-ntp-in-vain.md).
+
 **Test.** `a_restore_of_a_backup_of_the_first_release_asks_to_accept_the_clocks`.

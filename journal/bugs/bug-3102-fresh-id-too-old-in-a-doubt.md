@@ -2,7 +2,7 @@
 
 **It says `too_old` only if cluster time and the wall clocks both show that age. If the age is in doubt, it says so.**
 
-**Found by.** The check of promises, with seed 83002 at `ccc60db2`. That history is lost and a second run did not show it, so the cause is from the code and the seed's faults.
+**Found by.** The check of promises, with seed 83002 at `ccc60db2`. That history is lost, but seed 93102 showed it again.
 
 **How it showed.** All machines rebooted with no NTP. A batch with a chosen ID failed its condition, and an inspection with `Idempotency-First-Sent` got `too_old`. That tells the caller that the outcome is lost for good.
 
