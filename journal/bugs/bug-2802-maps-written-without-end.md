@@ -11,3 +11,7 @@
 **Fix.** The worker's own writes no longer call for a renewal before the next tick.
 
 **Test.** `every_target_passes_on_its_seeds` hung without it.
+
+**It remained at the rate of ticks.** An independent test of the core found that an idle node wrote 11 MB a second, with a log of 1 MiB and 1,000 long names.
+A record is now written again only once the node has also logged four times its size. So a log can hold about six maps, whatever its size.
+`an_idle_node_does_not_keep_writing_a_large_map` fails without that.

@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::state::{
     CatchUpBudget, DiskTrust, Limits, LogFill, LogGauge, PeerHealth, ScanBudget, returned_groups,
 };
-use crate::wal::{WalLocation, WorkerWal};
+use crate::wal::{REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
 use crate::{
     Caller, Effect, Envelope, Input, LocalEnvelope, LocalReplicaStatus, NodeConfig, Now,
     RewriteRoom, TICK, TransferStats, WorkerId, WorkerStatus,
@@ -273,6 +273,12 @@ impl Context<'_> {
     /// The fraction of the log's budget that the node has written since the record.
     pub fn wal_age(&self, location: WalLocation) -> f64 {
         self.state.wal.age(location) as f64 / self.log_budget()
+    }
+
+    /// Whether a record of about this many `bytes`, which is still needed, is to be written again.
+    pub fn is_rewrite_due(&self, location: WalLocation, bytes: usize) -> bool {
+        self.wal_age(location) > REWRITE_AGE
+            && self.state.wal.age(location) > (REWRITE_SIZES * bytes) as u64
     }
 
     /// How many bytes of log to keep. A node keeps less if it needs the room to catch up, or to

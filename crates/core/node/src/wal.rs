@@ -26,6 +26,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A record that is still needed is written again once the node has written this fraction of the
 /// WAL's budget since.
 pub(crate) const REWRITE_AGE: f64 = 0.5;
+/// It must also have written this many times the record's size, or two large records would each make the
+/// other old.
+pub(crate) const REWRITE_SIZES: usize = 4;
 /// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
 const PADDING_BYTES_MAX: u64 = 4096;
 /// Each record begins with its length and its CRC-32C.

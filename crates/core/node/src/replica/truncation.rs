@@ -160,7 +160,8 @@ impl RaftGroup {
         if may_rewrite && next_is_stale && truncated_at == self.applied() {
             rare!("entries that cannot commit were written again");
             self.rewrite_entries(Vec::new(), cx);
-        } else if (next_is_stale && covered > truncated_at) || cx.wal_age(truncation) > REWRITE_AGE
+        } else if (next_is_stale && covered > truncated_at)
+            || cx.is_rewrite_due(truncation, self.raft.store().state.len())
         {
             self.truncate_at(truncated_at.max(covered), false, cx);
         }

@@ -51,7 +51,7 @@ use crate::record::{MarkScope, WalMark};
 use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::state::{gained_groups, returned_groups};
 use crate::stored::{decode_map, encode_map};
-use crate::wal::{REWRITE_AGE, WalLocation, WalRecord};
+use crate::wal::{WalLocation, WalRecord};
 use crate::{Corrupt, DiskState, Effect, Input, LocalEnvelope, NodeConfig, WorkerStatus};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
@@ -87,6 +87,8 @@ pub(crate) struct SystemWorker {
     /// tell which groups the node has gained since the mark.
     synced_mark_map_at: Option<WalLocation>,
     latest_mark_map_at: Option<WalLocation>,
+    /// The size of the last map that this process wrote.
+    map_bytes: usize,
     previous: PreviousIncarnation,
     /// How many marks this incarnation has written.
     marks: u64,
@@ -137,6 +139,7 @@ impl SystemWorker {
             mark_at: None,
             synced_mark_map_at: None,
             latest_mark_map_at: None,
+            map_bytes: 0,
             previous: PreviousIncarnation::default(),
             marks: 0,
             unsynced_mark: None,
@@ -387,7 +390,7 @@ impl SystemWorker {
         if let Some(proven) = self.control.replica.as_mut().and_then(|it| it.take_proven(cx)) {
             self.note_probation_ended(&[proven]);
         }
-        if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > REWRITE_AGE) {
+        if map.is_some() || self.map_at.is_some_and(|at| cx.is_rewrite_due(at, self.map_bytes)) {
             self.write_map(&map.clone().unwrap_or_else(|| Arc::clone(&cx.state.map)), cx);
         }
         let has_no_room =
@@ -655,7 +658,9 @@ impl SystemWorker {
     }
 
     fn write_map(&mut self, map: &ClusterMap, cx: &mut Context) {
-        let record = WalRecord::Map(encode_map(map).into());
+        let encoded = encode_map(map);
+        self.map_bytes = encoded.len();
+        let record = WalRecord::Map(encoded.into());
         self.map_at = Some(cx.state.wal.append(GroupId::Control, &record));
     }
 

@@ -32,6 +32,7 @@ mod full_followers;
 mod groups;
 mod health;
 mod identity;
+mod idle_writes;
 mod lagging;
 mod large_cluster;
 mod large_reads;
