@@ -621,6 +621,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3303-backup-takes-the-latest-start](bug-3303-backup-takes-the-latest-start.md) | A backup lacked the events that one replica had deleted. | It begins at the earliest start. | Fixed. |
 | [bug-3302-promotion-trusts-a-stuck-standby](bug-3302-promotion-trusts-a-stuck-standby.md) | A promotion trusted a standby that was stuck before the base. | The base is read for such a machine. | Fixed. |
 | [bug-3301-compacted-later-with-an-unsampled-producer](bug-3301-compacted-later-with-an-unsampled-producer.md) | A stream that is compacted later can lose well compressed keys. | None. | Open. |
+| [bug-3510-update-blames-a-key-that-came-and-went](bug-3510-update-blames-a-key-that-came-and-went.md) | An update reported a false abort when an absent key came and went. | The confirming read also has the blamed key, and the abort is judged again by its row. | Fixed. |
+| [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Fixed. |
 | [bug-3300-scrub-starts-again-with-each-term](bug-3300-scrub-starts-again-with-each-term.md) | Leaders that changed daily never read an object back. | The first read is due by the date. | Fixed. |
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |

@@ -43,6 +43,7 @@ func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch,
 	if count+1 == limit {
 		sleep(ctx, lastAttemptDelay)
 	}
+	var watch callWatch
 	cancelled := turns.run(ctx, count > 0, func(hasTurn bool) {
 		// Without this, a further crash does not count.
 		if count > 0 && hasTurn {
@@ -50,7 +51,7 @@ func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch,
 		}
 		if err == nil {
 			// The handler gets a copy, so that its changes reach no offset, retry or dead letter.
-			batch, err = p.handler(ctx, cloneRecords(records))
+			p.consumer.client.watches.during(&watch, func() { batch, err = p.handler(ctx, cloneRecords(records)) })
 		}
 		// A panic must skip this.
 		p.endCall(ctx)
@@ -59,7 +60,7 @@ func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch,
 		p.endCall(ctx)
 		return nil, true, cancelled
 	}
-	return batch, crashes.GetIsSuspect(), err
+	return batch, crashes.GetIsSuspect(), watch.judge(err)
 }
 
 // endCall says that the last call has not crashed, unless the coordinator has heard so.

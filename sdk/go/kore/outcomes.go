@@ -97,10 +97,16 @@ func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row
 		return c.Commit(ctx, batch)
 	}
 	// A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
-	var lastAbort error
+	var lastAbort *AbortedError
 	var lastRows []*Row
+	var batch Batch
 	for conflicts := 0; ; conflicts++ {
-		read, err := commit(&Batch{reads: keys})
+		// An absent key may have come and gone, so the abort must then hold for the blamed key's row too.
+		reads := keys
+		if lastAbort != nil && lastAbort.Key != (Key{}) && slices.Contains(lastRows, nil) {
+			reads = append(slices.Clip(keys), lastAbort.Key)
+		}
+		read, err := commit(&Batch{reads: reads})
 		if unknown := (*UnknownOutcomeError)(nil); errors.As(err, &unknown) {
 			// Only the read is in doubt, and nothing has been written.
 			err = &NotAttemptedError{Reason: Unavailable, Cause: unknown.Cause}
@@ -108,27 +114,33 @@ func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row
 		if err != nil {
 			return nil, err
 		}
-		if lastAbort != nil && slices.EqualFunc(read.Reads, lastRows, isSameVersion) {
-			return nil, lastAbort
+		rows := read.Reads[:len(keys)]
+		if lastAbort != nil && slices.EqualFunc(rows, lastRows, isSameVersion) {
+			if len(reads) > len(keys) {
+				lastAbort = judgeAgain(lastAbort, &batch, read.Reads[len(keys)])
+			}
+			if lastAbort != nil {
+				return nil, lastAbort
+			}
 		}
-		decided, err := decide(read.Reads)
+		decided, err := decide(slices.Clone(rows))
 		if err != nil {
 			return nil, err
 		}
 		if decided == nil || !decided.id.IsZero() {
 			return nil, invalid(Malformed, "an update needs a batch, with no request ID")
 		}
-		batch := *decided
+		batch = *decided
 		batch.conditions = slices.Clone(batch.conditions)
 		for i, key := range keys {
-			batch.ExpectUnchanged(key, read.Reads[i])
+			batch.ExpectUnchanged(key, rows[i])
 		}
 		receipt, err := commit(&batch)
 		var abort *AbortedError
 		if !errors.As(err, &abort) {
 			return receipt, err
 		}
-		lastAbort, lastRows = err, read.Reads
+		lastAbort, lastRows = abort, rows
 		if abort.Reason == ConditionFailed && abort.Index >= len(decided.conditions) {
 			pause := backoff(conflicts)
 			if monotonic()+pause >= cutoff {

@@ -8,6 +8,8 @@ from asyncio import CancelledError
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial
+from time import monotonic
 from typing import Any
 
 from contract import Json, batch_from, error_json, id_from, key_from, receipt_json, record_json, row_json, text
@@ -147,7 +149,7 @@ class Driver:
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
-                if record.value in (b"slow", b"hang", b"wrapped"):
+                if record.value in (b"slow", b"hang", b"wrapped", b"impatient"):
                     with suppress(kore.KoreError):
                         await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))
                 if record.value == b"wrapped":
@@ -155,6 +157,13 @@ class Driver:
                         await result(self.client.get(kore.Key(it["table"], "unreachable")))
                     except kore.KoreError as error:
                         raise RuntimeError("the lookup failed") from ExceptionGroup("a task failed", [error])
+                if record.value == b"impatient":
+                    await self.mode.within(1, partial(self.client.get, kore.Key(it["table"], "unreachable")))
+                deadline = monotonic() + 0.1
+                while record.value == b"stuck":
+                    await self.mode.within(
+                        deadline - monotonic(), partial(self.client.get, kore.Key(it["table"], "never"))
+                    )
                 if record.value in (b"slow", b"hang"):
                     await self.mode.sleep(3600 if record.value == b"hang" else 2)
                 batch.add(kore.Key(it["table"], record.value or b""), 1)

@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -39,6 +39,10 @@ class Tasks:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
+    async def within(self, seconds: float, call: Callable[[], Any]) -> None:
+        async with asyncio.timeout(seconds):
+            await call()
+
     async def interrupt(self) -> None:
         """Stops the caller, as an application's shutdown would."""
         task = asyncio.current_task()
@@ -72,6 +76,9 @@ class Threads:
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251
+
+    async def within(self, seconds: float, call: Callable[[], Any]) -> None:
+        self._pool.submit(call).result(seconds)
 
     async def interrupt(self) -> None:
         raise KeyboardInterrupt

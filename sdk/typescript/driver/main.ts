@@ -146,6 +146,14 @@ function runProcessor(client: Client, it: Json): Promise<void> {
           throw new Error("the lookup failed", { cause });
         });
       }
+      if (value === "impatient") {
+        await count("calls").catch(() => {});
+        await client.get(new Key(it.table, "unreachable"), { signal: AbortSignal.timeout(1000) });
+      }
+      if (value === "stuck") {
+        const timeout = { signal: AbortSignal.timeout(100) };
+        for (;;) await client.get(new Key(it.table, "never"), timeout);
+      }
       batch.add(new Key(it.table, value), 1);
     }
     return batch;

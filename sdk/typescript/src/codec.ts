@@ -89,7 +89,7 @@ export function receiptOf(response: pb.CallResponse, id?: RequestId, batch?: pb.
   };
 }
 
-function abortOf(abort: pb.AbortReason, batch?: pb.Batch): AbortedError {
+export function abortOf(abort: pb.AbortReason, batch?: pb.Batch): AbortedError {
   const failed = abort.conditionFailed;
   const counter = abort.outOfBounds ?? abort.overflow;
   const write = counter?.write ?? abort.notACounter;

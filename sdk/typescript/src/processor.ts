@@ -2,6 +2,7 @@
 
 import { inspect } from "node:util";
 import { Batch } from "./batch.js";
+import { CallWatch } from "./call-watch.js";
 import type { RetryPolicy } from "./config.js";
 import type { Consumer } from "./consumer.js";
 import { Announcer, Crashed } from "./crashes.js";
@@ -127,10 +128,14 @@ export class Processor {
 
   async #attempt(records: StreamRecord[]): Promise<void> {
     const commits = this.consumer.owned.commitsFor(records);
+    const watch = new CallWatch(this.requests.watches);
     // The handler gets copies, so that a change to them reaches no retry and no dead letter.
-    const [batch, isSuspect] = await this.#announcer.call(records, this.signal, () =>
-      this.handler(records.map(copyOf), this.signal),
-    );
+    const handle = () => watch.during(() => this.handler(records.map(copyOf), this.signal));
+    const [batch, isSuspect] = await this.#announcer.call(records, this.signal, handle).catch(async (cause) => {
+      const isPlain = this.signal.aborted || cause instanceof DeadLetter || isTransient(cause) || isFatal(cause);
+      if (isPlain || !(await watch.hasSeenOutage())) throw cause;
+      throw new TemporaryFailure("Kore left a call unanswered", { cause });
+    });
     if (!(batch instanceof Batch)) throw new NoBatchError("a handler must return a Batch, which may be empty");
     await this.consumer.commitWith(batch, commits);
     for (const { partition } of commits) this.consumer.owned.get(partition).isPastCrashes = !isSuspect;

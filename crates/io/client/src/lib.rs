@@ -24,6 +24,7 @@ mod admin;
 mod advertised;
 mod backup;
 mod builder;
+mod call_watch;
 mod client;
 mod commit;
 mod credential_files;

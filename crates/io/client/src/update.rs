@@ -1,6 +1,14 @@
 //! Read-modify-write with optimistic concurrency control.
+//!
+//! An abort is reported only if it holds at one instant with the rows that the batch was made of. A
+//! node gives any one of a batch's reasons to abort, so the rows are read again. Equal versions show
+//! that they have not changed, but an absent key may have come and gone. So if one is absent, that read
+//! also has the blamed key, and the abort is judged again by its row.
 
-use kore_model::{AbortReason, Batch, Expect, Invalid, Key, NotAttempted, Row};
+use kore_model::{
+    AbortReason, Batch, Condition, Expect, FoundState, Invalid, Key, Mutation, NotAttempted, Row,
+    limits,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::policy::backoff;
@@ -41,14 +49,22 @@ impl Client {
         let too_late = |batch| {
             CommitError::not_attempted(NotAttempted::Unavailable { partition: None }, batch)
         };
-        // A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
-        let mut last_abort: Option<(CommitError, _)> = None;
+        let mut last_abort: Option<(CommitError, [Option<_>; N])> = None;
         loop {
-            let rows =
-                in_time().ok_or_else(|| too_late(Batch::new()))?.read_for_update(&keys).await?;
+            let blamed = last_abort.as_ref().filter(|(_, read)| read.contains(&None));
+            let blamed = blamed.and_then(|(error, _)| error.key());
+            let reads = keys.iter().chain(blamed).cloned().collect();
+            let mut rows =
+                in_time().ok_or_else(|| too_late(Batch::new()))?.read_for_update(reads).await?;
+            let blamed = blamed.and_then(|_| rows.pop());
+            let rows: [_; N] = rows.try_into().expect("`read_for_update` has counted them");
             let versions = rows.each_ref().map(|row| row.as_ref().map(|it| it.version));
-            if let Some((error, _)) = last_abort.take().filter(|(_, read)| *read == versions) {
-                return Err(error.into());
+            if let Some((mut error, _)) = last_abort.take().filter(|(_, read)| *read == versions) {
+                let Some(row) = blamed else { return Err(error.into()) };
+                if let Some(reason) = judge_again(&error, row) {
+                    error.failure = CommitFailure::Aborted(reason);
+                    return Err(error.into());
+                }
             }
             let batch = decide(rows.each_ref().map(Option::as_ref))?;
             if batch.id.is_some() {
@@ -86,20 +102,82 @@ impl Client {
     }
 
     /// However the read fails, the update has written nothing, so it was not attempted.
-    async fn read_for_update<const N: usize>(
-        &self,
-        keys: &[Key; N],
-    ) -> Result<[Option<Row>; N], CommitError> {
+    async fn read_for_update(&self, keys: Vec<Key>) -> Result<Vec<Option<Row>>, CommitError> {
         let rows = match &keys[..] {
             [key] => self.get(key.clone()).await.map(|row| vec![row]),
             _ => self.get_many(keys.clone()).await,
         };
-        let reason = match rows.map(TryInto::try_into) {
-            Ok(Ok(rows)) => return Ok(rows),
+        let reason = match rows {
+            Ok(rows) if rows.len() == keys.len() => return Ok(rows),
             Err(Error::NotAttempted(reason)) => reason,
             Err(Error::Aborted(reason)) => Invalid::Malformed(reason.to_string()).into(),
-            Ok(Err(_)) | Err(_) => NotAttempted::Unavailable { partition: None },
+            Ok(_) | Err(_) => NotAttempted::Unavailable { partition: None },
         };
-        Err(CommitError::not_attempted(reason, Batch { reads: keys.to_vec(), ..Batch::new() }))
+        Err(CommitError::not_attempted(reason, Batch { reads: keys, ..Batch::new() }))
+    }
+}
+
+/// Returns how the blamed condition or add fails on this row of its key, if it does.
+fn judge_again(error: &CommitError, row: Option<Row>) -> Option<AbortReason> {
+    use AbortReason::{ConditionFailed, NotACounter, OutOfBounds, Overflow};
+    let (CommitFailure::Aborted(reason), batch) = (&error.failure, error.batch()) else {
+        return None;
+    };
+    match *reason {
+        ConditionFailed { condition, .. } => {
+            let Condition::Key { expect, .. } = batch.conditions.get(condition as usize)? else {
+                return None;
+            };
+            let found = match (expect, row) {
+                (Expect::Absent, None) | (Expect::Present, Some(_)) => return None,
+                (Expect::Version(it), Some(row)) if *it == row.version => return None,
+                (Expect::Value(it), Some(row)) if *it == row.value => return None,
+                (_, None) => FoundState::Absent,
+                (_, Some(Row { version, value, .. })) => {
+                    let is_shown =
+                        *expect == Expect::Absent && value.len() <= limits::STORED_OUTCOME_BYTES;
+                    FoundState::Present { version, value: is_shown.then_some(value) }
+                }
+            };
+            Some(ConditionFailed { condition, found })
+        }
+        OutOfBounds { write, .. } | Overflow { write, .. } | NotACounter { write } => {
+            let (Mutation::Add(add) | Mutation::Escrow(add)) =
+                batch.writes.get(write as usize)?.mutation
+            else {
+                return None;
+            };
+            let counter =
+                row.map_or(Some(0_i64), |it| str::from_utf8(&it.value).ok()?.parse().ok());
+            let Some(current) = counter else { return Some(NotACounter { write }) };
+            match current.checked_add(add.delta) {
+                Some(sum) => {
+                    (!add.bounds().contains(&sum)).then_some(OutOfBounds { write, current })
+                }
+                None => Some(Overflow { write, current }),
+            }
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{Add, Version};
+
+    use super::*;
+
+    #[test]
+    fn an_abort_holds_only_while_its_counter_is_short() {
+        let debit = Add { delta: -10, floor: Some(0), ceiling: None };
+        let batch = Batch::new().add(Key::new("shop", "balance"), debit);
+        let short = |current| AbortReason::OutOfBounds { write: 0, current };
+        let mut error = CommitError::not_attempted(NotAttempted::Contended, batch);
+        error.failure = CommitFailure::Aborted(short(0));
+        let row = |value: &'static str| {
+            Some(Row { value: value.into(), version: Version(1), expires: None })
+        };
+        assert_eq!(judge_again(&error, row("9")), Some(short(9)));
+        assert_eq!(judge_again(&error, row("10")), None);
     }
 }

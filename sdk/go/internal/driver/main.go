@@ -250,6 +250,15 @@ func (d *driver) process(ctx context.Context, r request) error {
 					return nil, fmt.Errorf("the lookup failed: %w", err)
 				}
 			}
+			if string(record.Value) == "impatient" {
+				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
+				if err := d.getImpatiently(ctx, kore.Key{Table: r.Table, Name: "unreachable"}); err != nil {
+					return nil, err
+				}
+			}
+			if string(record.Value) == "stuck" {
+				return nil, d.getUntilTimeout(ctx, kore.Key{Table: r.Table, Name: "never"})
+			}
 			if pause, ok := pauses[string(record.Value)]; ok {
 				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
 				time.Sleep(pause)
@@ -262,4 +271,28 @@ func (d *driver) process(ctx context.Context, r request) error {
 		return nil
 	}
 	return err
+}
+
+func (d *driver) getImpatiently(ctx context.Context, key kore.Key) error {
+	ended := make(chan error, 1)
+	go func() {
+		_, err := d.client.Get(ctx, key)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(time.Second):
+		return errors.New("the lookup timed out")
+	}
+}
+
+func (d *driver) getUntilTimeout(ctx context.Context, key kore.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	for ; ; time.Sleep(30 * time.Millisecond) {
+		if _, err := d.client.Get(ctx, key); err != nil {
+			return err
+		}
+	}
 }

@@ -86,7 +86,7 @@ def receipt_of(response: CallResponse, id: RequestId | None, batch: batch_pb2.Ba
                 response.replayed,
             )
         case "aborted":
-            error = _abort_of(response.aborted, batch or batch_pb2.Batch())
+            error = abort_of(response.aborted, batch or batch_pb2.Batch())
             error.replayed = response.replayed
             raise error
         case "no_outcome":
@@ -94,7 +94,7 @@ def receipt_of(response: CallResponse, id: RequestId | None, batch: batch_pb2.Ba
     raise unexpected_response(id)
 
 
-def _abort_of(abort: outcome_pb2.AbortReason, batch: batch_pb2.Batch) -> AbortedError:
+def abort_of(abort: outcome_pb2.AbortReason, batch: batch_pb2.Batch) -> AbortedError:
     error = AbortedError(Reason.of(abort.WhichOneof("reason")))
     key, is_write = batch_pb2.Key(), False
     match error.reason:

@@ -11,6 +11,7 @@ from time import monotonic
 from typing import NoReturn, TypeAlias
 
 from ._batch import Batch
+from ._call_watch import CallWatch
 from ._config import GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._crashes import Announcer, Crashed
@@ -114,10 +115,18 @@ class Processor:
                     held.add(run[0].partition)
 
     async def _attempt(self, records: list[Record]) -> None:
-        async with self._announcer.call(records) as is_suspect:
-            # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-            result = self._handler(list(records))
-            batch = await result if inspect.isawaitable(result) else result
+        watch = CallWatch(self._consumer._requests.watches)
+        try:
+            async with self._announcer.call(records) as is_suspect:
+                with watch:
+                    # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
+                    result = self._handler(list(records))
+                    batch = await result if inspect.isawaitable(result) else result
+        except Exception as error:
+            is_plain = isinstance(error, DeadLetter) or _is_transient(error, self._outer) or _is_fatal(error)
+            if not is_plain and await watch.has_seen_outage():
+                raise TemporaryFailure(f"Kore left a call unanswered: {error!r}") from error
+            raise
         await self._commit(records, batch)
         for partition in {it.partition for it in records}:
             self._consumer._owned.partitions[partition].is_past_crashes = not is_suspect

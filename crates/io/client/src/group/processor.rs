@@ -233,9 +233,18 @@ impl Processor {
                 Err(EventError::DeadLetter(format!("the handler crashed {crashes} times")))
             }
             Verdict::Call { is_suspect, turn } => {
+                let watch = self.consumer.config.client.driver.watch_calls();
                 let batch = handler(events).await;
+                let watch = watch.close();
                 self.announcer.end(&mut self.consumer).await;
                 drop(turn);
+                if let Err(EventError::Retry(error)) = &batch
+                    && watch.has_seen_outage().await
+                {
+                    return Err(EventError::Unavailable(format!(
+                        "Kore left a call unanswered: {error}"
+                    )));
+                }
                 self.commit(events, batch?).await?;
                 for run in
                     events.chunk_by(|a, b| a.partition == b.partition).filter(|_| !is_suspect)

@@ -19,6 +19,7 @@ mod relayed;
 mod short_ids;
 mod slow_node;
 mod stale_tail;
+mod updates;
 mod writers;
 
 use std::path::PathBuf;

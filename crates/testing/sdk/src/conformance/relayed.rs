@@ -16,7 +16,7 @@ use serde_json::{from_value, json};
 use super::cases::until;
 use super::processors::{Processors, counter};
 use super::relay::Relay;
-use super::{late_retries, members, random_members};
+use super::{late_retries, members, random_members, updates};
 use crate::driver::{Access, Driver, Library};
 
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -67,7 +67,8 @@ async fn failures(
     // These mostly wait for a timeout, so they run beside the others.
     let slow = vec![
         ("an update ends within its timeout", it.slow_update().boxed_local()),
-        ("a wrapped outage is no attempt", it.wrapped_outage().boxed_local()),
+        ("a wrapped outage is no attempt", it.hidden_outage("wrapped").boxed_local()),
+        ("a handler's own timeout hides no outage", it.hidden_outage("impatient").boxed_local()),
         ("a processor joins through an outage", it.outage_at_join().boxed_local()),
     ];
     let of_members = vec![
@@ -87,6 +88,8 @@ async fn failures(
         ("a failed commit of offsets can be rewound", members::failed_offsets(it).boxed_local()),
         ("a rejoined member commits offsets", members::offsets_after_removal(it).boxed_local()),
         ("an update that read old rows starts again", it.stale_update().boxed_local()),
+        ("an update confirms its abort", updates::key_comes_and_goes(it).boxed_local()),
+        ("a handler's timeout with no outage counts", it.stuck_handler().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
         ("a dead letter keeps its event's time", it.undated_dead_letter().boxed_local()),
@@ -148,12 +151,12 @@ impl Relayed<'_> {
         tokio::try_join!(driver.ok::<Receipt>(update("stale", Duration::ZERO)?), meddling).map(drop)
     }
 
-    async fn wrapped_outage(&self) -> Result<()> {
-        let job = self.job_with("wrapped").await?;
+    async fn hidden_outage(&self, value: &'static str) -> Result<()> {
+        let job = self.job_with(value).await?;
         let outage = self.relay.cut("unreachable");
         let work = async {
-            until("the handler has failed", async || {
-                Ok(counter(self.admin, &job.table, "calls").await? > 1
+            until("the handler has failed twice", async || {
+                Ok(counter(self.admin, &job.table, "calls").await? > 2
                     || self.has_passed(&job).await?)
             })
             .await?;
@@ -161,7 +164,14 @@ impl Relayed<'_> {
             self.processors.catch_up(&job).await
         };
         self.processors.run(&job, work).await?.context("it crashed")?;
-        self.processors.check(&job, &["wrapped"], &[]).await
+        self.processors.check(&job, &[value], &[]).await
+    }
+
+    /// The handler's timeout cuts a call to Kore short, but Kore is not what it has waited for.
+    async fn stuck_handler(&self) -> Result<()> {
+        let job = self.job_with("stuck").await?;
+        self.processors.run(&job, self.processors.catch_up(&job)).await?.context("it crashed")?;
+        self.processors.check(&job, &[], &[("stuck", 1)]).await
     }
 
     async fn outage_at_join(&self) -> Result<()> {

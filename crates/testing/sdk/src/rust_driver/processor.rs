@@ -5,6 +5,7 @@ use std::time::Duration;
 use kore_client::{Client, ConsumerRecord, Error, EventError, RetryPolicy};
 use kore_model::{Add, Batch, Key, RequestId};
 use kore_sdk_tests::messages::ProcessorJob;
+use tokio::time::timeout;
 
 pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
     let ProcessorJob { stream, group, table, dead_letters, attempts, has_outage, .. } = job;
@@ -33,6 +34,19 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
         if values.clone().any(|value| value == "wrapped") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
             client.get(Key::new(&*table, "unreachable")).await?;
+        }
+        let too_late = |_| EventError::Retry("the lookup timed out".into());
+        if values.clone().any(|value| value == "impatient") {
+            _ = client.commit(count(Batch::new(), "calls".into())).await;
+            let lookup = client.get(Key::new(&*table, "unreachable"));
+            timeout(Duration::from_secs(1), lookup).await.map_err(too_late)??;
+        }
+        if values.clone().any(|value| value == "stuck") {
+            let lookups = async {
+                while client.get(Key::new(&*table, "never")).await?.is_none() {}
+                Ok::<_, Error>(())
+            };
+            timeout(Duration::from_millis(100), lookups).await.map_err(too_late)??;
         }
         let id = values.clone().any(|value| value == "named");
         let id = id.then(|| RequestId::chosen("named".into(), Duration::from_secs(600)));

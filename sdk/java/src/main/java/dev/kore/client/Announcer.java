@@ -38,20 +38,18 @@ final class Announcer {
   private static final long LAST_ATTEMPT_DELAY_MS = 10_000;
 
   private final GroupConsumer consumer;
-  private final Handler handler;
   private final int crashesMax;
 
   /** The member ID under which a call was announced, until the coordinator has heard of its end. */
   private String caller;
 
-  Announcer(GroupConsumer consumer, RetryPolicy policy, Handler handler) {
+  Announcer(GroupConsumer consumer, RetryPolicy policy) {
     this.consumer = consumer;
-    this.handler = handler;
     // One unrelated kill must not make a dead letter, and a coordinator keeps only so many.
     crashesMax = Math.min(Math.max(policy.attempts(), 3), 100);
   }
 
-  Handled handle(List<StreamRecord> records) throws Exception {
+  Handled handle(List<StreamRecord> records, Handler handler) throws Exception {
     var owned = consumer.owned.partitions;
     Lock turn = null;
     try {

@@ -100,6 +100,7 @@ abstract class Call<T> {
 
   private boolean hasTurn;
   private long lastSent;
+  private CallWatch[] watches = CallWatch.NONE;
 
   Call(Router router) {
     this.router = router;
@@ -183,6 +184,10 @@ abstract class Call<T> {
     retryCutoff = deadline - (timeout + hold) / 8;
     router.budget.earn();
     isRepeat = router.repeats.recognize(began, this);
+    watches = hold > 0 ? CallWatch.NONE : router.watches.toArray(CallWatch.NONE);
+    for (CallWatch watch : watches) {
+      watch.noteCall();
+    }
     attempt();
     return result;
   }
@@ -344,13 +349,22 @@ abstract class Call<T> {
           router.after(0, this::attempt);
           return;
         }
+        noteAnswer();
         value = decode(response);
       } catch (RuntimeException failure) {
+        noteAnswer();
         fail(failure);
         return;
       }
       deliver(() -> result.complete(value));
     }
+  }
+
+  private void noteAnswer() {
+    for (CallWatch watch : watches) {
+      watch.noteAnswer(began, copies, result.isDone());
+    }
+    watches = CallWatch.NONE;
   }
 
   static Reason reasonOf(UnknownOutcome outcome) {
@@ -370,6 +384,7 @@ abstract class Call<T> {
       deadline = began + Math.min((deadline - began) / Time.MS, spareMs) * Time.MS;
     }
     if (reason == Reason.TOO_OLD) {
+      noteAnswer();
       router.requestRefresh(ClusterMap.CONTROL);
       giveUp();
     } else {
@@ -502,6 +517,7 @@ abstract class Call<T> {
 
   /** Fails with the refusal, unless an earlier copy may have run. */
   private void refuse(NotAttemptedException refusal) {
+    noteAnswer();
     boolean isCertain = unknown == null || isRepeatable();
     fail(
         isCertain

@@ -159,25 +159,36 @@ public final class KoreClient implements AutoCloseable {
    */
   public Receipt update(List<Key> keys, Function<List<Optional<Row>>, Batch> decide) {
     long deadline = Time.now() + timeout;
-    var reads = new Batch();
-    keys.forEach(reads::read);
     // A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
     AbortedException abort = null;
     List<Optional<Long>> versions = null;
+    dev.kore.proto.v1.Batch decided = null;
     for (int conflicts = 0; ; conflicts++) {
-      List<Optional<Row>> rows;
+      var reads = new Batch();
+      keys.forEach(reads::read);
+      // An absent key may have come and gone, so the abort must then hold for the blamed key's row.
+      if (abort != null && versions.contains(Optional.<Long>empty())) {
+        abort.key().ifPresent(reads::read);
+      }
+      List<Optional<Row>> read;
       try {
-        rows = commitBy(deadline, reads.message()).reads();
+        read = commitBy(deadline, reads.message()).reads();
       } catch (UnknownOutcomeException e) {
         // Only the read is in doubt, and nothing has been written.
         throw router.unavailable();
       }
+      List<Optional<Row>> rows = read.subList(0, keys.size());
       List<Optional<Long>> current = rows.stream().map(it -> it.map(Row::version)).toList();
       if (abort != null && current.equals(versions)) {
-        throw abort;
+        if (read.size() > keys.size()) {
+          abort = Judge.again(abort, decided, read.get(keys.size()).orElse(null));
+        }
+        if (abort != null) {
+          throw abort;
+        }
       }
       versions = current;
-      dev.kore.proto.v1.Batch decided = decide.apply(rows).message();
+      decided = decide.apply(rows).message();
       if (decided.hasId()) {
         throw new IllegalArgumentException("an update's batch must have no request ID");
       }
@@ -354,7 +365,7 @@ public final class KoreClient implements AutoCloseable {
           "a processor needs another stream for its dead letters, and no automatic commits");
     }
     try (GroupConsumer consumer = joinThroughOutage(config, policy)) {
-      new Processor(consumer, config, policy, handler).run();
+      new Processor(router, consumer, config, policy, handler).run();
     }
   }
 

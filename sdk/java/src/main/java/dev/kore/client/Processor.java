@@ -30,19 +30,28 @@ final class Processor {
    */
   private record Failed(long offset, int attempts, long retryAt) {}
 
+  private final Router router;
   private final GroupConsumer consumer;
   private final GroupConfig config;
   private final RetryPolicy policy;
+  private final Handler handler;
   private final Announcer announcer;
 
   /** The last event that failed in each partition. */
   private final Map<Integer, Failed> failed = new HashMap<>();
 
-  Processor(GroupConsumer consumer, GroupConfig config, RetryPolicy policy, Handler handler) {
+  Processor(
+      Router router,
+      GroupConsumer consumer,
+      GroupConfig config,
+      RetryPolicy policy,
+      Handler handler) {
+    this.router = router;
     this.consumer = consumer;
     this.config = config;
     this.policy = policy;
-    announcer = new Announcer(consumer, policy, handler);
+    this.handler = handler;
+    announcer = new Announcer(consumer, policy);
   }
 
   void run() throws InterruptedException {
@@ -109,9 +118,11 @@ final class Processor {
       List<StreamRecord> run =
           runs.pop().stream().filter(it -> !held.contains(it.partition())).toList();
       boolean hasId = false;
+      var watch = new CallWatch();
       try {
         if (!run.isEmpty()) {
-          Announcer.Handled handled = announcer.handle(run);
+          Announcer.Handled handled =
+              announcer.handle(run, it -> watch.during(router.watches, () -> handler.handle(it)));
           // A fenced attempt would use the ID up, and fail every later one.
           hasId = handled.batch().message().hasId();
           if (hasId) {
@@ -134,6 +145,9 @@ final class Processor {
             throw cause;
           }
           isOutermost &= it instanceof CompletionException || it instanceof ExecutionException;
+        }
+        if (!(e instanceof Handler.DeadLetterException) && watch.hasSeenOutage()) {
+          throw new Handler.TemporaryException("Kore left a call unanswered: " + e, e);
         }
         if (run.size() > 1) {
           runs.push(run.subList(run.size() / 2, run.size()));

@@ -32,6 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
 
 /** Lets the conformance suite make calls through this library. sdk/README.md has its contract. */
 public final class Driver {
@@ -227,6 +229,7 @@ public final class Driver {
 
   private void process(JsonObject request) {
     String table = Values.text(request, "table");
+    var lookups = new AtomicInteger();
     Handler handler =
         records -> {
           var batch = new Batch();
@@ -248,6 +251,21 @@ public final class Driver {
             if (it.event().text().equals("wrapped")) {
               client.commit(new Batch().add(Key.of(table, "calls"), 1));
               client.getAsync(Key.of(table, "unreachable")).get();
+            }
+            if (it.event().text().equals("impatient")) {
+              client.commit(new Batch().add(Key.of(table, "calls"), 1));
+              var lookup = client.getAsync(Key.of(table, "unreachable"));
+              // One way ends the call, and the other leaves it running.
+              if (lookups.getAndIncrement() % 2 == 0) {
+                lookup.orTimeout(1, TimeUnit.SECONDS).join();
+              } else {
+                lookup.get(1, TimeUnit.SECONDS);
+              }
+            }
+            long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
+            while (it.event().text().equals("stuck")) {
+              var lookup = client.getAsync(Key.of(table, "never"));
+              lookup.orTimeout(deadline - System.nanoTime(), TimeUnit.NANOSECONDS).join();
             }
             boolean hangs = it.event().text().equals("hang");
             if (hangs || it.event().text().equals("slow")) {

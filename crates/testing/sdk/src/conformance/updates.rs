@@ -1,0 +1,79 @@
+//! An update reports only an abort that holds at one instant with the rows that it decided on.
+
+use anyhow::{Result, ensure};
+use kore_model::{Batch, Key, Retention};
+use kore_sdk_tests::messages::{Op, Receipt};
+use serde_json::{Value, from_value, json};
+
+use super::relayed::Relayed;
+
+const TABLE: &str = "holds";
+const STREAM: &str = "taken";
+
+/// The update reads a hold as absent. The hold is there when its batch runs, and has gone by its next read.
+pub async fn key_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
+    it.admin.create_table(TABLE).await?;
+    it.admin.create_stream(STREAM, None, Retention::default()).await?;
+    let driver = it.driver().await?;
+    // An event puts the batch's home with the hold. The home votes last, so the balance is blamed.
+    let catalog = &it.admin.describe().await?.catalog;
+    let partition = |name: &str| catalog.partition_of_key(name.as_bytes());
+    let mut names = (0..).map(|n| format!("hold/{n}"));
+    let hold = names.find(|it| partition(it) != partition("balance")).expect("names never end");
+    let (hold_key, balance_key) = (Key::new(TABLE, hold.clone()), Key::new(TABLE, "balance"));
+    let set = async |hold: Option<&'static str>, balance: Option<&'static str>| {
+        let write = |batch: Batch, key: &Key, value| match value {
+            Some(value) => batch.put(key.clone(), value),
+            None => batch.delete(key.clone()),
+        };
+        it.admin.commit(write(write(Batch::new(), &hold_key, hold), &balance_key, balance)).await
+    };
+    let key = |name: &str| json!({"table": TABLE, "key": name});
+    let debit = json!({"kind": "add", "key": key("balance"), "delta": -10, "floor": 0});
+    let expect = |kind| json!({"kind": kind, "key": key("balance"), "value": "10"});
+    let (ten, least, commits) = (Some("10"), Some("-9223372036854775808"), Value::Null);
+    let reason = |reason| json!({"reason": reason});
+    // The part that fails, the balance with the hold and after it, and what the update must report.
+    let cases = [
+        (debit.clone(), Some("0"), ten, commits.clone()),
+        (debit.clone(), Some("0"), Some("+9"), json!({"reason": "out_of_bounds", "current": 9})),
+        (debit.clone(), Some("1"), None, json!({"reason": "out_of_bounds", "current": 0})),
+        (debit.clone(), Some("frozen"), ten, commits.clone()),
+        (debit.clone(), Some("0"), Some("1_0"), reason("not_a_counter")),
+        (debit.clone(), least, ten, commits.clone()),
+        (debit, least, least, reason("overflow")),
+        (expect("value"), Some("0"), ten, commits.clone()),
+        (expect("value"), Some("0"), None, json!({"found": "absent"})),
+        (expect("present"), None, ten, commits.clone()),
+        (expect("absent"), ten, None, commits),
+        (expect("absent"), ten, Some("7"), json!({"found": "present", "value": "7"})),
+    ];
+    for (part, during, after, expected) in cases {
+        set(None, after).await?;
+        let put = json!({"kind": "put", "key": key(&hold), "value": "taken by an update"});
+        let mut batch = match part["kind"] == "add" {
+            true => json!({"writes": [put, part]}),
+            false => json!({"conditions": [part], "writes": [put]}),
+        };
+        batch["events"] = json!([{"stream": STREAM, "key": hold}]);
+        let update =
+            Op::Update { key: from_value(key(&hold))?, batch: from_value(batch)?, wait_ms: 0 };
+        let commit = it.relay.hold("taken by an update");
+        let meddling = async {
+            commit.until_holding().await?;
+            set(Some("another's"), during).await?;
+            let read = it.relay.hold(&hold);
+            drop(commit);
+            read.until_holding().await?;
+            anyhow::Ok(set(None, after).await?)
+        };
+        let (reply, _) = tokio::try_join!(driver.ask::<Receipt>(update), meddling)?;
+        let failure = json!(reply.err());
+        let is_right = match expected.as_object() {
+            Some(fields) => fields.iter().all(|(name, value)| failure[name] == *value),
+            None => failure.is_null(),
+        };
+        ensure!(is_right, "{part} on {during:?} and then {after:?} ended with {failure}");
+    }
+    Ok(())
+}
