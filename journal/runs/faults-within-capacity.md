@@ -34,3 +34,9 @@ Each node had a network namespace and one shard. Each in turn had all its packet
 
 The first was verified. The second had no wrong answer, but 21,631 checks could not be made. In it, iterations took up to 2.9 s, a node was demoted for want of CPU, and the planner moved 30 leaders.
 So here terms rose when nodes were starved unevenly, and not because overload lasted. That the earlier runs had the same cause is not shown.
+
+## A test that took twenty minutes
+
+`one_user_cannot_take_all_tails` could run for ever, by its own fault. It takes 2 s on a core of its own, and had not ended after ten minutes on an eighth of one. The node answered throughout.
+The test opened tails until one was refused, and never read their keep-alives. Its connections closed after about half a minute, which we put down to the HTTP/2 library's limit on unread small frames.
+So a slow run freed tails as fast as it took them. It now reads them, and fails once it has opened as many as the node serves. On an eighth of a core it then passed in 41 s.

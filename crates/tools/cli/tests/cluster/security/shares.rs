@@ -83,9 +83,13 @@ async fn one_users_waiting_fetches_keep_out_no_write_and_no_other_fetch() {
 async fn one_user_cannot_take_all_tails() {
     let (kore, greedy, other) = two_users().await;
     let mut tails = Vec::new();
+    // The HTTP/2 library closes a connection that has many unread keep-alives, which frees its tails.
+    let read = |pushes: Streaming<_>| tokio::spawn(pushes.count());
     while tails.iter().all(Option::is_some) {
+        assert!(tails.len() < 4096, "the user has had as many tails as the node serves");
         let grpc = connection(&kore, &greedy).await;
-        tails.extend(join_all((0..250).map(|_| tail(grpc.clone()))).await);
+        let opened = join_all((0..250).map(|_| tail(grpc.clone()))).await;
+        tails.extend(opened.into_iter().map(|it| it.map(read)));
     }
     assert!(tails.len() > 3000);
     assert!(tail(connection(&kore, &other).await).await.is_some());
