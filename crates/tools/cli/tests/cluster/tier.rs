@@ -533,8 +533,10 @@ async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objec
 async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_compressed() {
     let (kore, dir) = (Kore::start(1).await, TempDir::new().unwrap());
     let [backups, tier] = ["backups", "tier"].map(|it| format!("{}/{it}", dir.path().display()));
-    // They fill two objects, but most take too little on disk to be measured.
-    write(&kore, STREAM, 0..4000).await;
+    // They fill two objects, but take too little on disk to be measured.
+    for _ in 0..40 {
+        kore.client.append(STREAM, kore.event_on(0, "x".repeat(1_000_000))).await.unwrap();
+    }
     kore.run(&format!("backup create {backups}")).text();
     fs::create_dir(&tier).unwrap();
     let mut cluster = Cluster::prepare(options(&tier, None)).unwrap();
