@@ -1,14 +1,9 @@
 # Clearing a gap deletes the events before it
 
-**Open. No fix was built.**
+**Open. Filling a gap without an operator's word was tried, and deletes events. A command for that word was not built.**
 
-**Found by** a review of Kore's own documents.
-
-**How it shows.** No replica has some events. A group passes them with `kore group reset`, which deletes nothing. But the cluster is unhealthy until retention or a trim passes the gap.
-
-**Cause.** A start offset is the only record that events are gone.
-
-**What was considered.** A replica could fill the gap with an empty record batch, as compaction does. Done alone, that differs from a replica or an object that comes back with the events.
-So it needs a new command and a logged list of ranges, which backfill, the tier, backups, standbys and regrouping all obey. Readers of a ledger would then skip the gap with no error.
-
-**Test.** `clearing_a_gap_keeps_the_events_before_it` is expected to fail.
+- **Found by** a review of Kore's own documents.
+- **How it shows.** No replica has some events. A group passes them with `kore group reset`, which deletes nothing. But the cluster is unhealthy until retention or a trim passes the gap.
+- **Cause.** A start offset is the only record that events are gone.
+- **Test.** `clearing_a_gap_keeps_the_events_before_it` is expected to fail.
+- **What was tried.** In the tier's test rig, a leader filled its gap with an empty record batch, as compaction does. It then missed nothing, and kept its earlier events. But it uploaded that batch, and a replica that came back with the real events deleted them in favour of the object. So only an operator may give a gap up. That needs a new command and a logged list of ranges, and readers of a ledger would then skip the gap with no error.

@@ -544,14 +544,20 @@ async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_co
     finish(&mut command(&backup::restore(&backups, &flags, &cluster))).text();
     backup::start(&mut cluster);
     let shell = kore_stored::Shell::of(&mut cluster);
-    shell.read(&format!("stream alter {STREAM} --retention-bytes 1MiB")).unwrap();
-    let client = backup::connect(&cluster).await;
-    for brief in ["first", "second"] {
-        shell.read(&format!("stream create {brief} --partitions 1 --retention 1s")).unwrap();
+    let await_retention = async |brief: &str| {
+        shell.read(&format!("stream create {brief} --retention 1s")).unwrap();
         shell.read(&format!("stream append {brief} value")).unwrap();
         let fetch = format!("stream fetch {brief}");
         until("retention has run", async || shell.run(&fetch).is_ok_and(|it| it.is_empty())).await;
-    }
+    };
+    await_retention("first").await;
+    shell.read(&format!("stream alter {STREAM} --retention-bytes 1MiB")).unwrap();
+    // This would pass the limit if the old events had been scaled to fit that.
+    let client = backup::connect(&cluster).await;
+    let value = Some(crate::support::noise(300_000).into());
+    client.append(STREAM, Event { value, ..kore.event_on(0, "") }).await.unwrap();
+    await_retention("second").await;
+    await_retention("third").await;
     let page = client.fetch(Fetch::new(STREAM, FIRST, Start::OLDEST)).await.unwrap();
     assert_eq!(page.first, Offset(0));
 }
