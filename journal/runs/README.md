@@ -10,6 +10,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [review-of-test-changes](review-of-test-changes.md) | Are the tests as strict as before the latest features? | Four edits had loosened a check, and are narrowed again. | A record. |
 | [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
 | [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for bug 560. |
+| [security-under-faults](security-under-faults.md) | Does security hold under bad input, bad certificates, floods of logins, kills and cuts? | It held, in one run of each. | Nothing to fix. |
 | [review-of-recovery](review-of-recovery.md) | Are clean stops, recovery and escrow adds sound? | The review found a damaged node that deleted its own data, escrow adds that ignored a TTL, and four lesser faults. | Fixed. It lists what remains. |
 | [review-of-readability](review-of-readability.md) | Can a reader who knows Raft and Kafka follow the docs into the code? | Yes. The tour had left out how a killed process is noticed, and used some words before it explained them. | Fixed. |
 | [review-of-the-tutorial](review-of-the-tutorial.md) | Can a new user build the tutorial in each language? | Yes, in all four. The docs did not lead to three of the libraries, and left out steps and names. | Fixed, but for three that it lists. |
