@@ -623,6 +623,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3301-compacted-later-with-an-unsampled-producer](bug-3301-compacted-later-with-an-unsampled-producer.md) | A stream that is compacted later can lose well compressed keys. | None. | Open. |
 | [bug-3510-update-blames-a-key-that-came-and-went](bug-3510-update-blames-a-key-that-came-and-went.md) | An update reported a false abort when an absent key came and went. | The confirming read also has the blamed key, and the abort is judged again by its row. | Fixed. |
 | [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Fixed. |
+| [bug-3512-lost-snapshot-stops-a-processor](bug-3512-lost-snapshot-stops-a-processor.md) | A handler's lost snapshot stopped its processor. | It is an outage, so the events are tried again. | Fixed. |
+| [bug-3513-java-timed-get-forgets-first-send](bug-3513-java-timed-get-forgets-first-send.md) | Java's timed wait for a commit forgot its first send. | A timed or interrupted `get`, and a value of the application's own, leave the ID with its first send. | Fixed. |
+| [bug-3514-python-waiting-poll-sleeps-through-failed-commit](bug-3514-python-waiting-poll-sleeps-through-failed-commit.md) | A waiting Python poll slept through a failed commit. | A failed commit wakes the poll. | Fixed. |
+| [bug-3515-replay-of-omitted-event-loses-creation-time](bug-3515-replay-of-omitted-event-loses-creation-time.md) | A replay lost the creation time of an event that its letter omitted. | The replay falls back to the original's commit time. | Fixed. |
+| [bug-3516-late-join-stops-a-removed-member](bug-3516-late-join-stops-a-removed-member.md) | A dead process's late join stopped a sound static member. | A member is told that it was replaced only once its successor has sent a heartbeat after joining. | Fixed. |
 | [bug-3300-scrub-starts-again-with-each-term](bug-3300-scrub-starts-again-with-each-term.md) | Leaders that changed daily never read an object back. | The first read is due by the date. | Fixed. |
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |

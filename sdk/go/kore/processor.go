@@ -241,7 +241,7 @@ func (p *processor) fail(ctx context.Context, r Record, cause error) (isHeld boo
 
 func isTransient(err error) bool {
 	return IsRetryable(err) || errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, ErrClosed) ||
-		errors.Is(err, Fenced) || errors.Is(err, OffsetMoved) || errors.Is(err, ErrTemporary)
+		errors.Is(err, Fenced) || errors.Is(err, OffsetMoved) || errors.Is(err, SnapshotExpired) || errors.Is(err, ErrTemporary)
 }
 
 // isFatal reports whether every event would meet the error.

@@ -149,7 +149,7 @@ class Driver:
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
-                if record.value in (b"slow", b"hang", b"wrapped", b"impatient"):
+                if record.value in (b"slow", b"hang", b"wrapped", b"impatient", b"scanning"):
                     with suppress(kore.KoreError):
                         await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))
                 if record.value == b"wrapped":
@@ -159,6 +159,13 @@ class Driver:
                         raise RuntimeError("the lookup failed") from ExceptionGroup("a task failed", [error])
                 if record.value == b"impatient":
                     await self.mode.within(1, partial(self.client.get, kore.Key(it["table"], "unreachable")))
+                cursor = kore.Key(it["table"], "cursor")
+                if record.value == b"scanning" and (row := await result(self.client.get(cursor))):
+                    await result(
+                        self.client.scan_page(
+                            "scanned", from_key="a", to_key="z", reverse=True, limit=1, cursor=row.value.decode()
+                        )
+                    )
                 deadline = monotonic() + 0.1
                 while record.value == b"stuck":
                     await self.mode.within(

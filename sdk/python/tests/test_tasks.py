@@ -62,6 +62,21 @@ def test_a_waiting_poll_skips_no_event_of_a_commit_that_fails(client: Client, na
     assert asyncio.run(run())[0].value == b"a"
 
 
+def test_a_waiting_poll_gets_the_events_of_a_failed_commit_on_a_quiet_stream(client: Client, name: str) -> None:
+    client.commit(Batch().append(name, "a", partition=0))
+
+    async def run() -> list[kore.Record]:
+        async with await connect() as other, await other.join(GroupConfig(name, name)) as member:
+            await member.poll()
+            waiting = asyncio.create_task(member.poll())
+            await asyncio.sleep(0.5)
+            with pytest.raises(kore.AbortedError):
+                await member.commit(Batch().add(Key(name, "count"), 1, ceiling=0))
+            return await asyncio.wait_for(waiting, TIMEOUT)
+
+    assert asyncio.run(run())[0].value == b"a"
+
+
 def test_an_outage_that_its_caller_handles_excuses_no_event_of_a_blocking_processor(client: Client, name: str) -> None:
     client.create_stream("blocked.dead", partitions=1)
     client.append(name, "junk")

@@ -150,6 +150,18 @@ function runProcessor(client: Client, it: Json): Promise<void> {
         await count("calls").catch(() => {});
         await client.get(new Key(it.table, "unreachable"), { signal: AbortSignal.timeout(1000) });
       }
+      if (value === "scanning") {
+        await count("calls");
+        const row = await client.get(new Key(it.table, "cursor"));
+        if (row)
+          await client.scanPage("scanned", {
+            from: "a",
+            to: "z",
+            reverse: true,
+            limit: 1,
+            cursor: row.value.toString(),
+          });
+      }
       if (value === "stuck") {
         const timeout = { signal: AbortSignal.timeout(100) };
         for (;;) await client.get(new Key(it.table, "never"), timeout);

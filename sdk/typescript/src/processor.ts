@@ -207,7 +207,10 @@ function causesOf(error: unknown): unknown[] {
 
 function isTransient(error: unknown): boolean {
   return causesOf(error).some(
-    (it) => hasReason(it, "fenced", "offset_moved", "unknown_member") || isOutage(it) || it instanceof TemporaryFailure,
+    (it) =>
+      hasReason(it, "fenced", "offset_moved", "unknown_member", "snapshot_expired") ||
+      isOutage(it) ||
+      it instanceof TemporaryFailure,
   );
 }
 

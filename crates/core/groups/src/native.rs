@@ -65,6 +65,9 @@ struct Member {
     /// Its heartbeats name the partitions that it reads.
     #[serde(skip)]
     lists_partitions: bool,
+    /// A heartbeat has shown that it got an answer. Until then, it may be a dead process's late join.
+    #[serde(skip)]
+    is_confirmed: bool,
     #[serde(skip)]
     silence: Duration,
     #[serde(skip)]
@@ -113,6 +116,10 @@ impl NativeMembers {
             let holder = holder.and_then(|(subscribers, instance)| subscribers.holder_of(instance));
             let obstacle = obstacle(heartbeat, holder.as_ref(), cx.metadata.generation);
             if obstacle == Err(GroupError::InstanceReplaced) {
+                let mut members = self.by_stream[&stream].members.values();
+                if !members.any(|it| it.instance == heartbeat.instance && it.is_confirmed) {
+                    return Err(NotAttempted::Unavailable { partition: None }.into());
+                }
                 // That stops a process for good. The reply waits for a save, which a deposed coordinator cannot make.
                 cx.mark_changed();
             }
@@ -126,6 +133,7 @@ impl NativeMembers {
         let has_others = subscribers.members.len() > 1;
         let member =
             subscribers.members.get_mut(&heartbeat.member).expect("it was there, or was admitted");
+        member.is_confirmed |= !is_join;
         let is_hung = heartbeat.idle / IDLE_RELEASE_TIMEOUTS_MAX > member.release_timeout;
         let listed = &heartbeat.subscription.partitions;
         member.lists_partitions = !listed.is_empty();

@@ -256,6 +256,16 @@ func (d *driver) process(ctx context.Context, r request) error {
 					return nil, err
 				}
 			}
+			if string(record.Value) == "scanning" {
+				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
+				row, err := d.client.Get(ctx, kore.Key{Table: r.Table, Name: "cursor"})
+				if row != nil {
+					_, _, err = d.client.ScanPage(ctx, kore.Scan{Table: "scanned", From: "a", To: "z", Reverse: true}, 1, string(row.Value))
+				}
+				if err != nil {
+					return nil, err
+				}
+			}
 			if string(record.Value) == "stuck" {
 				return nil, d.getUntilTimeout(ctx, kore.Key{Table: r.Table, Name: "never"})
 			}

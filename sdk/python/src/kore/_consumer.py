@@ -226,7 +226,12 @@ class AsyncConsumer:
         message = batch._message
         if commits or message.conditions or message.reads or message.writes or message.events:
             offsets = offset_commit(self._config, self.member, commits, exact=True) if commits else None
-            receipt = await self._requests.commit(batch, id, offsets)
+            try:
+                receipt = await self._requests.commit(batch, id, offsets)
+            except BaseException:
+                # A poll that waits in another task must go back now, and not at the next event.
+                self._ready.notify()
+                raise
         mark()
         return receipt
 

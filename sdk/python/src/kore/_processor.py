@@ -26,7 +26,7 @@ _EVENT_HEADERS_MAX = 4096
 # A poll that has only passed removed events ends after this, so that their offsets are committed.
 _POLL_SECONDS_MAX = 1.0
 _FAULTS_OF_AN_EVENT = (Reason.TOO_LARGE, Reason.MALFORMED, Reason.UNKNOWN_PARTITION, Reason.ID_REUSED)
-_SIGNS_OF_A_REBALANCE = (Reason.FENCED, Reason.OFFSET_MOVED, Reason.UNKNOWN_MEMBER)
+_PASSING_REASONS = (Reason.FENCED, Reason.OFFSET_MOVED, Reason.UNKNOWN_MEMBER, Reason.SNAPSHOT_EXPIRED)
 
 
 class DeadLetter(Exception):
@@ -172,7 +172,7 @@ def _is_transient(error: Exception, outer: BaseException | None) -> bool:
     return any(
         is_outage(it)
         or isinstance(it, TemporaryFailure)
-        or (isinstance(it, KoreError) and it.reason in _SIGNS_OF_A_REBALANCE)
+        or (isinstance(it, KoreError) and it.reason in _PASSING_REASONS)
         for it in _causes(error, outer)
     )
 

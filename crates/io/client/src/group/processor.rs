@@ -326,6 +326,9 @@ impl From<Error> for EventError {
                 | Invalid::Malformed(_)
                 | Invalid::UnknownPartition { .. }),
             )) => Self::Retry(why.to_string()),
+            Error::NotAttempted(NotAttempted::Invalid(Invalid::SnapshotExpired)) => {
+                Self::Unavailable(error.to_string())
+            }
             _ if error.is_retryable() => Self::Unavailable(error.to_string()),
             _ => Self::Stop(error),
         }

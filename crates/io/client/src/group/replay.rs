@@ -190,6 +190,8 @@ impl Client {
             it.offset == *offset
                 && time.map_or(it.time <= record.time + CLOCK_SKEW_MAX, |time| it.time == time)
         };
-        Ok(first.filter(is_original).map(|it| it.event))
+        Ok(first
+            .filter(is_original)
+            .map(|it| Event { created: it.event.created.or(Some(it.time)), ..it.event }))
     }
 }

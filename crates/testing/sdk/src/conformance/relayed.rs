@@ -10,7 +10,7 @@ use futures::future::join_all;
 use kore_client::{Client, Fetch, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{Event, Key, Offset, RequestId, Retention, StreamPartition, Timestamp};
-use kore_sdk_tests::messages::{Done, FailureKind, Op, ProcessorJob, Receipt};
+use kore_sdk_tests::messages::{Done, FailureKind, Op, Paged, ProcessorJob, Receipt};
 use serde_json::{from_value, json};
 
 use super::cases::until;
@@ -90,6 +90,7 @@ async fn failures(
         ("an update that read old rows starts again", it.stale_update().boxed_local()),
         ("an update confirms its abort", updates::key_comes_and_goes(it).boxed_local()),
         ("a handler's timeout with no outage counts", it.stuck_handler().boxed_local()),
+        ("a handler's lost snapshot is an outage", it.lost_snapshot().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
         ("a dead letter keeps its event's time", it.undated_dead_letter().boxed_local()),
@@ -174,6 +175,29 @@ impl Relayed<'_> {
         self.processors.check(&job, &[], &[("stuck", 1)]).await
     }
 
+    /// The handler goes on with a scan whose snapshot has gone with an earlier table of that name.
+    async fn lost_snapshot(&self) -> Result<()> {
+        let (job, admin) = (self.job_with("scanning").await?, self.admin);
+        admin.create_table("scanned").await?;
+        for key in ["a", "b", "c"] {
+            admin.put(Key::new("scanned", key), "").await?;
+        }
+        let first = json!({"op": "page_back", "table": "scanned", "from": "a", "to": "z", "limit": 1, "cursor": ""});
+        let page = self.driver().await?.ok::<Paged>(from_value(first)?).await?;
+        let cursor = Key::new(&*job.table, "cursor");
+        admin.put(cursor.clone(), page.cursor).await?;
+        admin.drop_table("scanned").await?;
+        admin.create_table("scanned").await?;
+        let work = async {
+            let has_failed = async || Ok(counter(admin, &job.table, "calls").await? > 1);
+            until("the handler has failed", has_failed).await?;
+            admin.delete(cursor).await?;
+            self.processors.catch_up(&job).await
+        };
+        self.processors.run(&job, work).await?.context("it crashed")?;
+        self.processors.check(&job, &["scanning"], &[]).await
+    }
+
     async fn outage_at_join(&self) -> Result<()> {
         let job = ProcessorJob { group: "cut-off".into(), ..self.job_with("early").await? };
         let outage = self.relay.cut(&job.group);
@@ -210,11 +234,12 @@ impl Relayed<'_> {
     /// a letter's headers.
     async fn odd_events(&self) -> Result<()> {
         let (job, admin) = (self.processors.prepare("odd").await?, self.admin);
-        let events =
-            [(5000, -1000), (5000, i64::MIN), ((1 << 20) - 10, 1)].map(|(bytes, ms)| Event {
-                created: Some(Timestamp(ms.cast_unsigned())),
+        let events = [(5000, Some(-1000)), (5000, Some(i64::MIN)), ((1 << 20) - 10, None)].map(
+            |(bytes, ms)| Event {
+                created: ms.map(|it| Timestamp(it.cast_unsigned())),
                 ..Event::new("key", "x".repeat(bytes))
-            });
+            },
+        );
         for stream in [&*job.stream, "retries"] {
             admin.create_stream(stream, Some(1), Retention::default()).await?;
         }
@@ -233,6 +258,15 @@ impl Relayed<'_> {
         let page = admin.fetch(Fetch::new("retries", StreamPartition(0), Start::OLDEST)).await?;
         let first = page.records().next().context("the page is empty")??.event;
         ensure!(first == events[0], "an event came back as created at {:?}", first.created);
+        let mut times = Vec::new();
+        for stream in [&*job.stream, "retries"] {
+            let page = admin
+                .fetch(Fetch::new(stream, StreamPartition(0), Start::Offset(Offset(2))))
+                .await?;
+            let last = page.records().next().context("the page is empty")??;
+            times.push(last.event.created.unwrap_or(last.time));
+        }
+        ensure!(times[0] == times[1], "an omitted event's creation time has changed: {times:?}");
 
         admin.drop_stream(&*job.stream).await?;
         admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;

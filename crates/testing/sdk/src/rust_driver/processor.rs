@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_client::{Client, ConsumerRecord, Error, EventError, RetryPolicy};
-use kore_model::{Add, Batch, Key, RequestId};
+use kore_model::{Add, Batch, Key, RequestId, Scan};
 use kore_sdk_tests::messages::ProcessorJob;
 use tokio::time::timeout;
 
@@ -34,6 +34,14 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
         if values.clone().any(|value| value == "wrapped") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
             client.get(Key::new(&*table, "unreachable")).await?;
+        }
+        if values.clone().any(|value| value == "scanning") {
+            _ = client.commit(count(Batch::new(), "calls".into())).await;
+            if let Some(row) = client.get(Key::new(&*table, "cursor")).await? {
+                let cursor = String::from_utf8_lossy(&row.value).parse().expect("it is a cursor");
+                let scan = Scan::new("scanned").from_key("a").below_key("z").reversed();
+                client.scan_page(&scan, cursor).await?;
+            }
         }
         let too_late = |_| EventError::Retry("the lookup timed out".into());
         if values.clone().any(|value| value == "impatient") {

@@ -256,6 +256,7 @@ fn a_static_member_takes_over_from_its_predecessor_at_once_even_after_a_failover
     story.0.run_for(Duration::from_secs(2))?;
     story.0.cluster.resume(coordinator);
     story.0.run_for(Duration::from_secs(1))?;
+    assert!(owns_it(story.ask(heartbeat_as("new", Some("a"), Generation(1)))?));
     let zombie = heartbeat_as("old", Some("a"), Generation(1));
     assert_eq!(story.ask(zombie)?, Err(GroupError::InstanceReplaced));
     assert!(owns_it(story.ask(heartbeat_as("newer", Some("a"), Generation(0)))?));

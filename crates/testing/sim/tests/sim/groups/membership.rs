@@ -43,10 +43,22 @@ fn a_join_replaces_only_the_member_that_it_names() -> Judgement {
     assert_eq!(story.ask(join_replacing("second", "", false))?, held_by("first"));
     generation(story.ask(join_replacing("second", "first", false))?);
     assert_eq!(story.ask(join_replacing("late", "first", false))?, held_by("second"));
+    generation(story.ask(heartbeat_as("second", Some("pod"), Generation(1)))?);
     assert_eq!(
         story.ask(join_replacing("woken", "first", true))?,
         Err(GroupError::InstanceReplaced)
     );
+    Ok(())
+}
+
+#[test]
+fn a_dead_process_s_late_join_stops_no_removed_member() -> Judgement {
+    let mut story = Story::new()?;
+    generation(story.ask(join_replacing("dead", "", false))?);
+    let rejoin = || join_replacing("woken", "removed", true);
+    assert!(story.ask(rejoin())?.is_err_and(|it| it.is_retryable()));
+    story.ask(GroupRequest::Leave { member: "dead".into(), instance: None })?.unwrap();
+    generation(story.ask(rejoin())?);
     Ok(())
 }
 

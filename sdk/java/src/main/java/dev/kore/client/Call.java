@@ -10,6 +10,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * One request across all its copies. Its steps run one after another, on whichever thread ends the
@@ -63,6 +65,36 @@ abstract class Call<T> {
           return super.completeExceptionally(failure);
         }
 
+        @Override
+        public boolean complete(T value) {
+          // Any other value is the application's own, as from `completeOnTimeout`.
+          if (value == null || value != decoded) {
+            noteIfUnanswered();
+          }
+          return super.complete(value);
+        }
+
+        @Override
+        public T get() throws InterruptedException, ExecutionException {
+          try {
+            return super.get();
+          } catch (InterruptedException e) {
+            noteUnsettled();
+            throw e;
+          }
+        }
+
+        @Override
+        public T get(long timeout, TimeUnit unit)
+            throws InterruptedException, ExecutionException, TimeoutException {
+          try {
+            return super.get(timeout, unit);
+          } catch (InterruptedException | TimeoutException e) {
+            noteUnsettled();
+            throw e;
+          }
+        }
+
         private void noteIfUnanswered() {
           if (!isDone()) {
             noteUnsettled();
@@ -70,6 +102,7 @@ abstract class Call<T> {
         }
       };
 
+  private T decoded;
   private Executor executor;
   private long began;
 
@@ -205,10 +238,6 @@ abstract class Call<T> {
       return future.get();
     } catch (InterruptedException e) {
       future.cancel(false);
-      // The response may have come just then, and the caller does not get it.
-      if (call != null) {
-        call.noteUnsettled();
-      }
       Thread.currentThread().interrupt();
       throw new UnknownOutcomeException(
           Reason.INTERRUPTED, call == null ? null : call.id, "the thread was interrupted");
@@ -356,6 +385,7 @@ abstract class Call<T> {
         fail(failure);
         return;
       }
+      decoded = value;
       deliver(() -> result.complete(value));
     }
   }

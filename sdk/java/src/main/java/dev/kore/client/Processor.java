@@ -250,6 +250,7 @@ final class Processor {
     if (failure instanceof KoreException e) {
       return e.isRetryable()
           || e.reason() == Reason.TOO_OLD
+          || e.reason() == Reason.SNAPSHOT_EXPIRED
           || e.reason() == Reason.FENCED
           || e.reason() == Reason.UNKNOWN_MEMBER
           || e.reason() == Reason.OFFSET_MOVED;

@@ -25,8 +25,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -267,6 +271,29 @@ class CallTest {
     client.commit(batch);
     assertEquals(3, calls.size());
     assertNotNull(id.firstSent());
+  }
+
+  @Test
+  void everyWayToStopWaitingLeavesTheIdWithItsFirstSend() {
+    respondWith(COMMITTED);
+    client.commit(batch);
+    List<Consumer<CompletableFuture<Receipt>>> ways =
+        List.of(
+            it -> assertThrows(TimeoutException.class, () -> it.get(1, TimeUnit.MILLISECONDS)),
+            it -> it.completeOnTimeout(null, 1, TimeUnit.MILLISECONDS).join(),
+            it -> {
+              Thread.currentThread().interrupt();
+              assertThrows(InterruptedException.class, it::get);
+            });
+    for (var stopWaiting : ways) {
+      var id = RequestId.chosen("pay", Duration.ofHours(1));
+      // The node cannot respond meanwhile.
+      synchronized (this) {
+        stopWaiting.accept(client.commitAsync(new Batch().put(Key.of("t", "k"), "v").withId(id)));
+      }
+      client.commit(batch);
+      assertNotNull(id.firstSent());
+    }
   }
 
   @Test

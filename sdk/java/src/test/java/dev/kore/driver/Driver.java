@@ -262,6 +262,12 @@ public final class Driver {
                 lookup.get(1, TimeUnit.SECONDS);
               }
             }
+            if (it.event().text().equals("scanning")) {
+              client.commit(new Batch().add(Key.of(table, "calls"), 1));
+              var cursor = client.get(Key.of(table, "cursor"));
+              var scan = Scan.of("scanned").reversed().from("a").to("z");
+              cursor.ifPresent(row -> client.scanPage(scan, 1, row.text()));
+            }
             long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
             while (it.event().text().equals("stuck")) {
               var lookup = client.getAsync(Key.of(table, "never"));
