@@ -59,3 +59,17 @@ Two tests were themselves wrong, and the reviewer replaced them:
 - **The dead letters' test under load measured a speed.** Even with faster retries it failed in one run of three on a
   machine with a load of 150. It appends at the same rate and has the same limits, but a partition that is 25 batches
   with failing events behind gets only good events until it gains.
+
+## A second review, of seven later edits
+
+A reader who wrote none of these compared each with what it replaced. Three are narrowed, and one stays looser.
+
+| edit | verdict |
+|---|---|
+| `a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id` dates its first send 9 s ahead (`618e3017`). | As strict. A node now adds 10 s for the caller's clock, so with the true time it would cancel the retry at once, and nothing would wait. The test still catches `waiting-retry-outlives-its-id`. |
+| Python's test of slow members has real handlers, and each member may lose four commits (`a234d898`, `f32b3757`). | A sound replacement. The old one allowed three in all, but its handler always lasted until the member was fenced, so no timeout could satisfy it. The new one needs both events committed, and three rises of the timeout. This was read, and no bug was planted. |
+| Two tests in `standby_damage` repeat `promote` until it succeeds (`c2333ec5`). | Looser: any failure passed, even a crash or a run that did not wait for the machine. Now a failed run must have waited its 3 s, and must name the damage. |
+| `lost_site` looks for `"outcome":"committed"`, and not for the last word alone (`6ef63e42`). | As strict, but both would pass a command that never ran. The put must now exit as refused or unknown. |
+| The simulator's test of a lost drop expects `Invalid` in place of `Busy` (`86158a16`). | The new answer is the fix. But `UnknownTable` passed too, so the test now checks the message. |
+| The test of hanging objects read at a follower (`6ef63e42`), and now waits until each node has found its objects (`0c0555af`). | As strict. The first edit left the leader untested, and the second undid it. The wait comes before the fault. |
+| The check of promises accepts an earlier offset from a search by time in a doubt (`b01bf039`). | Looser, and it has to be: the old demand contradicted the rule that such a search misses no event. It is as before with NTP, and has a new demand. But with no NTP it accepts an event that was acknowledged up to 1.1 s before the time, so it would not find the 76 ms of [bug 3101](../bugs/bug-3101-search-in-a-doubt-goes-too-far-back.md) again. Only the tests of bug 3100 hold that bound. The review did not narrow it. |

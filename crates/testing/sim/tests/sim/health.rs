@@ -169,7 +169,8 @@ fn a_name_whose_drop_the_map_has_lost_shows_until_it_is_dropped_again() -> Judge
 
     let get = || Request::Get(Key::new("t", "k"));
     let answer = world.call(get(), SECOND)?;
-    assert!(matches!(answer, Response::NotAttempted(NotAttempted::Invalid(_))), "{answer:?}");
+    let Response::NotAttempted(NotAttempted::Invalid(why)) = answer else { panic!("{answer:?}") };
+    assert!(why.to_string().contains("`t` is gone on this partition"), "{why}");
     assert_eq!(causes(&mut world), [ProblemCause::LostDrop { name: "t".into(), is_table: true }]);
 
     // A map that is behind cannot tell a lost drop from one that it has yet to hear of.

@@ -52,7 +52,7 @@ async fn a_lost_site_that_returns_takes_no_write_though_one_node_outlived_its_ma
     await_doubt(&kore).await;
     for key in 0..12 {
         let put = kore.run(&format!("table put {TABLE} {key} paid --timeout 300ms --json"));
-        assert!(!put.stdout.contains(r#""outcome":"committed""#), "{}", put.stdout);
+        assert!(matches!(put.code, 4 | 5), "it is neither refused nor unknown: {put:?}");
     }
     kore.run("table create later --timeout 1s");
 

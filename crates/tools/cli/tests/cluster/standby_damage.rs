@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use kore_local::Cluster;
 
@@ -14,6 +15,7 @@ use crate::support::{Kore, until};
 
 const LOST: &str = "--yes --site-is-lost";
 const FALL_BACK: &str = "--yes --site-is-lost --on-damage fall-back";
+const WAIT_FOR_MACHINES: Duration = Duration::from_secs(3);
 
 fn signal(process: &Running, name: &str) {
     let line = format!("kill -{name} {}", process.child.id());
@@ -28,9 +30,17 @@ fn damage_objects(path: &Path) {
     }
 }
 
-/// On a busy host, the machine may not answer while one run waits. That run then chooses no cut.
+/// On a busy host, the machine may not answer while one run waits. That run then meets the damage.
 async fn promote_with_answer(store: &Store, flags: &str) {
-    until("it is promoted", async || standby(store, "promote", flags).code == 0).await;
+    until("it is promoted", async || {
+        let (began, run) = (Instant::now(), standby(store, "promote", flags));
+        if run.code != 0 {
+            run.failed(1, &["damaged"]);
+            assert!(began.elapsed() >= WAIT_FOR_MACHINES, "it did not wait: {run:?}");
+        }
+        run.code == 0
+    })
+    .await;
 }
 
 /// Leaves a request, and waits until the machine has answered it.
