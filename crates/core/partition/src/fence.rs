@@ -78,8 +78,8 @@ mod tests {
 
     use super::*;
     use crate::{
-        Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, EntryBuilder, KeyRef,
-        PartitionCommand, Priority, SessionId, SubBatch, SubBatchHeader,
+        ApplyPosition, Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, EntryBuilder,
+        KeyRef, Participant, PartitionCommand, Priority, SessionId, SubBatch, SubBatchHeader,
     };
 
     const GROUP: RaftGroupId = RaftGroupId(0);
@@ -135,6 +135,30 @@ mod tests {
             let entry = EntryBuilder::new(&prepare).finish(Default::default());
             state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
             assert_eq!(state.delays_point(point), sequence == 2);
+        }
+    }
+
+    /// Home writes nothing itself, so none of its intents delays the point.
+    #[test]
+    fn the_final_point_waits_until_home_has_the_offsets_of_its_participants() {
+        let (id, fence) = (CutId(1), Some(FenceChange::Raise(PromotionId(1))));
+        let point = RestorePoint { series: SeriesId(1), id, stored: id, fence };
+        let attempt = Attempt { home: GROUP, term: Term(1), session: SessionId::HOME, sequence: 1 };
+        for has_events in [false, true] {
+            let (partition, position) = (RaftGroupId(1), ApplyPosition(1));
+            let participant = Participant { partition, position, has_id: false, has_events };
+            let decide = PartitionCommand::Decide(Decide {
+                attempt,
+                priority: Priority { arrived: Timestamp(0), first: attempt },
+                sub_batch: SubBatch::new(SubBatchHeader::default(), &[]),
+                votes: Ok(Default::default()),
+                participants: [participant].into_iter().collect(),
+            });
+            let mut state = Partition::new(GROUP, LAYOUT, Duration::ZERO);
+            let entry = EntryBuilder::new(&decide).finish(Default::default());
+            state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
+            state.change_fence(fence);
+            assert_eq!(state.delays_point(point), has_events);
         }
     }
 

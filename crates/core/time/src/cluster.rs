@@ -523,3 +523,79 @@ fn note_agreement(
     companions.note(ours, agreeing, heard);
     at.is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp(1 << 40);
+    const PAUSE: Duration = Duration::from_secs(30);
+
+    fn time(at: Timestamp, source: Source) -> Estimate {
+        let now = Instant::default();
+        Estimate::new(ClockBounds::read(TimeBounds { earliest: at, latest: at }, now, now), source)
+    }
+
+    /// What a node of three hears, if every wall clock is synchronised and shows `wall`.
+    fn hear(wall: Timestamp, times: &[Option<Estimate>]) -> Heard {
+        let now = Instant::default();
+        let peers = (1..).zip(times).map(|(boot, time)| {
+            let (time, woke) = (time.map(|it| it.map(|clock| clock.at(now))), Timestamp(0));
+            let report = ClockReport { wall, is_synchronised: true, time, woke, boot };
+            report.read(now, Duration::ZERO, now)
+        });
+        Heard { now, wall: (wall, true), peers: peers.collect(), voters: 3, nodes: 3 }
+    }
+
+    #[test]
+    fn a_first_time_is_withheld_briefly_while_a_neighbour_has_none() {
+        let (mut clock, known) = (ClusterClock::new(None), Some(time(START, Source::Own)));
+        let heard = hear(START, &[known, None]);
+        assert!(clock.update(&heard, || true).is_none());
+        let (now, wall) = (heard.now + SPREAD_WAIT, (START + SPREAD_WAIT, true));
+        assert!(clock.update(&Heard { now, wall, ..heard }, || true).is_some());
+        assert!(ClusterClock::new(None).update(&hear(START, &[known, known]), || true).is_some());
+    }
+
+    #[test]
+    fn a_first_time_must_be_saved_before_a_lifetime_begins() {
+        let (mut clock, heard) = (ClusterClock::new(None), hear(START, &[None, None]));
+        assert!(!clock.has_outdated(None));
+        clock.update(&heard, || true);
+        assert!(clock.has_outdated(None));
+        assert!(!clock.has_outdated(clock.save(None, heard.now).as_ref()));
+    }
+
+    #[test]
+    fn a_leap_is_disputed_only_if_the_clock_that_overrules_us_was_outside_our_majority() {
+        let ours = Estimate { agreed: START, ..time(START, Source::Own) };
+        for (agreed, disputed) in [(START, Duration::ZERO), (START.moved(-5000), PAUSE - SLACK)] {
+            let theirs = Estimate { agreed, ..time(START + PAUSE, Source::Own) };
+            assert_eq!(vote(ours, &hear(START + PAUSE, &[Some(theirs)])).leaps.disputed, disputed);
+        }
+    }
+
+    #[test]
+    fn synchronised_clocks_correct_a_copied_time_only_if_a_single_machine_has_measured_it() {
+        for (third, gained) in [(Source::Copy, PAUSE), (Source::Own, Duration::ZERO)] {
+            let mut ours = Estimate { was_synchronised: true, ..time(START, Source::Copy) };
+            let heard = hear(START + PAUSE, &[Source::Own, third].map(|it| Some(time(START, it))));
+            believe_stop(&mut ours, &heard);
+            assert_eq!(ours.elapsed.earliest.at(heard.now), START + gained);
+            assert_eq!(ours.leaps.disputed, gained);
+        }
+    }
+
+    #[test]
+    fn a_stop_began_with_synchronised_clocks_only_if_every_recent_floor_says_so() {
+        let floor = |stopped, was_synchronised| Estimate {
+            stopped,
+            was_synchronised,
+            ..time(stopped, Source::Floor)
+        };
+        for theirs in [false, true] {
+            let heard = hear(START + PAUSE, &[Some(floor(START.moved(-100), theirs))]);
+            assert_eq!(vote(floor(START, true), &heard).was_synchronised, theirs);
+        }
+    }
+}

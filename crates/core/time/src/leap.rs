@@ -257,3 +257,43 @@ impl Moves {
         self.set_ms.saturating_add(believed_ms + unchecked_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(1 << 40);
+    const LEAP_MS: i64 = 30_000;
+    const CONFIRMED: Version = Version(2);
+    const UNCONFIRMED: Version = Version(4);
+
+    fn leap(keys: UnconfirmedKeys) -> (TimeBasis, Moves) {
+        let leap = Leap {
+            time: TimeBounds { earliest: NOW, latest: NOW },
+            leaps: Leaps::default(),
+            stop: None,
+            unmeasured_ms: LEAP_MS,
+            stopped: Timestamp(0),
+            keys,
+            is_disputed: false,
+        };
+        let mut basis = TimeBasis::default();
+        let moves = leap.apply(&mut basis, &mut Starts::new(CONFIRMED), UNCONFIRMED);
+        (basis, moves)
+    }
+
+    #[test]
+    fn a_key_that_is_moved_past_a_pause_may_have_expired_in_it() {
+        let (basis, moves) = leap(UnconfirmedKeys::Moved);
+        assert_eq!([CONFIRMED, UNCONFIRMED].map(|it| moves.of_row(it)), [0, LEAP_MS]);
+        let latest = [CONFIRMED, UNCONFIRMED].map(|it| basis.latest_for(it, NOW));
+        assert_eq!(latest, [NOW, NOW.moved(LEAP_MS)]);
+    }
+
+    #[test]
+    fn a_delayed_key_keeps_its_expiry_and_is_only_deleted_later() {
+        let (_, moves) = leap(UnconfirmedKeys::Delayed);
+        assert_eq!(moves.of_row(UNCONFIRMED), 0);
+        assert_eq!(moves.delay(), Some((CONFIRMED, span(LEAP_MS))));
+    }
+}

@@ -280,6 +280,19 @@ mod tests {
 
     /// That majority may have been paused.
     #[test]
+    fn a_new_leader_waits_briefly_for_more_answers_before_it_moves_an_unconfirmed_key() {
+        let (basis, mut starts, now) =
+            (TimeBasis::default(), Starts::default(), Instant::default());
+        starts.note(&basis, PUT_AT);
+        let (mut keeper, checkers) = (Timekeeper::new(basis), Checkers::new(now));
+        let awaits = |at| keeper.awaits_answers(PUT_AT, Some(starts), &checkers, &leader(), at);
+        assert_eq!(
+            [now, now + ANSWER_WAIT / 2, now + ANSWER_WAIT].map(awaits),
+            [true, true, false]
+        );
+    }
+
+    #[test]
     fn a_leader_ages_no_request_id_that_a_majority_confirmed_without_it() {
         for (agreed, moved) in [(PUT_AT, None), (PUT_AT.moved(-1), Some(millis(GAP)))] {
             let mut node = leader();

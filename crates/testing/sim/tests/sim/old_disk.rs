@@ -682,6 +682,27 @@ fn where_disks_are_always_trusted_a_flipped_bit_in_the_last_flush_loses_no_write
     only_b_knows(world)
 }
 
+/// A power cut may keep an unsynced write, so one run is not enough.
+#[test]
+fn a_power_cut_takes_no_map_that_a_node_has_shown_as_synced() -> Judgement {
+    for (host, wait) in [A, B, C].into_iter().flat_map(|host| [(host, 0), (host, 1)]) {
+        let mut world = an_order_that_is_pending()?;
+        world.cluster[host].is_disk_hung = true;
+        world.run_for(wait * A_MOMENT)?;
+        world.alter_cluster(MetadataChange::TrustDisks(true), CALL_TIMEOUT)?;
+        world.run_for(10 * A_MOMENT)?;
+        let shown = world.cluster.worker_statuses(host)[0].synced_map_version;
+        world.cluster.cut_power(host);
+        world.cluster[host].is_disk_hung = false;
+        world.cluster.isolate(host);
+        world.cluster.start(host);
+        world.run_for(A_MOMENT)?;
+        let kept = world.cluster.worker_statuses(host)[0].synced_map_version;
+        assert!(kept.is_some() && kept >= shown, "{host} showed {shown:?}, and has {kept:?}");
+    }
+    Ok(())
+}
+
 /// `trust-disk --always off` succeeds once every node says that it has synced the map.
 #[test]
 fn a_node_that_has_shown_the_end_of_trust_does_not_forget_it() -> Judgement {

@@ -16,6 +16,7 @@ use kore_sim::{
 };
 
 use crate::leases;
+use crate::order::{P0, order};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The first is cut by age or by size, and the second is compacted.
@@ -76,6 +77,30 @@ fn a_replica_that_is_cut_off_does_not_delete_by_a_retention_that_has_been_raised
         story.world.run_for(5 * SECOND)?;
         assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(1));
     }
+    Ok(())
+}
+
+/// Only the leader deletes, and this one can still commit.
+#[test]
+fn a_leader_with_a_stale_map_does_not_delete_by_a_retention_that_has_been_raised() -> Judgement {
+    let mut story = Story::new(0)?;
+    story.set(TRIMMED, Retention { age: 20 * SECOND, ..SHORT })?;
+    story.write(TRIMMED, 0, true)?;
+    story.world.run_for(SECOND)?;
+    let leader = story.world.cluster.leaders(P0)[0];
+    let node = story.world.cluster[leader].node();
+    story.world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
+        let is_map = envelope.group() == GroupId::Control
+            && (envelope.is_between_replicas() || envelope.is_broadcast());
+        if is_map && Some(*to) == node { Delivery::Drop } else { Delivery::Pass }
+    });
+    story.world.run_for(5 * SECOND)?;
+    story.set(TRIMMED, Retention::FOR_EVER)?;
+    story.world.run_for(40 * SECOND)?;
+    assert_eq!(story.world.cluster.leaders(P0), [leader]);
+    let version = story.world.cluster.worker_statuses(leader)[0].synced_map_version;
+    assert!(version < Some(story.world.cluster.map().version), "its map is not stale");
+    assert_eq!(story.world.cluster.first_stored(leader, story.id(TRIMMED)), Offset(0));
     Ok(())
 }
 
@@ -402,8 +427,17 @@ fn a_replica_that_restarts_or_is_replaced_keeps_an_event_no_longer() -> Judgemen
     story.write(TRIMMED, 0, true)?;
     (0..60).try_for_each(|key| story.write(LATEST, key, true))?;
     story.world.run_for(15 * SECOND)?;
-    story.world.cluster.kill(HostId(1));
-    story.world.cluster.start(HostId(1));
+    // Puts push every event out of the log, since the note of a later one would cover the first.
+    for _ in 0..60 {
+        let id = RequestId::chosen(story.world.history.next_id().label(0), FOR_EVER);
+        let put = Batch::new().with_id(id).put(order(), vec![0; 1000]);
+        story.world.call(Request::Batch(put), CALL_TIMEOUT)?;
+    }
+    // Only a leader deletes, so all restart.
+    for host in (0..3).map(HostId) {
+        story.world.cluster.kill(host);
+        story.world.cluster.start(host);
+    }
     story.world.run_for(5 * SECOND)?;
     story.world.cluster.wipe_disk(HostId(2));
     story.world.cluster.start(HostId(2));

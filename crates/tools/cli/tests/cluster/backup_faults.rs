@@ -215,7 +215,10 @@ async fn back_up_after_changes(
         let kore = &mut *kore.lock().await;
         let step = if let NodeRequest::Steps(steps) = request { Some(steps[0].1) } else { None };
         match step {
-            Some(CutRequest::Pause(_)) if !has_changed.replace(true) => change(kore).await,
+            // A pause of zero only looks for the leaders, and comes before the map is read.
+            Some(CutRequest::Pause(span)) if !span.is_zero() && !has_changed.replace(true) => {
+                change(kore).await
+            }
             Some(CutRequest::Cut { .. }) if !has_cut.get() => before_cut(kore),
             Some(CutRequest::Describe { .. }) if !has_cut.replace(true) => after_cut(kore).await,
             Some(CutRequest::Resume | CutRequest::Checkpoint(_) | CutRequest::Pause(_)) => {
@@ -321,6 +324,19 @@ async fn a_stream_created_as_a_cut_began_does_not_pass_a_later_retention_for_an_
         until_caught_up(kore).await;
     })
     .await;
+}
+
+/// A restore would delete by a retention that the stream did not have at the cut.
+#[tokio::test]
+async fn a_backup_that_has_a_streams_new_retention_has_the_events_from_before_it() {
+    let mut kore = Kore::start_with(Nodes { partitions: 1, ..Kore::options(3) }).await;
+    kore.settle().await;
+    append(&kore, 10).await;
+    let append_and_alter = async |kore: &mut Kore| {
+        append(kore, 1).await;
+        keep_bytes(kore, 1 << 30).await;
+    };
+    back_up_from_the_last_node(kore, 11, |_| {}, append_and_alter).await;
 }
 
 #[tokio::test]

@@ -230,15 +230,27 @@ async fn a_time_is_looked_up_by_when_events_were_created() {
 
 #[tokio::test]
 async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
+    looks_up_times_exactly(Kore::start_with, 10).await;
+}
+
+#[tokio::test]
+async fn a_time_is_looked_up_exactly_in_record_batches_that_are_stored_as_bundles() {
+    // Compressed, these bundles would never fill the log, and so never reach the disk.
+    looks_up_times_exactly(Kore::start_uncompressed, 100).await;
+}
+
+async fn looks_up_times_exactly(start: impl AsyncFnOnce(Options) -> Kore, per_batch: usize) {
     let flags = vec!["--log-size=1MiB".into()];
-    let kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
+    let kore = start(Options { flags, ..Kore::options(1) }).await;
     let mut wire = Wire::to(&kore, 0).await;
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     // An hour ahead, then years behind, then further ahead. Most of them reach the disk.
     let time = |n: u64| if (2000..4000).contains(&n) { n } else { now + 3_600_000 + n };
     let event = |n| Event { created: Some(Timestamp(time(n))), ..Event::new("k", vec![7; 500]) };
-    for first in (0..6000).step_by(100) {
-        wire.produce(0, batch(&Vec::from_iter((first..first + 100).map(event)))).await.unwrap();
+    for first in (0..6000).step_by(per_batch) {
+        wire.produce(0, batch(&Vec::from_iter((first..).take(per_batch).map(event))))
+            .await
+            .unwrap();
     }
     for n in [0, 299, 1999, 4000, 4321, 5999] {
         assert_eq!(list(&mut wire, 6, time(n) as i64).await, (n as i64, time(n) as i64));
