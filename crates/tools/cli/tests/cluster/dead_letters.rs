@@ -127,7 +127,8 @@ async fn failing_events_become_dead_letters_and_are_replayed_once() {
         Vec::from_iter(letters.iter().map(|it| (it.partition.0, it.offset.0, it.attempts)));
     assert_eq!(summary, [(0, 1, 3), (0, 3, 1), (1, 0, 3), (2, 0, 1)]);
     assert!(letters[0].error.contains("`account` in orders"), "{letters:?}");
-    assert_eq!((&letters[1].event, &letters[3].event), (&Some(kore.event_on(0, "junk")), &None));
+    let junk = Event { created: Some(kore.replay(0).await[3].time), ..kore.event_on(0, "junk") };
+    assert_eq!((&letters[1].event, &letters[3].event), (&Some(junk), &None));
 
     kore.client.put(key("account"), "opened").await.unwrap();
     let replay = || kore.run("stream replay payments.dead --to payments");
