@@ -18,6 +18,6 @@
 | A standby whose next points were pruned answers that it needs no base. | Such a machine is before the base, so [bug 3302](../bugs/bug-3302-promotion-trusts-a-stuck-standby.md) covers it. |
 | A profile's secret has `#`, or the profile is rewritten in place. | Fixed with [bug 1417](../bugs/bug-1417-line-break-in-aws-key.md). |
 | A standby has events that the first site had compacted away, before compaction was turned off. | Seen in a run. It has their replacements and tombstones too, so each key's last event is right. The manual says that a standby compacts nothing. |
-| An earlier release unpacked one replica's copy. That replica leads after the upgrade, and logs the stream as nearly full. | It stands, by reading. New writes then delete on every replica what that release would have deleted on this one. No fix was tried. |
+| An earlier release unpacked one replica's copy. That replica leads after the upgrade, and logs the stream as nearly full. | [Bug 3350](../bugs/bug-3350-unpacked-copy-leads-after-an-upgrade.md), open. |
 
 These suspect no loss and no wrong answer, and were not tried: a node that lacks inodes, a dropped stream with millions of objects, an upload on a dead connection, clients that end at a fence which is then cancelled, and a promotion after `log/follower` is lost.

@@ -175,6 +175,23 @@ fn events_that_an_earlier_release_kept_stay_until_their_limit_is_lowered() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 3350")]
+fn events_that_fit_as_first_stored_stay_though_an_unpacked_copy_leads_after_the_upgrade() {
+    let [original, unpacked] = [true, false].map(Replica::new);
+    [&original, &unpacked].iter().for_each(|it| it.write(0..40, true));
+    let start_after = |first_leader: &Replica| {
+        let upgraded = first_leader.restart(None);
+        upgraded.lead(LIMITED);
+        let next_leader = original.restart(upgraded.logged());
+        next_leader.write(40..60, true);
+        next_leader.lead(LIMITED);
+        next_leader.offsets().start
+    };
+    assert_eq!(start_after(&original), Offset(0));
+    assert_eq!(start_after(&unpacked), Offset(0), "known issue 3350");
+}
+
+#[test]
 fn events_that_are_measured_a_few_at_a_time_count_exactly_what_they_take() {
     let replica = Replica::new(false);
     for offset in 0..100 {

@@ -164,6 +164,20 @@ async fn a_backup_has_the_events_that_an_earlier_release_deleted_on_only_one_rep
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue 3351")]
+async fn a_backup_has_the_events_of_the_only_whole_replica_though_that_never_says_its_start() {
+    let kore = Kore::start(3).await;
+    append(&kore, 10).await;
+    let mut late = Vec::from_iter(kore.client.map().nodes().map(|(node, _)| node));
+    let whole = late.pop().unwrap();
+    let admit = async |node, request: &NodeRequest| {
+        node != whole || !matches!(request, NodeRequest::HoldEvents(_))
+    };
+    let events = back_up_with_late_nodes(kore.client.clone(), admit, late).await.unwrap();
+    assert_eq!(events, 10, "known issue 3351");
+}
+
+#[tokio::test]
 async fn a_replica_that_replays_a_cut_does_not_pass_a_later_deletion_for_an_earlier_one() {
     let kore = Kore::start(1).await;
     append(&kore, 10).await;

@@ -148,6 +148,7 @@ async fn a_site_gets_its_lease_though_the_record_takes_longer_to_read_than_that_
     for _ in 0..15 {
         _ = repository_of(&store).cancel_promotion(PromotionId(1), async |_| {}).await;
     }
+    assert!(std::fs::exists(format!("{}/log/promotion-30", store.location())).unwrap());
     way.server.set_condition(StoreCondition::Slow(Duration::from_millis(100)));
     kore.nodes.kill(0);
     kore.nodes.restart(0).unwrap();
