@@ -5,7 +5,7 @@
 //! progress, deletes, and the checkpoints without which the log could never be trimmed.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -61,6 +61,8 @@ const IDLE_SLOWDOWN: u32 = 8;
 pub struct ResourceGauges {
     readings: Mutex<GaugeReadings>,
     pub full_streams: Mutex<BTreeSet<StreamId>>,
+    /// Events have been copied from a peer since the quotas were last checked.
+    pub has_backfilled: AtomicBool,
 }
 
 /// The node's use of memory and disk, with their limits.

@@ -2,6 +2,7 @@
 //! which streams are full. See `journal/stream-quotas.md`.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -25,6 +26,10 @@ pub fn monitor(node: &Node, gauges: &ResourceGauges) {
         let (map, disk) = (node.view.map(), gauges.read().disk);
         if version.replace(map.version) != Some(map.version) {
             shares = QuotaShares::new(&map, node.id);
+        }
+        // A stream does not grow by being copied here.
+        if gauges.has_backfilled.swap(false, Relaxed) {
+            growth = StreamGrowth::default();
         }
         // The disk has no limit until it has been measured.
         let limit = if disk.limit == 0 { u64::MAX } else { disk.limit };

@@ -59,6 +59,7 @@ impl Fanout {
                         hole
                     };
                     hole = self.off_thread(write).await;
+                    self.gauges.has_backfilled.fetch_or(hole.offsets.start > start, Relaxed);
                     sleep_until(began + pause).await;
                 }
                 Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) => {

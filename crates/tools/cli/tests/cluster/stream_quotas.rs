@@ -128,6 +128,27 @@ async fn a_stream_with_no_quota_is_stopped_though_it_has_under_half_of_the_disk(
 }
 
 #[tokio::test]
+async fn a_stream_that_is_only_copied_to_a_crowded_disk_is_not_stopped() {
+    let mut options = Kore::options(3);
+    options.flags.extend(["--catch-up-rate=16MiB".into(), "--log-size=1MiB".into()]);
+    let mut kore = Kore::start_with(options).await;
+    kore.run("stream create audit").text();
+    kore.nodes.kill(2);
+    for stream in ["audit", STREAM].repeat(290) {
+        let batch = Batch::new().append(stream, Event::new("k", noise(100_000)));
+        committed(kore.client.commit_outcome(batch).await);
+    }
+    kore.nodes.options_mut().flags.push("--disk-limit=64MiB".into());
+    kore.nodes.restart(2).unwrap();
+    until("the copies crowd its disk", async || {
+        let status = kore.run("cluster status").stdout;
+        assert!(!status.contains("or is filling it"), "{status}");
+        status.contains("is near its disk limit")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_full_change_stream_refuses_puts_to_its_table_but_no_delete() {
     let (kore, hold) = (Kore::start(1).await, Key::new("holds", "7"));
     kore.run("table create holds --changes hold-changes").text();
