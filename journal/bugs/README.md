@@ -610,6 +610,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3202-restarted-node-describes-old-topics](bug-3202-restarted-node-describes-old-topics.md) | A node that had been cut off since it started described topics as they were. | It closes the connection. | Fixed. |
 | [bug-3203-short-list-of-dormant-groups](bug-3203-short-list-of-dormant-groups.md) | A short list left out dormant groups. | All Raft groups share the list's room. | Fixed. |
 | [bug-3204-commit-asks-the-groups-coordinator](bug-3204-commit-asks-the-groups-coordinator.md) | A sound commit hung, or was denied, because it asked to describe its group. | It reads only rows. | Fixed. |
+| [bug-3250-zombies-pass-the-owners-rule](bug-3250-zombies-pass-the-owners-rule.md) | Three kinds of zombie that name no member paid twice, though they were behind. | The rule tells each from an owner. | Fixed. |
+| [bug-3251-zombie-looks-like-a-pool](bug-3251-zombie-looks-like-a-pool.md) | A zombie that looks like the owner's pool pays twice. | None. Its requests are a pool's too. | Open. |
 | [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlived a `cancel` whose clock was wrong. | `cancel` takes a second step after a pause, and no date counts. | Fixed. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |

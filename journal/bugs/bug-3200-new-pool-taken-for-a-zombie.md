@@ -6,6 +6,8 @@
 
 It is what the fix of [bug 2352](bug-2352-owner-taken-for-a-zombie.md) leaves. A member times out. Its successor has a pool of new transactional IDs, and one commits offset 2 before another sends its first, 1. The second gets `ILLEGAL_GENERATION`.
 
+An independent test showed it in two more ways on three nodes. In one, the pool kept its IDs, but the second had never committed that partition. In the other, nothing failed: a rebalance moved the partition just before both commits.
+
 ## The tests
 
 `a_pool_of_new_ids_commits_its_first_transactions_out_of_order_after_a_crash`, in `transactions/tests/races`, is expected to fail.

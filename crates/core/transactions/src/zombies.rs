@@ -4,10 +4,12 @@
 //! one of the two producers is *suspect*: it may have read its events under an earlier owner.
 //!
 //! - A producer works for the member that owned the partition at its last commit there, and is suspect
-//!   once that is no longer the owner.
+//!   once that is no longer the owner. If that member has got the partition back, the producer must still
+//!   pass what was committed meanwhile.
 //! - Before its first commit there, it is suspect if a [`Departure`] can have left it behind, unless it
 //!   already works for the owner in another partition.
-//! - Two transactional IDs that once worked for one member are a pool, and do not stop each other.
+//! - Two transactional IDs that once worked for one member are a pool, and do not stop each other,
+//!   unless a new client has taken just one of them since.
 //! - An OffsetCommit publishes nothing, so it stops nobody.
 //!
 //! See `journal/bugs/bug-2352-owner-taken-for-a-zombie.md`.
@@ -46,6 +48,8 @@ struct OffsetWriter {
     instance: i64,
     member: Option<MemberHash>,
     earlier_member: Option<MemberHash>,
+    /// Whether the ID kept its client when it went from the earlier member to this one.
+    kept_client: bool,
 }
 
 /// The value of the row that says how far transactions have got in a group's partition. It is written
@@ -64,6 +68,8 @@ pub(crate) struct Reached {
 pub(crate) struct UnnamedOffset {
     writer: OffsetWriter,
     is_suspect: bool,
+    /// Whether this client has committed the partition for some member.
+    has_committed: bool,
     pub found: Reached,
 }
 
@@ -86,8 +92,10 @@ impl OffsetWriter {
         if self.producer == other.producer {
             return self.instance == other.instance;
         }
-        self.earlier_member.is_some()
-            && [other.member, other.earlier_member].contains(&self.earlier_member)
+        // A successor that has taken only some of a zombie's IDs has not fenced the others.
+        let moved_together =
+            (self.earlier_member, self.kept_client) == (other.earlier_member, other.kept_client);
+        self.earlier_member.is_some() && (moved_together || other.member == self.earlier_member)
     }
 }
 
@@ -111,15 +119,22 @@ impl Reached {
 }
 
 impl UnnamedOffset {
+    /// Whether this offset shows neither progress nor a zombie.
+    fn is_idle_at(&self, offset: Option<Offset>) -> bool {
+        offset == self.found.by_any && self.reached_by_others().is_none()
+    }
+
     fn reached_by_suspects(&self) -> Option<Offset> {
         self.found.last.filter(|it| it.member == self.writer.member).and(self.found.by_suspects)
     }
 
     /// The offset up to which another member may have published the results of the same events.
     fn reached_by_others(&self) -> Option<Offset> {
+        let was_away =
+            self.has_committed && self.found.last.is_some_and(|it| it.member != self.writer.member);
         if self.found.last.is_some_and(|it| self.writer.works_with(&it)) {
             None
-        } else if self.is_suspect {
+        } else if self.is_suspect || was_away {
             self.found.by_any
         } else {
             self.reached_by_suspects()
@@ -149,18 +164,22 @@ impl Transaction {
             let owner = rows.owner.as_ref();
             let owner = owner.map(|it| MemberHash(xxh3_64(GroupTable::split_owner(&it.value).0)));
             let last = self.history.last.get(&rows.row).filter(|it| it.producer == producer);
-            let is_suspect =
-                match last.filter(|it| it.instance == instance).and_then(|it| it.member) {
-                    Some(member) => Some(member) != owner,
-                    None => may_be_left && owner.is_none_or(|it| !members.contains(&it)),
-                };
+            let worked_for = last.filter(|it| it.instance == instance).and_then(|it| it.member);
+            let is_suspect = match worked_for {
+                Some(member) => Some(member) != owner,
+                None => may_be_left && owner.is_none_or(|it| !members.contains(&it)),
+            };
             let mut known = last.iter().flat_map(|it| [it.member, it.earlier_member]).flatten();
             let member = owner.or_else(|| known.next());
             let earlier_member = known.find(|&it| Some(it) != member);
+            let kept_client = last.is_some_and(|it| {
+                if it.member == member { it.kept_client } else { it.instance == instance }
+            });
             let committed = rows.offset.as_ref().and_then(|it| valid_offset(&it.value));
             UnnamedOffset {
-                writer: OffsetWriter { producer, instance, member, earlier_member },
+                writer: OffsetWriter { producer, instance, member, earlier_member, kept_client },
                 is_suspect,
+                has_committed: worked_for.is_some(),
                 found: Reached::decode(reached, committed),
             }
         };
@@ -183,7 +202,10 @@ impl Transaction {
         &self,
         offsets: impl Iterator<Item = (Option<Offset>, Option<UnnamedOffset>)>,
     ) -> bool {
-        let each = offsets.map(|(offset, it)| Some(offset?.cmp(&it?.reached_by_others()?)));
+        // Some programs send their position in every partition, whether it has moved or not.
+        let each = offsets
+            .filter(|(offset, it)| !it.is_some_and(|it| it.is_idle_at(*offset)))
+            .map(|(offset, it)| Some(offset?.cmp(&it?.reached_by_others()?)));
         let each = BTreeSet::from_iter(each);
         each.contains(&Some(Less)) || (each == [Some(Equal)].into() && !self.partitions.is_empty())
     }

@@ -234,6 +234,60 @@ fn a_zombie_that_names_no_member_is_refused_however_it_lost_its_partition() {
 }
 
 #[test]
+fn a_zombies_pool_is_refused_though_its_successor_has_taken_another_of_its_ids() {
+    let host = Host::new();
+    let [first, zombie] = ["a", "b"].map(|id| Producer::new(&host, id));
+    hand_over(&host, None, "old");
+    pay(&first, 0, "a", 1).and_then(|()| pay(&zombie, 0, "b", 2)).unwrap();
+    hand_over(&host, Some(Departure::Removed), "new");
+    let owner = Producer::new(&host, "a");
+    pay(&owner, 0, "c", 3).and_then(|()| pay(&owner, 1, "d", 4)).unwrap();
+    assert_eq!((pay(&zombie, 1, "c", 3), &*letters(&host)), (REFUSED, "abcd"));
+}
+
+#[test]
+fn a_zombie_is_refused_though_its_member_has_got_the_partition_back() {
+    let host = Host::new();
+    let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
+    hand_over(&host, None, "old");
+    pay(&zombie, 0, "a", 1).unwrap();
+    hand_over(&host, Some(Departure::Released), "new");
+    pay(&owner, 0, "bc", 3).unwrap();
+    hand_over(&host, Some(Departure::Released), "old");
+    assert_eq!((pay(&zombie, 1, "b", 2), &*letters(&host)), (REFUSED, "abc"));
+}
+
+#[test]
+fn a_zombie_is_refused_though_it_also_sends_its_position_in_an_idle_partition() {
+    let host = Host::new();
+    let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
+    let send_idle_position = || {
+        let partition = StreamPartition(INPUT.0 + 1);
+        let partition = StreamPartitionRef { stream: "out".into(), partition };
+        let offset = CommittedOffset::at(Offset(7));
+        let idle = [TransactionOffset { partition, stream_id: STREAM, offset }];
+        let Producer { coordinator, connection, epoch, .. } = &zombie;
+        zombie.begin();
+        run(coordinator.add_offsets(connection, *epoch, false, "group".into(), None, &idle))
+    };
+    hand_over(&host, None, "old");
+    send_idle_position().and_then(|()| pay(&zombie, 0, "a", 1)).unwrap();
+    hand_over(&host, Some(Departure::Removed), "new");
+    pay(&owner, 0, "b", 2).and_then(|()| send_idle_position()).unwrap();
+    assert_eq!((pay(&zombie, 1, "b", 2), &*letters(&host)), (REFUSED, "ab"));
+}
+
+#[test]
+#[should_panic(expected = "known issue 3251")]
+fn a_zombie_that_takes_its_id_after_its_member_has_left_is_refused() {
+    let host = Host::new();
+    hand_over(&host, Some(Departure::Left), "new");
+    pay(&Producer::new(&host, "b"), 0, "ab", 2).unwrap();
+    _ = pay(&Producer::new(&host, "a"), 0, "a", 1);
+    assert_eq!(letters(&host), "ab", "known issue 3251");
+}
+
+#[test]
 fn an_owner_repeats_nothing_that_a_zombie_has_committed_first() {
     let host = Host::new();
     let zombie = Producer::new(&host, "a");
