@@ -12,6 +12,9 @@ Each bug was shown on real processes, with a control that passed. Each has [an e
 | `576f52b0` | The core, and the recorded check | 1 | 1 | 0 | 2 |
 | `576f52b0` | Clients and connectors | 0 | 2 | 1 | 1 |
 | `576f52b0` | The operator's tools. It also found the core's loss. | 1 | 3 | 0 | 2 |
+| `ccc60db2` | The core, and the recorded check | 0 | 6 | 0 | 2 |
+| `ccc60db2` | Clients and connectors | 1 | 7 | 0 | 3 |
+| `ccc60db2` | The operator's tools | 3 | 0 | 0 | 1 |
 
 Others attacked each group of fixes, and found these in them or beside them.
 
@@ -20,7 +23,7 @@ Others attacked each group of fixes, and found these in them or beside them.
 | Deletion and the tier | 1050 to 1052, 1653 | 2250 to 2253 |
 | Scans, imports and retries | 1150, 1151 | 2450 to 2452 |
 | Kafka | 1250 to 1252 | 2350 to 2352 |
-| The libraries' consumers | 1350 to 1352 | None, but they were only read. |
+| The libraries' consumers | 1350 to 1352 | 3502, 3503, 3513 to 3515 |
 | Backups and standbys | 1450 to 1452 | 2550 to 2554 |
 | Security and the memory of requests | 1550 to 1552 | 2150 to 2152 |
 | Time | 1650 to 1652 | 2650, 2651 |
