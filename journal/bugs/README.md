@@ -646,7 +646,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3105-age-by-an-unchecked-clock](bug-3105-age-by-an-unchecked-clock.md) | A node judged an ID's age by whichever clock was at hand. | One rule gives the age two bounds, by a time that peers have checked. | Fixed. |
 | [bug-3106-waiting-retry-gets-a-late-abort](bug-3106-waiting-retry-gets-a-late-abort.md) | A dated retry of a committed batch was told "aborted". | The age is checked when the abort arrives, with a margin. | Fixed. |
 | [bug-3107-first-send-outlives-its-cancel](bug-3107-first-send-outlives-its-cancel.md) | A first send that a node held committed after its cancel. | The node dates it by its arrival. | Fixed. |
-| [bug-3108-paused-majority-sets-the-rest-back](bug-3108-paused-majority-sets-the-rest-back.md) | A paused majority set the other nodes back for good. | A lead that no fast clock could have gained wins the vote. | Fixed. |
+| [bug-3108-paused-majority-sets-the-rest-back](bug-3108-paused-majority-sets-the-rest-back.md) | A paused majority set the other nodes back for good. | One was undone, for bug 3150. | Open. |
+| [bug-3150-one-jump-takes-all-along](bug-3150-one-jump-takes-all-along.md) | One monotonic clock's jump ended every key and ID, and retries ran twice. | The fix of bug 3108 is undone. | Fixed. |
+| [bug-3151-leaders-monotonic-clock-jumps](bug-3151-leaders-monotonic-clock-jumps.md) | A jump of a leader's monotonic clock ends its partitions' keys early. | None. | Open. |
 | [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
 | [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
 | [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |

@@ -10,7 +10,7 @@
 
 **Fix.** In a cluster that is not large, every node is a neighbour of every other. So there is one vote, and a minority loses it.
 
-**Cost.** A node sends ten heartbeats a second to each of up to 63 others. A paused majority of the cluster can now outvote the rest however the partitions are placed, but only in [the case that bug 3108 leaves](bug-3108-paused-majority-sets-the-rest-back.md).
+**Cost.** A node sends ten heartbeats a second to each of up to 63 others. A paused majority of the cluster can now outvote the rest however the partitions are placed, which is [bug 3108](bug-3108-paused-majority-sets-the-rest-back.md).
 The simulator still gives half of its clusters few neighbours, so that it tests the rules for large ones.
 
 **Tests.** `fast_clocks_on_a_minority_that_shares_its_partitions_end_no_key_early`. `fast_clocks_on_a_minority_of_a_large_cluster_end_no_key_early` is expected to fail.

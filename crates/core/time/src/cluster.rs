@@ -23,8 +23,6 @@ use crate::{
 const SLEW_PERIOD: Duration = Duration::from_secs(1);
 /// Nodes slew at different instants, so they may differ by this much without being corrected.
 const SLACK: Duration = Duration::from_millis(3);
-/// The fastest clock gains one part in so many. Linux lets NTP change a clock's rate by half of that.
-const TIME_PER_GAIN_MIN: u32 = 5;
 /// A slew forward would end lifetimes early. So the time is set instead, once synchronised clocks
 /// have been this far ahead for [`STEP_WAIT`].
 const STEP_MIN: Duration = Duration::from_millis(250);
@@ -414,18 +412,8 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
         let reached = it.agreed.min(it.elapsed.earliest.at(heard.now));
         it.source == Source::Own && is_known(it) && reached - voted.latest.at(heard.now) > LEAP_MIN
     };
-    // No clock runs so fast, so the others have stood still since they agreed with this one. If they have set
-    // their time since, that may have made up for it.
-    let has_run_alone = |it: &Estimate, voted: ClockBounds| {
-        let apart = it.elapsed.earliest.at(heard.now) - it.agreed;
-        it.source == Source::Own
-            && is_known(it)
-            && it.agreed > it.stopped
-            && (it.leaps.epoch, it.leaps.set_ms) == (leaps.epoch, leaps.set_ms)
-            && it.elapsed.earliest - voted.latest > LEAP_MIN.max(apart / TIME_PER_GAIN_MIN)
-    };
     let voted = voted.map(|voted| {
-        let ahead = all.clone().filter(|it| has_outrun(it, voted) || has_run_alone(it, voted));
+        let ahead = all.clone().filter(|it| has_outrun(it, voted));
         ahead.map(|it| it.elapsed).fold(voted, ClockBounds::later)
     });
     let mut ours = match (voted, floor) {

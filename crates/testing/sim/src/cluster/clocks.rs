@@ -31,6 +31,8 @@ pub(super) struct Pauses {
     since: Option<Time>,
     /// What its clocks have gained by running fast.
     gained: Duration,
+    /// Its node may then say a wrong time, until it hears another.
+    has_jumped: bool,
     /// Those that its node has yet to make up for.
     unfound: Vec<Range<Time>>,
     is_excused: bool,
@@ -105,6 +107,12 @@ impl Cluster {
         self[host].clock_error_ms += 1;
     }
 
+    /// Puts only the host's monotonic clock forward.
+    pub fn jump_uptime(&mut self, host: HostId, by: Duration) {
+        self[host].pauses.gained += by;
+        self[host].pauses.has_jumped = true;
+    }
+
     /// The true time at which the host's clocks last moved.
     pub(super) fn clock_time(&self, host: HostId) -> Time {
         self[host].pauses.since.unwrap_or(self.now())
@@ -163,6 +171,9 @@ impl Cluster {
 
     /// Checks what a node says of the time: no event has aged by more than has been measured since.
     pub(super) fn check_time(&mut self, host: HostId, date: Timestamp, age: Option<Timestamp>) {
+        if self[host].pauses.has_jumped {
+            return;
+        }
         let truth = wall_clock(self.now());
         assert!(date <= truth + SKEW, "{host} says that {date} has come, at {truth}");
         if date + self.true_times.unseen() + CAUGHT_UP >= truth {

@@ -82,12 +82,8 @@ fn a_node_that_a_paused_majority_outvotes_keeps_no_lead_over_it() -> Judgement {
         let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, seed)?;
         world.run_for(3 * SECOND)?;
         let (paused, pause) = ([HostId(0), HostId(1)], SECOND / 2 + SECOND / 100 * seed as u32);
-        // After so long, its lead may be that of a fast clock.
-        world.cluster.isolate(HostId(2));
-        world.run_for(10 * SECOND)?;
         paused.into_iter().for_each(|host| world.cluster.pause(host));
         world.run_for(pause)?;
-        world.cluster.network.heal();
         paused.into_iter().for_each(|host| world.cluster.resume_machine(host, pause));
         paused.into_iter().for_each(|host| world.cluster.set_clock(host, 0));
         world.run_for(MINUTE + 5 * SECOND)?;

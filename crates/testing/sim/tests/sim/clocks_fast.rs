@@ -1,6 +1,6 @@
-//! The monotonic clocks of a minority of the cluster run 2% fast.
+//! The monotonic clocks of a minority of the cluster run 2% fast, or jump.
 
-use kore_model::{Key, Request, Response};
+use kore_model::{Key, RaftGroupId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
 
 use crate::clocks_split::few_neighbours;
@@ -34,6 +34,30 @@ fn fast_clocks_on_a_minority_of_a_large_cluster_end_no_key_early() {
         why.downcast_ref::<String>().is_some_and(|it| it.contains("has come"))
     });
     assert!(!is_early, "known issue 3104");
+}
+
+#[test]
+fn a_jump_of_a_followers_monotonic_clock_ends_no_key_early() -> Judgement {
+    assert!(outlasts_a_jump(false)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue 3151")]
+fn a_jump_of_a_leaders_monotonic_clock_ends_no_key_early() {
+    assert!(outlasts_a_jump(true).unwrap(), "known issue 3151");
+}
+
+fn outlasts_a_jump(is_leader: bool) -> Judgement<bool> {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(3 * SECOND)?;
+    world.call(claim(), CALL_TIMEOUT)?;
+    world.run_for(3 * SECOND)?;
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+    let host = world.cluster.hosts().find(|&it| (it == leader) == is_leader).unwrap();
+    world.cluster.jump_uptime(host, 2 * MINUTE);
+    world.run_for(5 * SECOND)?;
+    has(&mut world, "lease")
 }
 
 fn ends_early(mut world: World, fast: &[HostId]) -> Judgement<bool> {
