@@ -53,3 +53,36 @@ missed one of thirteen mutants, which needs four faults, so an eleventh scenario
 We had expected to check progress with the checker's `eventually`. Timers make the space endless, so
 instead every state of rest is run out once, fairly, and judged. That shows that no state is a dead
 end. It does not show that no unfair schedule could go on for ever.
+
+## A run of the catalogue at ccc60db2
+
+**Of 742 mutants, 519 had a result when this was written: 489 were caught, and 30 survived. The run was incomplete.** The scripted simulations were built at `opt-level` 1.
+Most of the rest need real processes or random seeds. Some batches stopped before they planted anything, because seed 1302 fails at that commit, or because the linker failed.
+
+No survivor that was examined pointed to a bug in Kore. These 21 are now caught: each test was seen to fail with its mutant. The reasons come from reading the code.
+
+| survivor | why | now |
+|---|---|---|
+| `late-retry-is-run` | The server has its own check, and the copy's date stops it too. | It removes both. `late-retry-is-not-cancelled` has the old edit. |
+| `standby-old-cluster-not-fenced` | The map has a fence too. | It removes both. `standby-log-not-fenced` has the old edit. |
+| `rule-6-checked-counter-shared` | A held read and a held add exclude as much as the one lock. | It drops the read's lock. |
+| `backup-ignores-a-new-stream` | The test had come to create its stream before the backup read the map. | The helper is mended, and the test of a drop judges it. |
+| `backup-ignores-an-altered-stream` | Deletions now follow the cut in the log, but the backup would still have the later settings. | A new test. |
+| `retention-trusts-its-own-map` | A replica that is cut off can log no deletion. | A new test, whose leader lacks only the map. |
+| `retention-forgets-the-ages` | Only the leader deletes, and a later event's note covers the earlier ones. | All replicas restart, with no event in the log. |
+| `kafka-time-by-commit` | The test's record batches had become bundles. | It sends small ones too. Bundles have a new mutant and a unit test, since the test on real processes missed that one as well. |
+| `compaction-purges-at-once` | A lone replica's wait for agreement is as long. | The test of three replicas judges it. |
+| `series-ignored` | The script's kills hit the window only by chance. | A unit test judges it. |
+| `unsynced-map-is-shown` | A power cut may keep an unsynced write. | A new test, of six runs. |
+| `final-point-before-offsets` | The point also waits for intents that write. | A new unit test. |
+| `groups-position-outlives-its-stream` | Not found. | A new test opens the tail directly. |
+| `time-leap-undisputed`, `time-copy-never-believes` | The judgement of companions, and the doubt of a lone clock, seem to cover the scripts. | New unit tests. |
+| `time-first-time-is-given-at-once`, `time-first-time-is-not-saved`, `time-one-floor-is-evidence`, `time-pause-finds-keys`, `time-leap-awaits-no-answer`, `time-a-reboot-moves-keys-of-synchronised-clocks` | Not found. | New unit tests. They hold each rule, but do not show that a cluster still needs it. |
+
+Nine remain:
+
+| survivor | state |
+|---|---|
+| `kafka-reset-to-zero`, `backup-trusts-dates-with-unknown-leaps` | Their unchanged tests caught them when they were planted by hand at 34f67d9f. The run's builds are suspect. |
+| `budget-kafka-uncounted`, `kafka-earliest-unchecked` | They survived by hand too, and need tests. |
+| `standby-forgets-fence`, `follow-prunes-shared-objects`, `kafka-any-insync-replicas`, `kafka-redirect-out-of-range`, `kafka-digest-has-timestamps` | Not examined. |

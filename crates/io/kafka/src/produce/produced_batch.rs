@@ -168,3 +168,23 @@ fn memory_bytes(bytes: usize, events: usize, headers: usize) -> usize {
 fn invalid(why: impl ToString) -> KafkaError {
     KafkaError::new(Code::InvalidRecord, why)
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_model::Offset;
+
+    use super::*;
+
+    #[test]
+    fn a_bundle_is_indexed_by_the_greatest_timestamp_of_its_events() {
+        let event = |at| Event {
+            created: Some(Timestamp(at)),
+            ..Event::new("key", vec![7; BUNDLE_BYTES_MIN])
+        };
+        let mut bytes = Vec::new();
+        kore_records::encode(Offset(0), Timestamp(10), &[20, 40, 30].map(event), &mut bytes);
+        let produced = ProducedBatch::check(bytes.into()).unwrap();
+        let bundle = produced.bundle(&produced.unpack().unwrap(), true).unwrap();
+        assert_eq!(bundle.max_timestamp, Timestamp(40));
+    }
+}

@@ -235,7 +235,6 @@ async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
 
 #[tokio::test]
 async fn a_time_is_looked_up_exactly_in_record_batches_that_are_stored_as_bundles() {
-    // Compressed, these bundles would never fill the log, and so never reach the disk.
     looks_up_times_exactly(Kore::start_uncompressed, 100).await;
 }
 
