@@ -8,6 +8,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [bugs-found](bugs-found.md) | Which bugs did testing find? | This lists each bug, with how it was found and its fix. Most came from the simulator, and the worst lost acknowledged writes after a disk was damaged or replaced. | A record. |
 | [review-of-groups](review-of-groups.md) | Do groups and Kafka's protocol keep their promises? | They do now. The review found duplicates and false offsets with librdkafka, and a removed voter that could win an election. | Fixed. |
 | [review-of-test-changes](review-of-test-changes.md) | Are the tests as strict as before the latest features? | Four edits had loosened a check, and are narrowed again. | A record. |
+| [how-each-promise-is-checked](how-each-promise-is-checked.md) | What checks each of the 250 promises? | A rule or a test checks all but six, many only in part. | A record. |
 | [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
 | [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for bug 560. |
 | [security-under-faults](security-under-faults.md) | Does security hold under bad input, bad certificates, floods of logins, kills and cuts? | It held, in one run of each. | Nothing to fix. |

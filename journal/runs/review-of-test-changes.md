@@ -73,3 +73,16 @@ A reader who wrote none of these compared each with what it replaced. Three are 
 | The simulator's test of a lost drop expects `Invalid` in place of `Busy` (`86158a16`). | The new answer is the fix. But `UnknownTable` passed too, so the test now checks the message. |
 | The test of hanging objects read at a follower (`6ef63e42`), and now waits until each node has found its objects (`0c0555af`). | As strict. The first edit left the leader untested, and the second undid it. The wait comes before the fault. |
 | The check of promises accepts an earlier offset from a search by time in a doubt (`b01bf039`). | Looser, and it has to be: the old demand contradicted the rule that such a search misses no event. It is as before with NTP, and has a new demand. But with no NTP it accepts an event that was acknowledged up to 1.1 s before the time, so it would not find the 76 ms of [bug 3101](../bugs/bug-3101-search-in-a-doubt-goes-too-far-back.md) again. Only the tests of bug 3100 hold that bound. The review did not narrow it. |
+
+## One test of rights in place of ten
+
+A second reader compared `security::every_call` (`b5e1b730`) with the tests that it replaced. It was not quite as strict.
+
+| what was lost | now |
+|---|---|
+| A denial over gRPC had to name the user as well as the right. | Restored, and for the framed protocol too. |
+| HTTP had to refuse a revoked token as soon as the revocation returned. | The test first waits until every node has the change. That is within promise 103. |
+| Kafka's audited requests were made with only `admin:stream:*` and `admin:group:*`. | They use `admin:cluster`, so one that asks for too much could pass. |
+| All framed calls shared one connection, and had no options. | Each has its own, so a denial that ends its connection could pass. |
+
+The rest is kept. It is stricter in that every Kafka request and framed call meets five bad logins, framed calls also go direct, and a user with every right but `admin` tries each call.
