@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tonic::Code;
 
 use super::rpcs::{every_pipelined_call, every_rpc, refusal_of_group, subscription, try_rpc};
-use super::{Probe, Verdict};
+use super::{OUTSIDER, Probe, Verdict};
 use crate::support::{Kore, soon};
 
 /// They need only a token.
@@ -35,8 +35,10 @@ fn descriptors() -> impl Iterator<Item = FileDescriptorProto> {
 fn verdict(refusal: Option<NotAttempted>) -> Verdict {
     match refusal {
         Some(NotAttempted::Invalid(Invalid::Unauthenticated)) => Verdict::Unauthenticated,
-        Some(NotAttempted::Invalid(Invalid::PermissionDenied { needs, .. })) => {
-            Verdict::Denied(needs.to_string())
+        Some(NotAttempted::Invalid(Invalid::PermissionDenied { user, needs })) => {
+            // The outsider's denial is as expected only if it names the outsider.
+            let whose = if &*user == OUTSIDER { String::new() } else { format!(" for {user}") };
+            Verdict::Denied(format!("{needs}{whose}"))
         }
         Some(other) => Verdict::Failed(other.to_string()),
         None => Verdict::Served,
