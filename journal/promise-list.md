@@ -98,7 +98,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 64. What a producer has had acknowledged is committed on a majority's disks, even with `acks=1`, at the offset that it was told. A record batch commits whole, at consecutive offsets, or not at all. *(kafka, Producing; guarantees, Groups)*
 65. An idempotent producer's records are appended once each and in its order, through failovers and restarts. A retry within the ID window, or of one of its last five record batches, gets its original offset. A partition forgets a producer after a day with no writes. *(kafka, Producing; guarantees, Groups)*
 66. Kafka's and native consumers see the same events. Keys, values, headers and timestamps are kept exactly, null or empty, with every codec, but a negative timestamp becomes the commit time, and a header key that is not UTF-8 is refused. There are no markers or aborted records. *(kafka, opening and Producing)*
-67. The latest offset is linearizable, and the earliest can be fetched. An offset is out of range only if it was deleted or the leader confirms that it is past the end. A look-up by time is exact, but also finds events that were dated too early in a doubt. A fetch returns at least one record batch. *(kafka, Consuming)*
+67. The latest offset is linearizable, and the earliest can be fetched. An offset is out of range only if it was deleted or the leader confirms that it is past the end. A look-up by time is exact. A fetch returns at least one record batch. *(kafka, Consuming)*
 68. Kafka's groups keep 57, 58 and 62. By default their offsets never expire. With `--kafka-offsets-retention`, a group is deleted only once it has been unused for that long and no event is past its offsets. *(kafka, Flags and Consuming; guarantees, Groups)*
 69. DeleteRecords survives any failure that a write does. Every topic setting of Kafka 4.4 is honoured, refused with `INVALID_CONFIG`, or listed as having no effect. Adding partitions leaves records where they are. Transactions are now served: see section W. *(kafka, Topics)*
 70. In a compacted topic a record keeps its offset, order and contents, a replay from any replica that has caught up gives each key its latest value, and a tombstone stays for `delete.retention.ms`. *(kafka, Compacted topics)*

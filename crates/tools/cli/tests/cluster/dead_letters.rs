@@ -134,7 +134,8 @@ async fn failing_events_become_dead_letters_and_are_replayed_once() {
     let replay = || kore.run("stream replay payments.dead --to payments");
     assert_eq!(replay().text(), "replayed 4 dead letters to payments\n");
     assert_eq!(replay().text(), "replayed 0 dead letters to payments\n");
-    assert_eq!(kore.replay(2).await[1].event, huge);
+    let copies = kore.replay(2).await;
+    assert_eq!(copies[1].event, Event { created: Some(copies[0].time), ..huge });
     kore.process_up_to(&mut processor, 12).await;
     assert_eq!((kore.count().await, kore.dead_letters().await.len()), (5, 7));
     kore.run("stream replay payments --to payments.dead").failed(1, &["not a dead letter"]);
