@@ -658,5 +658,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2802-maps-written-without-end](bug-2802-maps-written-without-end.md) | In a small log, a node wrote its map again without end. | Its own writes call for no renewal before the next tick. | Fixed. |
 | [bug-3400-stale-route](bug-3400-stale-route.md) | A peer's stale route replaced the right one. | A route is taken only if the member's disk answers there. | Fixed. |
 | [bug-3401-incoming-loss](bug-3401-incoming-loss.md) | A node that lost incoming packets kept its leaders. | It counts segments that arrive out of order. | Fixed. |
+| [bug-3050-lossy-client-demotes-a-node](bug-3050-lossy-client-demotes-a-node.md) | One client's lossy link had a sound node demoted. | Incoming loss counts only while a neighbour has retransmissions. | Fixed. |
 | [bug-3402-two-slow-neighbours](bug-3402-two-slow-neighbours.md) | Of two slow neighbours, one kept its leaders. | Both are demoted if they are far over their limits. | Fixed. |
 | [bug-3403-client-cut-from-a-leader](bug-3403-client-cut-from-a-leader.md) | A client does not route round its broken link to a leader. | None. | Open. |

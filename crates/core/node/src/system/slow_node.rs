@@ -207,8 +207,13 @@ impl SlowNodeDetector {
             Some((severity, Slowness { bottleneck, measured, usual }))
         };
         // A node that loses incoming packets has little to send again. Its peers have, and so would
-        // be demoted in its place.
-        let incoming = judge(Bottleneck::Loss, OUT_OF_ORDER_FLOOR, &|it| it.out_of_order_ppm);
+        // be demoted in its place. If none has, the packets were lost on some client's own link.
+        // They have until the demotion would be confirmed to report theirs.
+        let is_awaited = self.demotion.is_none()
+            && self.suspect_since.is_none_or(|since| now - since < CONFIRM_WAIT);
+        let peers_resend = reports.iter().any(|it| it.figures[Bottleneck::Loss as usize] > 0);
+        let incoming = judge(Bottleneck::Loss, OUT_OF_ORDER_FLOOR, &|it| it.out_of_order_ppm)
+            .filter(|_| peers_resend || is_awaited);
         let judge_one = |of| judge(of, floor(of, round_trip), &|it| it.figures[of as usize]);
         Bottleneck::ALL.into_iter().filter_map(judge_one).chain(incoming).max()
     }
@@ -347,6 +352,12 @@ mod tests {
         let receiving = |out_of_order_ppm| SpeedSample { out_of_order_ppm, ..SOUND };
         assert_eq!(Nodes::default().run(3, &[receiving(35_000), sending(11_000)]), [0]);
         assert_eq!(Nodes::default().run(3, &[sending(35_000), receiving(11_000)]), [0]);
+    }
+
+    #[test]
+    fn a_node_is_not_demoted_for_what_only_its_clients_lose() {
+        let receiving = SpeedSample { out_of_order_ppm: 35_000, ..SOUND };
+        assert!(Nodes::default().run(3, &[receiving]).is_empty());
     }
 
     #[test]
