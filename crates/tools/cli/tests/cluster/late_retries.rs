@@ -149,6 +149,19 @@ async fn a_callers_clock_that_is_a_little_fast_does_not_make_a_retry_fresh() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue 3152")]
+async fn a_library_allows_for_a_fast_clock_though_the_id_is_kept_briefly() {
+    let kore = Kore::start_with_http(1).await;
+    pay_and_forget(&kore).await;
+    // A clock that was fast by the ID's five seconds dated the first send at the present.
+    // A busy machine can make a copy too old by itself, so the retry is repeated.
+    for _ in 0..5 {
+        _ = kore.client.commit_outcome(sent_ago(payment(), Duration::ZERO)).await;
+    }
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1", "known issue 3152");
+}
+
+#[tokio::test]
 async fn an_inspection_over_http_does_not_call_an_id_too_old_that_can_still_commit() {
     let kore = Kore::start_with_http(1).await;
     let sent = humantime::format_rfc3339(SystemTime::now() + DAY).to_string();
