@@ -81,6 +81,8 @@ abstract class Call<T> {
           } catch (InterruptedException e) {
             noteUnsettled();
             throw e;
+          } finally {
+            noteEndOfWait();
           }
         }
 
@@ -92,6 +94,17 @@ abstract class Call<T> {
           } catch (InterruptedException | TimeoutException e) {
             noteUnsettled();
             throw e;
+          } finally {
+            noteEndOfWait();
+          }
+        }
+
+        @Override
+        public T join() {
+          try {
+            return super.join();
+          } finally {
+            noteEndOfWait();
           }
         }
 
@@ -208,6 +221,9 @@ abstract class Call<T> {
 
   /** The caller stops waiting, although the request may have run. */
   void noteUnsettled() {}
+
+  /** The caller has this call's result, unless {@link #noteUnsettled} has said otherwise. */
+  void noteEndOfWait() {}
 
   /** Starts the call. Cancelling the future stops its retries. */
   final CompletableFuture<T> start(long timeout, Executor executor) {

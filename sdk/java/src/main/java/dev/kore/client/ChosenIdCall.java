@@ -21,6 +21,8 @@ final class ChosenIdCall extends BatchCall {
   /** Set once the caller has stopped waiting. A later response settles nothing for it. */
   private boolean isAbandoned;
 
+  private boolean hasOutcome;
+
   ChosenIdCall(Router router, dev.kore.proto.v1.Batch batch, RequestId id, long timeout) {
     super(router, batch);
     this.id = id;
@@ -85,14 +87,14 @@ final class ChosenIdCall extends BatchCall {
       throw new UnknownOutcomeException(Reason.TOO_OLD, id, "");
     }
     Receipt receipt = super.decode(response);
-    noteSettled();
+    noteOutcome();
     return receipt;
   }
 
   @Override
   RuntimeException report(RuntimeException failure) {
     if (failure instanceof AbortedException) {
-      noteSettled();
+      noteOutcome();
     } else if (failure instanceof UnknownOutcomeException) {
       noteUnsettled();
     }
@@ -102,11 +104,26 @@ final class ChosenIdCall extends BatchCall {
   @Override
   synchronized void noteUnsettled() {
     isAbandoned = true;
+    keepFirstSend();
+  }
+
+  /** The caller may never get it, because a derived future can time out unseen. */
+  private synchronized void noteOutcome() {
+    if (!isAbandoned) {
+      hasOutcome = true;
+      keepFirstSend();
+    }
+  }
+
+  private void keepFirstSend() {
     id.unsettled.compareAndSet(null, earlier == null ? began : earlier);
   }
 
-  private synchronized void noteSettled() {
-    if (!isAbandoned) {
+  @Override
+  synchronized void noteEndOfWait() {
+    if (hasOutcome && !isAbandoned) {
+      // A second wait must not settle a later use of the ID.
+      hasOutcome = false;
       id.unsettled.set(null);
     }
   }

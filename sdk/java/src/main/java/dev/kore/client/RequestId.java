@@ -36,7 +36,8 @@ public final class RequestId implements Serializable {
   /**
    * Returns an ID that the application picks, like an idempotency key. The cluster remembers it for
    * {@code keep}. A later retry is not applied again if it has this very object, after an unknown
-   * outcome, or an ID from {@link #withFirstSent}.
+   * outcome, or an ID from {@link #withFirstSent}. An asynchronous commit's outcome counts as
+   * unknown until {@code get} or {@code join} on its own future has given it.
    */
   public static RequestId chosen(String name, Duration keep) {
     return of(named(name, keep));

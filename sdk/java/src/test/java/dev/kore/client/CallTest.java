@@ -3,6 +3,7 @@ package dev.kore.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -294,6 +295,28 @@ class CallTest {
       client.commit(batch);
       assertNotNull(id.firstSent());
     }
+  }
+
+  @Test
+  void aReceiptThatItsCallerTakesLeavesTheIdFreeForAnotherUse() throws Exception {
+    respondWith(COMMITTED);
+    var id = RequestId.chosen("pay", Duration.ofHours(1));
+    Batch named = new Batch().put(Key.of("t", "k"), "v").withId(id);
+    client.commit(named);
+    assertNull(id.firstSent());
+    client.commitAsync(named).join();
+    assertNull(id.firstSent());
+    client.commitAsync(named).get(1, TimeUnit.MINUTES);
+    assertNull(id.firstSent());
+  }
+
+  @Test
+  void aReceiptThatOnlyADerivedFutureGetsLeavesTheIdWithItsFirstSend() {
+    respondWith(COMMITTED);
+    var id = RequestId.chosen("pay", Duration.ofHours(1));
+    var receipt = client.commitAsync(new Batch().put(Key.of("t", "k"), "v").withId(id));
+    CompletableFuture.allOf(receipt).join();
+    assertNotNull(id.firstSent());
   }
 
   @Test

@@ -1,0 +1,13 @@
+# Bug 3552: a handler's timeout on a second client hides an outage
+
+**Open. A sound event becomes a dead letter.**
+
+**Who found it.** An attack on the fix of bug 3511.
+
+**How it showed.** Python and TypeScript handlers read a key through a second client, under a timeout of 1 s, and were cut off from its leader for 15 s. The event became a dead letter. It did not through the processor's client.
+
+**Cause.** In every library, the watch of bug 3511 belongs to one client.
+
+**Fix.** None was written. A watch over all of a process's clients would spread [bug 3550](bug-3550-another-tasks-calls-block-a-bad-event.md) to them, and leave no way around it.
+
+**Test.** `test_a_timeout_on_a_second_client_hides_no_outage` is expected to fail.

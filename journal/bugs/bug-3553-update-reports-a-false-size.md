@@ -1,0 +1,13 @@
+# Bug 3553: an update reports a false `reads_too_large`
+
+**Open. Nothing is written, but the reason is wrong.**
+
+**Who found it.** An attack on the fix of bug 3510.
+
+**How it showed.** A value was large only while a hold was present. An update that found the hold absent read that value in its batch. In all five libraries, 18% to 33% of such updates got `reads_too_large`.
+
+**Cause.** That abort blames no key, so it is not judged again when an absent key may have come and gone.
+
+**Fix.** None was written. The confirming read would need all of the batch's reads, and its own limit on size must not decide the answer.
+
+**Test.** `test_an_update_reports_no_past_size_of_its_reads` is expected to fail.
