@@ -638,6 +638,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3551-java-derived-future-pays-twice](bug-3551-java-derived-future-pays-twice.md) | Java ran a retry again after a derived future had timed out. | A chosen ID keeps its first send until `get` or `join` on the commit's own future has given the outcome. | Fixed. |
 | [bug-3552-second-client-hides-an-outage](bug-3552-second-client-hides-an-outage.md) | A handler's timeout on a second client hides an outage. | None. | Open. |
 | [bug-3553-update-reports-a-false-size](bug-3553-update-reports-a-false-size.md) | An update reports a false `reads_too_large`. | None. | Open. |
+| [bug-3554-go-update-omits-an-empty-value](bug-3554-go-update-omits-an-empty-value.md) | Go's update left an empty value out of its abort. | It gives an empty slice, as a commit does. | Fixed. |
 | [bug-3300-scrub-starts-again-with-each-term](bug-3300-scrub-starts-again-with-each-term.md) | Leaders that changed daily never read an object back. | The first read is due by the date. | Fixed. |
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |

@@ -6,7 +6,7 @@
 
 **How it showed.** A value was large only while a hold was present. An update that found the hold absent read that value in its batch. In all five libraries, 18% to 33% of such updates got `reads_too_large`.
 
-**Cause.** That abort blames no key, so it is not judged again when an absent key may have come and gone.
+**Cause.** That abort blames no key, so it is not judged again when an absent key may have come and gone. That fix also adds the blamed key to the confirming read, which can then pass 4 MiB: with five values of 1 MB, Python reported this in place of a failed condition.
 
 **Fix.** None was written. The confirming read would need all of the batch's reads, and its own limit on size must not decide the answer.
 

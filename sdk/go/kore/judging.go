@@ -30,7 +30,8 @@ func (c *condition) judge(row *Row) (failure Reason, found *Row) {
 		c.kind == expectValue && bytes.Equal(c.value, row.Value):
 		return "", nil
 	case c.kind == expectAbsent && len(row.Value) <= foundBytesMax:
-		return ConditionFailed, &Row{Version: row.Version, Value: row.Value}
+		// Nil would say that the value was left out.
+		return ConditionFailed, &Row{Version: row.Version, Value: append([]byte{}, row.Value...)}
 	}
 	return ConditionFailed, &Row{Version: row.Version}
 }
