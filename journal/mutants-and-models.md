@@ -56,8 +56,9 @@ end. It does not show that no unfair schedule could go on for ever.
 
 ## A run of the catalogue at ccc60db2
 
-**Of 742 mutants, 519 had a result when this was written: 489 were caught, and 30 survived. The run was incomplete.** The scripted simulations were built at `opt-level` 1.
-Most of the rest need real processes or random seeds. Some batches stopped before they planted anything, because seed 1302 fails at that commit, or because the linker failed.
+**Of 742 mutants, 590 had a result: 555 were caught, and 35 survived. The run was incomplete.** The scripted simulations were built at `opt-level` 1.
+The 74 that random seeds judge ran at `7ea3e24f`, because seed 1302 fails before it. Those with no result are judged by `cluster` or `lib` tests.
+Five survivors are not listed below, and were not examined: `budget-counts-as-data`, `hear-fenced-process`, `new-leader-deletes-held-objects`, `read-damage-starts-no-repair` and `transactions-stage-a-retry`.
 
 No survivor that was examined pointed to a bug in Kore. These 21 are now caught: each test was seen to fail with its mutant. The reasons come from reading the code.
 

@@ -554,6 +554,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3504-rust-dead-letter-loses-its-time](bug-3504-rust-dead-letter-loses-its-time.md) | A Rust dead letter lost its event's time. | A letter's creation time is its original's, or else the original's commit time. | Fixed. |
 | [bug-3505-lag-counts-deleted-events](bug-3505-lag-counts-deleted-events.md) | A group's lag metric counted deleted events. | A partition with no committed offset counts from its oldest event. | Fixed. |
 | [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library runs a retry again if the ID is brief and the first send's clock was fast. | None. | Open. |
+| [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ends early after brief power cuts of all machines. | None. | Open. |
+| [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |
 | [bug-2408-import-floods-a-slow-link](bug-2408-import-floods-a-slow-link.md) | An import failed on a link of 10 Mbit/s. | An import starts with one batch in flight, and sends more only while they are quick. | Fixed. |
 | [bug-2409-cursor-of-another-stream](bug-2409-cursor-of-another-stream.md) | A search by key took another stream's cursor. | The cursor's checksum covers the stream's ID. | Fixed. |

@@ -42,3 +42,6 @@ At the old rate, about two of them would have failed, so this is weak evidence. 
 ## Not explained
 
 `--transactions` 1258 once left a batch stuck at "too old". It passes on the parent of `312ef5d0`, the commit that guessed at its cause, so that guess is still unproved.
+
+`--mixed` 310000541 reported lost events after `recover`, on `ccc60db2` with only the fix of bug 3100. The one survivor had fetched a peer's snapshot and its events, and was killed before it saved the checkpoint.
+`recover` went on from its older checkpoint, and dropped those events. The oracle seems wrong to require them, since they would be parts of batches without their rows. It is unchanged, and that awaits a second reader.
