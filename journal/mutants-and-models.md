@@ -56,7 +56,7 @@ end. It does not show that no unfair schedule could go on for ever.
 
 ## A run of the catalogue at ccc60db2
 
-**Of 742 mutants, 590 had a result: 555 were caught, and 35 survived. The run was incomplete.** The scripted simulations were built at `opt-level` 1.
+**Of 742 mutants, 589 had a result: 554 were caught, and 35 survived. The run was incomplete.** The scripted simulations were built at `opt-level` 1.
 The 74 that random seeds judge ran at `7ea3e24f`, because seed 1302 fails before it. Those with no result are judged by `cluster` or `lib` tests.
 Five survivors are not listed below, and were not examined: `budget-counts-as-data`, `hear-fenced-process`, `new-leader-deletes-held-objects`, `read-damage-starts-no-repair` and `transactions-stage-a-retry`.
 

@@ -23,7 +23,7 @@ Others attacked each group of fixes, and found these in them or beside them.
 | Deletion and the tier | 1050 to 1052, 1653 | 2250 to 2253, 3350 to 3352 |
 | Scans, imports and retries | 1150, 1151 | 2450 to 2452 |
 | Kafka | 1250 to 1252 | 2350 to 2352, 3250, 3251 |
-| The libraries' consumers | 1350 to 1352 | 3502, 3503, 3513 to 3515 |
+| The libraries' consumers | 1350 to 1352 | 3502, 3503, 3513 to 3515, 3550 to 3554 |
 | Backups and standbys | 1450 to 1452 | 2550 to 2554 |
 | Security and the memory of requests | 1550 to 1552 | 2150 to 2152 |
 | Time | 1650 to 1652 | 2650, 2651, 3150 to 3152 |
