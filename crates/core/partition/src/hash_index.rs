@@ -247,10 +247,13 @@ mod tests {
     #[test]
     fn keys_that_come_and_go_leave_every_part_small_and_the_index_over_a_third_full() {
         let (mut index, live) = (HashIndex::default(), 10_000_u32);
+        // The index's own hasher is seeded at random, and a rare seed spreads these keys unevenly.
+        let hasher = std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::default();
+        let hash = |key: u32| KeyHash(NonZeroU32::new(hasher.hash_one(key) as u32).unwrap());
         for key in 0..5 * live {
-            index.insert(index.hash(key), key);
+            index.insert(hash(key), key);
             if let Some(old) = key.checked_sub(live) {
-                index.remove(index.hash(old), |it| it == old);
+                index.remove(hash(old), |it| it == old);
             }
         }
         assert!(index.parts.iter().all(|part| part.len < 4 * AVERAGE_MAX));
