@@ -553,7 +553,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3503-blocking-python-blames-an-old-outage](bug-3503-blocking-python-blames-an-old-outage.md) | Python's blocking processor took every failure for an old outage. | The caller's own thread says which error it is handling. | Fixed. |
 | [bug-3504-rust-dead-letter-loses-its-time](bug-3504-rust-dead-letter-loses-its-time.md) | A Rust dead letter lost its event's time. | A letter's creation time is its original's, or else the original's commit time. | Fixed. |
 | [bug-3505-lag-counts-deleted-events](bug-3505-lag-counts-deleted-events.md) | A group's lag metric counted deleted events. | A partition with no committed offset counts from its oldest event. | Fixed. |
-| [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library runs a retry again if the ID is brief and the first send's clock was fast. | None. | Open. |
+| [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library ran a retry again if the ID was brief and the first send's clock was fast. | The libraries and the command allow 10 seconds for that clock, as a node does. | Fixed. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ends early after brief power cuts of all machines. | None. | Open. |
 | [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |

@@ -111,7 +111,7 @@ func (c *call) run() (result, error) {
 			nowMs := router.clock.dateMs()
 			// No copy of a retry may outlive the ID, however long it waits.
 			if !c.id.firstSent.IsZero() {
-				overdue := ageOf(c.id.firstSent) - max(c.id.keep-copyDelay, 0)
+				overdue := ageMax(c.id.firstSent) - max(c.id.keep-copyDelay, 0)
 				nowMs -= min(uint64(max(overdue.Milliseconds(), 0)), nowMs-noDateMs)
 			}
 			if c.unknown == "" || c.dateMs == noDateMs {

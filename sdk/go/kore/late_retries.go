@@ -13,7 +13,7 @@ func (c *Client) commitChosen(ctx context.Context, batch *Batch) (receipt *Recei
 		id.firstSent = *own
 	}
 	safeAge := id.keep - min(min(c.config.Timeout, id.keep)+copyDelay, id.keep/2)
-	if earlier := id.firstSent; !earlier.IsZero() && ageOf(earlier) >= safeAge {
+	if earlier := id.firstSent; !earlier.IsZero() && (ageOf(earlier) >= safeAge || ageMax(earlier) >= id.keep) {
 		receipt, err = c.answerLateRetry(ctx, batch, earlier)
 	} else {
 		receipt, err = c.commitAs(ctx, batch, id)

@@ -37,13 +37,17 @@ func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.T
 const clockSkewMax = 10 * time.Second
 
 // mayHideACommit says whether the batch may have committed and been forgotten before this error was
-// stored. With no time of the first send, any cancellation may have come too late. That time may be
-// another machine's, whose clock is a little fast.
+// stored. With no time of the first send, any cancellation may have come too late.
 func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
 	if firstSent.IsZero() {
 		return id.isChosen && errors.Is(err, Cancelled)
 	}
-	return id.isChosen && errors.Is(err, ErrAborted) && ageOf(firstSent) >= id.keep-clockSkewMax
+	return id.isChosen && errors.Is(err, ErrAborted) && ageMax(firstSent) >= id.keep
+}
+
+// ageMax allows for a time of another machine, whose clock is a little fast.
+func ageMax(firstSent time.Time) time.Duration {
+	return min(ageOf(firstSent), math.MaxInt64-clockSkewMax) + clockSkewMax
 }
 
 // ageOf asks both clocks, because the wall clock can be set back, and the monotonic one stops in a suspend.

@@ -11,7 +11,8 @@ from conftest import TIMEOUT, eventually
 
 from kore import AsyncClient, Batch, ChosenId, Client, Config, Key, UnknownOutcomeError
 
-KEEP = 5
+# A retry is late in an ID's last 10 seconds, whatever the clock shows.
+KEEP = 15
 
 
 def test_a_late_retry_runs_once_although_the_clock_was_set_back(

@@ -241,7 +241,7 @@ class Call {
     const { id, firstSend } = this.options;
     if (!(id instanceof ChosenId)) return undefined;
     // No copy of a retry may outlive the ID, however long it waits.
-    const overdue = Math.max((firstSend?.ageMs() ?? 0) - Math.max(Math.floor(id.keepMs) - COPY_DELAY, 0), 0);
+    const overdue = Math.max((firstSend?.ageMsMax() ?? 0) - Math.max(Math.floor(id.keepMs) - COPY_DELAY, 0), 0);
     const now = Math.max(this.#router.clock.dateMs() - overdue, 0);
     // A copy that had no date cannot have run.
     if (!this.#unknown || !this.#dateMs) this.#dateMs = now;

@@ -14,8 +14,12 @@ export class FirstSend {
   }
 
   /** The time may be another machine's, whose clock is a little fast. */
+  ageMsMax(): number {
+    return this.ageMs() + CLOCK_SKEW_MAX;
+  }
+
   mayBePast(keepMs: number): boolean {
-    return this.ageMs() + CLOCK_SKEW_MAX >= keepMs;
+    return this.ageMsMax() >= keepMs;
   }
 
   ageMs(): number {

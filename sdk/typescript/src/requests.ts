@@ -89,7 +89,7 @@ export class Requests extends Caller {
     const earlier = firstSent ? oldestSend(id, began) : unsettled.get(id);
     const safeMs = id.keepMs - Math.min(timeoutMs + COPY_DELAY, id.keepMs / 2);
     try {
-      const receipt = await (earlier !== undefined && earlier.ageMs() >= safeMs
+      const receipt = await (earlier !== undefined && (earlier.ageMs() >= safeMs || earlier.mayBePast(id.keepMs))
         ? this.#answerLateRetry(batch, options, earlier)
         : this.#commit(batch, { ...options, firstSend: earlier }));
       unsettled.delete(id);

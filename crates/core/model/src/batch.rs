@@ -213,7 +213,10 @@ impl Batch {
     /// Whether a call with this timeout could run the batch a second time, because its ID may be forgotten first.
     pub fn is_late_retry(&self, now: crate::Timestamp, timeout: Duration) -> bool {
         let dated = self.id.as_ref().zip(self.first_sent);
-        dated.is_some_and(|(id, sent)| id.is_too_old_to_send(RequestId::age(sent, now), timeout))
+        dated.is_some_and(|(id, sent)| {
+            let age = RequestId::age_by_another_clock(sent, now);
+            id.is_too_old_to_send_by_another_clock(age, timeout)
+        })
     }
 
     /// For a retry, the last date with which a copy cannot outlive the ID, however long it waits. `date`

@@ -92,12 +92,12 @@ impl RequestId {
     /// Whether a call with this timeout could run a batch that was first sent `age` ago after its ID has
     /// been forgotten. The caller must then cancel the ID in place of sending the batch. The first half of
     /// a short time to keep still counts as safe, or no such batch could be sent at all.
-    pub fn is_too_old_to_send(&self, age: Duration, timeout: Duration) -> bool {
+    fn is_too_old_to_send(&self, age: Duration, timeout: Duration) -> bool {
         let Self::Chosen { keep, .. } = *self else { return false };
         age >= keep - timeout.saturating_add(crate::limits::COPY_DELAY).min(keep / 2)
     }
 
-    /// The same, for an [age by another clock](Self::age_by_another_clock).
+    /// Whether a retry must cancel its ID, by an [age by another clock](Self::age_by_another_clock).
     pub fn is_too_old_to_send_by_another_clock(&self, age: Duration, timeout: Duration) -> bool {
         self.may_hide_a_commit(&AbortReason::Cancelled, Some(age))
             || self.is_too_old_to_send(age.saturating_sub(CLOCK_SKEW_MAX), timeout)

@@ -134,7 +134,8 @@ impl Client {
         let Ok(date) = date.await else {
             return Response::NotAttempted(NotAttempted::Unavailable { partition: None });
         };
-        let date_max = batch.last_safe_date(date, retry_time(&batch));
+        let now_max = batch.first_sent.zip(age_max(&batch)).map(|(sent, age)| sent + age);
+        let date_max = now_max.and_then(|now| batch.last_safe_date(date, now));
         let copy = Request::Batch(Batch { date_max, ..batch.clone() });
         let response = self.forward(copy, deadline - Instant::now()).await;
         let is_old =

@@ -186,7 +186,7 @@ class _Call:
             now_ms = self.router.clock.date_ms()
             # No copy of a retry may outlive the ID, however long it waits.
             if sent := self.id._sent():
-                overdue = sent.age() - max(to_seconds(self.id.keep) - COPY_DELAY, 0)
+                overdue = sent.age_max() - max(to_seconds(self.id.keep) - COPY_DELAY, 0)
                 now_ms -= int(min(max(overdue * 1000, 0), now_ms))
             # A copy that had no date cannot have run.
             if not self.unknown or not self.date_ms:

@@ -27,9 +27,12 @@ class FirstSend:
         age = time() - self._wall
         return math.inf if age < -_CLOCK_SKEW_MAX else max(age, monotonic() - self._monotonic)
 
-    def may_be_past(self, keep: float) -> bool:
+    def age_max(self) -> float:
         """The time may be another machine's, whose clock is a little fast."""
-        return self.age() + _CLOCK_SKEW_MAX >= keep
+        return self.age() + _CLOCK_SKEW_MAX
+
+    def may_be_past(self, keep: float) -> bool:
+        return self.age_max() >= keep
 
     def __reduce__(self) -> tuple[type[FirstSend], tuple[float]]:
         # A monotonic reading means nothing on another machine.

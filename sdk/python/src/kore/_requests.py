@@ -91,7 +91,7 @@ class Requests(Caller):
     async def _commit_chosen(self, call: Call, id: ChosenId, timeout: float) -> Receipt:
         began, earlier, keep = FirstSend(), id._sent(), to_seconds(id.keep)
         try:
-            if earlier and earlier.age() >= keep - min(timeout + COPY_DELAY, keep / 2):
+            if earlier and (earlier.age() >= keep - min(timeout + COPY_DELAY, keep / 2) or earlier.may_be_past(keep)):
                 receipt = await self._answer_late_retry(call, id, earlier, timeout)
             else:
                 receipt = await self._commit(call, id, timeout)

@@ -15,6 +15,8 @@ use super::relayed::Relayed;
 use crate::driver::Driver;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+/// How fast the clock of a first send may be. No retry is sent this close to its ID's end.
+const SKEW: Duration = Duration::from_secs(10);
 
 /// The first copy arrives only once its call has ended as unknown, and commits.
 pub async fn after_unknown_outcome(lab: &Relayed<'_>) -> Result<()> {
@@ -45,7 +47,7 @@ pub async fn after_clock_is_set_back(lab: &Relayed<'_>) -> Result<()> {
     library.command.splice(..0, env);
     lab.admin.create_table("set-back").await?;
     let driver = Driver::start(&library, lab.processors.access).await?;
-    let it = Payments { lab, driver, table: "set-back", keep: Duration::from_secs(8) };
+    let it = Payments { lab, driver, table: "set-back", keep: SKEW + Duration::from_secs(8) };
     let set_back = async |age: Duration| {
         std::fs::write(&draft, format!("-{}\n", age.as_secs() + 2))?;
         std::fs::rename(&draft, &clock)?;
@@ -76,14 +78,14 @@ async fn retry_once_forgotten(
     Ok(())
 }
 
-/// The retry is sent in time, and arrives once the ID has been forgotten.
+/// The retry is sent in time, and arrives once the ID has been forgotten. A fast clock dated the first send.
 pub async fn held_retry(lab: &Relayed<'_>) -> Result<()> {
-    let (name, keep) = ("held-retry", Duration::from_secs(15));
+    let (name, keep) = ("held-retry", SKEW + Duration::from_secs(15));
     let (it, sent) = (Payments::new(lab, "delayed", keep).await?, UNIX_EPOCH.elapsed()?);
     ensure!(it.pay(name, 1, None).await? == "committed", "the first send failed");
     sleep(keep / 3).await;
     let held = lab.relay.hold(name);
-    it.pay(name, 1, Some(sent)).await?;
+    it.pay(name, 1, Some(sent + keep / 3)).await?;
     it.until_forgotten(name).await?;
     drop(held);
     sleep(Duration::from_secs(1)).await;
@@ -91,18 +93,29 @@ pub async fn held_retry(lab: &Relayed<'_>) -> Result<()> {
     Ok(())
 }
 
-/// As above, but the ID has also been cancelled by then.
+/// As above, but the ID has been cancelled, at a time when it may have been forgotten.
 pub async fn held_past_a_late_cancel(lab: &Relayed<'_>) -> Result<()> {
-    let (name, keep) = ("overtaken-retry", Duration::from_secs(2));
+    let (name, keep) = ("overtaken-retry", SKEW + Duration::from_secs(2));
     let (it, sent) = (Payments::new(lab, "overtaken", keep).await?, UNIX_EPOCH.elapsed()?);
     let held = lab.relay.hold(name);
     let cancel = async {
-        sleep(keep).await;
+        sleep(keep - SKEW).await;
         _ = lab.admin.cancel(RequestId::chosen(name.into(), DAY)).await;
         drop(held);
     };
     let got = tokio::join!(it.pay(name, 1, Some(sent)), cancel).0?;
     ensure!(got != "cancelled", "an earlier copy may have committed, and been forgotten");
+    Ok(())
+}
+
+/// The first send is dated by a fast clock, so the retry looks young when the ID has been forgotten.
+pub async fn by_a_fast_clock(lab: &Relayed<'_>) -> Result<()> {
+    let (name, keep) = ("misdated-payment", Duration::from_secs(6));
+    let it = Payments::new(lab, "brief", keep).await?;
+    ensure!(it.pay(name, 1, None).await? == "committed", "the first send failed");
+    it.until_forgotten(name).await?;
+    let late = it.pay(name, 1, Some(UNIX_EPOCH.elapsed()?)).await?;
+    ensure!(late == "too_old" && it.paid().await? == 1, "the late retry got {late}");
     Ok(())
 }
 

@@ -99,6 +99,7 @@ async fn failures(
     let late = vec![
         ("a late retry is not run", late_retries::after_unknown_outcome(it).boxed_local()),
         ("a retry goes by its first send", late_retries::with_first_send(it).boxed_local()),
+        ("a fast clock hides no age", late_retries::by_a_fast_clock(it).boxed_local()),
         ("a leave ends within its timeout", members::leave_in_outage(it).boxed_local()),
     ];
     let plodding = vec![

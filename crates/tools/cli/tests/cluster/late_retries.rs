@@ -149,7 +149,6 @@ async fn a_callers_clock_that_is_a_little_fast_does_not_make_a_retry_fresh() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 3152")]
 async fn a_library_allows_for_a_fast_clock_though_the_id_is_kept_briefly() {
     let kore = Kore::start_with_http(1).await;
     pay_and_forget(&kore).await;
@@ -158,7 +157,18 @@ async fn a_library_allows_for_a_fast_clock_though_the_id_is_kept_briefly() {
     for _ in 0..5 {
         _ = kore.client.commit_outcome(sent_ago(payment(), Duration::ZERO)).await;
     }
-    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1", "known issue 3152");
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn the_command_allows_for_a_fast_clock_though_the_id_is_kept_briefly() {
+    let kore = Kore::start(1).await;
+    pay_and_forget(&kore).await;
+    let sent = humantime::format_rfc3339_millis(SystemTime::now() + Duration::from_secs(3));
+    let retry = format!("--request-id pay --keep 5s --first-sent {sent}");
+    kore.run(&format!("batch --add {TABLE} paid 1 {retry}"))
+        .failed(5, &["may have committed, and will not now"]);
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ final class ChosenIdCall extends BatchCall {
     earlier = id.firstSent();
     keepMs = id.message.getChosen().getKeepMs();
     long safeMs = keepMs - Math.min(timeout / Time.MS + COPY_DELAY_MS, keepMs / 2);
-    isLate = earlier != null && earlier.ageMs() >= safeMs;
+    isLate = earlier != null && (earlier.ageMs() >= safeMs || earlier.mayBePast(keepMs));
     cancel = isLate ? new OutcomeCall(router, id, true, earlier) : null;
   }
 
@@ -41,7 +41,7 @@ final class ChosenIdCall extends BatchCall {
   @Override
   long overdueMs() {
     long spareMs = Math.max(keepMs - COPY_DELAY_MS, 0);
-    return earlier == null ? 0 : Math.max(earlier.ageMs() - spareMs, 0);
+    return earlier == null ? 0 : Math.max(earlier.ageMsMax() - spareMs, 0);
   }
 
   @Override

@@ -30,8 +30,12 @@ final class FirstSend implements Serializable {
   }
 
   /** The time may be another machine's, whose clock is a little fast. */
+  long ageMsMax() {
+    return Math.min(ageMs(), Long.MAX_VALUE - CLOCK_SKEW_MS_MAX) + CLOCK_SKEW_MS_MAX;
+  }
+
   boolean mayBePast(long keepMs) {
-    return ageMs() >= keepMs - CLOCK_SKEW_MS_MAX;
+    return ageMsMax() >= keepMs;
   }
 
   private long wallAgeMs() {
