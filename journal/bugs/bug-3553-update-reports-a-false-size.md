@@ -8,6 +8,6 @@
 
 **Cause.** That abort blames no key, so it is not judged again when an absent key may have come and gone. That fix also adds the blamed key to the confirming read, which can then pass 4 MiB: with five values of 1 MB, Python reported this in place of a failed condition.
 
-**Fix.** None was written. The confirming read would need all of the batch's reads, and its own limit on size must not decide the answer.
+**Fix.** One was written, and not kept. It judged the abort by a read of only the absent keys and the blamed key, or all of the batch's reads. It compared those reads with 64 KiB, but a node's limit is that plus the batch's own size, which each library would have to compute. If the reads pass 4 MiB, no one read can show them with the absent keys.
 
 **Test.** `test_an_update_reports_no_past_size_of_its_reads` is expected to fail.
