@@ -104,8 +104,11 @@ impl<H: BrokerBackend> Broker<H> {
             GREATEST_TIMESTAMP => self.search_greatest(&topic_partition).await,
             0.. => {
                 let time = Timestamp(time as u64);
-                let found = self.search(&topic_partition, time).await?;
-                Ok(self.search_dated_early(&topic_partition, time, found).await?.or(found))
+                // Both searches have one end, or the second could pass an event that the first never saw.
+                let end = self.end_offset(&topic_partition).await?;
+                let found = self.search(&topic_partition, time, end).await?;
+                let end = found.map_or(end, |(offset, _)| offset);
+                Ok(self.search_dated_early(&topic_partition, time, end).await?.or(found))
             }
             _ => Err(Code::UnsupportedVersion),
         }
@@ -116,14 +119,14 @@ impl<H: BrokerBackend> Broker<H> {
         self.backend.earliest(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)
     }
 
-    /// Finds the first event whose timestamp is at least `time`. If this replica lags, or retention
-    /// has just deleted what it is reading, the client is told to retry.
+    /// Finds the first event before `end` whose timestamp is at least `time`. If this replica lags, or
+    /// retention has just deleted what it is reading, the client is told to retry.
     async fn search(
         &self,
         topic_partition: &TopicPartition,
         time: Timestamp,
+        end: Offset,
     ) -> Result<FoundOffset, Code> {
-        let end = self.end_offset(topic_partition).await?;
         let mut from = self.earliest(topic_partition).await?;
         for _ in 0..PAGES_MAX {
             from = self.backend.skip_older(topic_partition, from, time).await;
@@ -139,20 +142,19 @@ impl<H: BrokerBackend> Broker<H> {
         Err(Code::LeaderNotAvailable)
     }
 
-    /// Finds an event before `found` that has no creation time, and was committed at or after `time`. Its
+    /// Finds an event before `end` that has no creation time, and was committed at or after `time`. Its
     /// timestamp is earlier only because a stop of the cluster was in doubt then.
     async fn search_dated_early(
         &self,
         of: &TopicPartition,
         time: Timestamp,
-        found: FoundOffset,
+        end: Offset,
     ) -> Result<FoundOffset, Code> {
         if self.backend.earliest_date(of, time) == time {
             return Ok(None);
         }
         let first = self.backend.read(of, Start::Time(time), 0).await;
-        let first = first.map_err(|_| Code::NotLeaderOrFollower)?;
-        let (mut from, end) = (first.first, found.map_or(first.end, |it| it.0));
+        let mut from = first.map_err(|_| Code::NotLeaderOrFollower)?.first;
         for _ in 0..PAGES_MAX {
             if from >= end {
                 return Ok(None);

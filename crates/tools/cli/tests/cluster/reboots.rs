@@ -412,14 +412,53 @@ async fn kafkas_search_by_time_finds_the_events_that_were_dated_in_a_doubt() {
     machines.reboot(&mut kore);
     let (since, event) = (true_time().moved(-2000), kore.event_on(0, "later"));
     committed(kore.stranger().await.commit_outcome(Batch::new().append(STREAM, event)).await);
-    let partitions = vec![ListOffsetsPartition::default().with_timestamp(since.0 as i64)];
-    let topic = ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(partitions);
-    let request = ListOffsetsRequest::default().with_topics(vec![topic]);
     until("the search is answered", async || {
-        let response = Wire::to(&kore, 0).await.call(6, &request).await;
-        let answer = &response.topics[0].partitions[0];
-        assert!(answer.error_code != 0 || answer.offset == 1, "{answer:?}");
-        answer.error_code == 0
+        let found = search(&mut Wire::to(&kore, 0).await, since).await;
+        found.inspect(|offset| assert_eq!(*offset, 1)).is_some()
     })
     .await;
+}
+
+/// What Kafka's search finds on partition 0, which is -1 for nothing. An error gives `None`.
+async fn search(wire: &mut Wire, time: Timestamp) -> Option<i64> {
+    let partitions = vec![ListOffsetsPartition::default().with_timestamp(time.0 as i64)];
+    let topic = ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(partitions);
+    let response = wire.call(6, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
+    let answer = &response.topics[0].partitions[0];
+    (answer.error_code == 0).then_some(answer.offset)
+}
+
+/// Searches without a pause until it finds an event.
+async fn first_found(mut wire: Wire, time: Timestamp) -> i64 {
+    let searches = async {
+        loop {
+            if let Some(offset @ 0..) = search(&mut wire, time).await {
+                return offset;
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), searches).await.expect("an event is found")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn kafkas_search_in_a_doubt_passes_no_event_that_commits_while_it_runs() {
+    let Some(machines) = Machines::new(false) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    machines.reboot(&mut kore);
+    let client = kore.stranger().await;
+    for due in (1..100).step_by(2) {
+        // A search goes back by the stop's upper bound. This keeps the last round's events out of it.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let time = true_time();
+        let mut created = kore.event_on(0, "has a creation time");
+        created.created = Some(time);
+        let batch =
+            Batch::new().append(STREAM, created).append(STREAM, kore.event_on(0, "has none"));
+        let find = async |node| first_found(Wire::to(&kore, node).await, time).await;
+        let (outcome, a, b, c) =
+            tokio::join!(client.commit_outcome(batch), find(0), find(1), find(2));
+        committed(outcome);
+        assert!(a.max(b).max(c) <= due, "{:?} passes offset {due}", [a, b, c]);
+    }
 }
