@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordinator::{Loaded, TRIES_MAX};
 use crate::host::{Result, encode, get_all, try_batch, unchanged};
-use crate::zombies::{Reached, UnnamedOffset};
+use crate::zombies::{MemberHash, Reached, UnnamedOffset};
 use crate::{
     ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
     TransactionHost, limits,
@@ -59,6 +59,9 @@ pub(crate) struct PendingOffset {
     /// The version that the offset's row had then. A row from before cluster version 7 has none.
     #[serde(skip)]
     pub replaces: Option<Version>,
+    /// The member that its request named.
+    #[serde(skip)]
+    pub named: Option<MemberHash>,
     /// This is set if its request named no member.
     #[serde(skip)]
     pub unnamed: Option<UnnamedOffset>,
@@ -97,6 +100,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         let serial = open.serial;
         let partitions = offsets.iter().map(|it| it.partition.clone()).collect();
         let prepare = GroupRequest::PrepareOffsets { identity: identity.clone(), partitions };
+        let named = identity.as_ref().map(|it| MemberHash::of(it.member.as_bytes()));
         let mut now = self.host.now();
         for _ in 0..TRIES_MAX {
             let found = self.read_rows(&group, offsets).await?;
@@ -132,10 +136,12 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                         value: Bytes::new(),
                         token,
                         replaces: offset.as_ref().map(|it| it.version),
+                        named: None,
                         unnamed: None,
                     };
                     let pending = transaction.offsets.entry(row.clone()).or_insert(first);
                     (pending.value, pending.unnamed) = (it.offset.encode().into(), unnamed.next());
+                    pending.named = named;
                 }
                 let all =
                     transaction.offsets.values().map(|it| (valid_offset(&it.value), it.unnamed));
@@ -234,7 +240,7 @@ impl Transaction {
         let mut found =
             get_all(host, offsets).await?.into_iter().zip(get_all(host, reached).await?);
         let mut judged = Vec::new();
-        for (row, PendingOffset { value, replaces, unnamed, .. }) in &self.offsets {
+        for (row, PendingOffset { value, replaces, named, unnamed, .. }) in &self.offsets {
             let (offset, mut value, mut unnamed) = (valid_offset(value), value.clone(), *unnamed);
             let mut expect = replaces.map_or(Expect::Absent, Expect::Version);
             match found.next() {
@@ -252,7 +258,7 @@ impl Transaction {
                 _ => {}
             }
             judged.push((offset, unnamed));
-            let reached = encode(&Reached::after(offset, unnamed));
+            let reached = encode(&Reached::after(offset, *named, unnamed));
             batch = batch.expect(row.key(GroupOffsets), expect).put(row.key(GroupOffsets), value);
             batch = batch.put_with_ttl(row.reached_key(), reached, limits::ID_LIFETIME);
         }

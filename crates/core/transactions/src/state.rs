@@ -10,7 +10,7 @@ use crate::data_loss::TermEpoch;
 use crate::host::encode;
 use crate::late::Senders;
 use crate::offsets::{OffsetRow, PendingOffset};
-use crate::zombies::{CommitHistory, UnnamedOffset};
+use crate::zombies::{CommitHistory, MemberHash, UnnamedOffset};
 use crate::{StagingTarget, TransactionHost};
 
 /// A producer ID and its epoch. Only the pair in the row may act for a transactional ID.
@@ -59,8 +59,9 @@ pub struct Transaction {
 #[serde(rename = "TransactionRest")]
 pub(crate) struct Rest {
     senders: Senders,
-    /// Each pending offset's [`PendingOffset::replaces`] and [`PendingOffset::unnamed`].
-    offsets: Vec<(Option<Version>, Option<UnnamedOffset>)>,
+    /// Each pending offset's [`PendingOffset::replaces`], [`PendingOffset::named`] and
+    /// [`PendingOffset::unnamed`].
+    offsets: Vec<(Option<Version>, Option<MemberHash>, Option<UnnamedOffset>)>,
     history: CommitHistory,
 }
 
@@ -112,12 +113,12 @@ impl Transaction {
         it.offsets
             .values_mut()
             .zip(offsets)
-            .for_each(|(it, rest)| (it.replaces, it.unnamed) = rest);
+            .for_each(|(it, rest)| (it.replaces, it.named, it.unnamed) = rest);
         Some(Self { senders, history, ..it })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let offsets = self.offsets.values().map(|it| (it.replaces, it.unnamed)).collect();
+        let offsets = self.offsets.values().map(|it| (it.replaces, it.named, it.unnamed)).collect();
         let (senders, history) = (self.senders.clone(), self.history.clone());
         encode(&(self, Rest { senders, offsets, history }))
     }

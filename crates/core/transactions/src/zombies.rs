@@ -39,7 +39,7 @@ pub(crate) struct CommitHistory {
 
 /// The hash of a member's ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct MemberHash(u64);
+pub(crate) struct MemberHash(u64);
 
 /// A client that commits a partition's offset, and the members that its ID has worked for there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub(crate) struct Reached {
     by_suspects: Option<Offset>,
     /// It is `None` if the last transaction named its member.
     last: Option<OffsetWriter>,
+    /// The member that the last transaction named.
+    named: Option<MemberHash>,
 }
 
 /// What is known of a pending offset that names no member.
@@ -71,6 +73,12 @@ pub(crate) struct UnnamedOffset {
     /// Whether this client has committed the partition for some member.
     has_committed: bool,
     pub found: Reached,
+}
+
+impl MemberHash {
+    pub fn of(member: &[u8]) -> Self {
+        Self(xxh3_64(member))
+    }
 }
 
 impl CommitHistory {
@@ -108,20 +116,27 @@ impl Reached {
     }
 
     /// The row after a transaction has committed this offset.
-    pub fn after(offset: Option<Offset>, unnamed: Option<UnnamedOffset>) -> Self {
-        let Some(it) = unnamed else { return Self { by_any: offset, ..Self::default() } };
+    pub fn after(
+        offset: Option<Offset>,
+        named: Option<MemberHash>,
+        unnamed: Option<UnnamedOffset>,
+    ) -> Self {
+        let Some(it) = unnamed else { return Self { by_any: offset, named, ..Self::default() } };
         Self {
             by_any: it.found.by_any.max(offset),
             by_suspects: it.reached_by_suspects().max(offset.filter(|_| it.is_suspect)),
             last: Some(it.writer),
+            named: None,
         }
     }
 }
 
 impl UnnamedOffset {
-    /// Whether this offset shows neither progress nor a zombie.
+    /// Whether this offset shows neither progress nor a zombie. The group's committed offset does not tell,
+    /// because an auto-commit may have run ahead of the transaction.
     fn is_idle_at(&self, offset: Option<Offset>) -> bool {
-        offset == self.found.by_any && self.reached_by_others().is_none()
+        let has_moved = offset > Some(Offset(0)) && offset != self.found.by_any;
+        !has_moved && self.reached_by_others().is_none()
     }
 
     fn reached_by_suspects(&self) -> Option<Offset> {
@@ -130,8 +145,8 @@ impl UnnamedOffset {
 
     /// The offset up to which another member may have published the results of the same events.
     fn reached_by_others(&self) -> Option<Offset> {
-        let was_away =
-            self.has_committed && self.found.last.is_some_and(|it| it.member != self.writer.member);
+        let last_member = self.found.last.map(|it| it.member).or(self.found.named.map(Some));
+        let was_away = self.has_committed && last_member.is_some_and(|it| it != self.writer.member);
         if self.found.last.is_some_and(|it| self.writer.works_with(&it)) {
             None
         } else if self.is_suspect || was_away {
@@ -162,7 +177,7 @@ impl Transaction {
         let members = BTreeSet::from_iter(own.filter_map(|it| it.member));
         let judge = |(rows, reached): (&GroupRows, _)| {
             let owner = rows.owner.as_ref();
-            let owner = owner.map(|it| MemberHash(xxh3_64(GroupTable::split_owner(&it.value).0)));
+            let owner = owner.map(|it| MemberHash::of(GroupTable::split_owner(&it.value).0));
             let last = self.history.last.get(&rows.row).filter(|it| it.producer == producer);
             let worked_for = last.filter(|it| it.instance == instance).and_then(|it| it.member);
             let is_suspect = match worked_for {

@@ -1,6 +1,6 @@
 //! What a transaction's commit does to an offset that others have changed meanwhile.
 
-use kore_model::group::GroupError;
+use kore_model::group::{GroupError, MemberIdentity};
 use kore_model::{Generation, GroupTable, Response};
 
 use super::*;
@@ -257,19 +257,98 @@ fn a_zombie_is_refused_though_its_member_has_got_the_partition_back() {
     assert_eq!((pay(&zombie, 1, "b", 2), &*letters(&host)), (REFUSED, "abc"));
 }
 
+/// Like [`pay`], but it names the member. It is the producer's first transaction.
+fn pay_as(member: &str, by: &Producer, letter: &str, offset: u64) -> Outcome {
+    by.add(0).and_then(|()| by.put(0, letter))?;
+    let identity =
+        MemberIdentity { member: member.into(), generation: Generation(2), instance: None };
+    send_position(by, Some(identity), INPUT, offset).and_then(|()| run(by.end(true)))
+}
+
+/// Sends an offset for a second partition of the input.
+fn send_other_position(by: &Producer, offset: u64) -> Outcome {
+    by.begin();
+    send_position(by, None, StreamPartition(INPUT.0 + 1), offset)
+}
+
+fn send_position(
+    by: &Producer,
+    member: Option<MemberIdentity>,
+    partition: StreamPartition,
+    offset: u64,
+) -> Outcome {
+    let partition = StreamPartitionRef { stream: "out".into(), partition };
+    let offset = CommittedOffset::at(Offset(offset));
+    let offsets = [TransactionOffset { partition, stream_id: STREAM, offset }];
+    let Producer { coordinator, connection, epoch, .. } = by;
+    run(coordinator.add_offsets(connection, *epoch, false, "group".into(), member, &offsets))
+}
+
+#[test]
+fn a_zombie_is_refused_after_its_partition_comes_back_from_an_owner_that_named_its_member() {
+    let host = Host::new();
+    let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
+    hand_over(&host, None, "old");
+    pay(&zombie, 0, "a", 1).unwrap();
+    hand_over(&host, Some(Departure::Released), "new");
+    pay_as("new", &owner, "bc", 3).unwrap();
+    hand_over(&host, Some(Departure::Released), "old");
+    assert_eq!((pay(&zombie, 1, "b", 2), &*letters(&host)), (REFUSED, "abc"));
+}
+
+#[test]
+fn a_pool_in_which_only_one_producer_names_the_member_commits_out_of_order() {
+    let host = Host::new();
+    let [unnamed, named] = ["a", "b"].map(|id| Producer::new(&host, id));
+    hand_over(&host, Some(Departure::Removed), "owner");
+    pay(&unnamed, 0, "a", 1).and_then(|()| pay_as("owner", &named, "c", 3)).unwrap();
+    assert_eq!((pay(&unnamed, 1, "b", 2), &*letters(&host)), (Ok(()), "acb"));
+}
+
+/// A zombie repeats the owner's event, and sends this position in a partition that no transaction has
+/// committed.
+fn repeat_with_uncommitted_position(position: u64) -> (Outcome, String) {
+    let host = Host::new();
+    hand_over(&host, Some(Departure::Removed), "new");
+    pay(&Producer::new(&host, "b"), 0, "a", 1).unwrap();
+    let zombie = Producer::new(&host, "a");
+    send_other_position(&zombie, position).unwrap();
+    (pay(&zombie, 0, "a", 1), letters(&host))
+}
+
+#[test]
+fn a_zombie_is_refused_though_it_also_sends_its_position_in_an_empty_partition() {
+    for position in [0, u64::MAX] {
+        assert_eq!(repeat_with_uncommitted_position(position), (REFUSED, "a".into()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 4602")]
+fn a_zombie_is_refused_though_it_also_sends_an_idle_position_that_no_transaction_has_committed() {
+    assert_eq!(repeat_with_uncommitted_position(7).1, "a", "known issue 4602");
+}
+
+#[test]
+fn a_new_owner_that_sends_an_idle_position_commits_after_its_consumers_auto_commit() {
+    let host = Host::new();
+    hand_over(&host, None, "old");
+    pay(&Producer::new(&host, "a"), 0, "a", 1).unwrap();
+    hand_over(&host, Some(Departure::Removed), "new");
+    let busy = StreamPartition(INPUT.0 + 1);
+    let key = TransactionKey::of_group(TransactionTable::GroupOffsets, "group", STREAM, busy);
+    let auto_commit = TransactionBatch::default().put(key, CommittedOffset::at(Offset(1)).encode());
+    run(host.call(TransactionRequest::Batch(auto_commit)));
+    let owner = Producer::new(&host, "b");
+    send_other_position(&owner, 1).unwrap();
+    assert_eq!((pay(&owner, 0, "b", 1), &*letters(&host)), (Ok(()), "ab"));
+}
+
 #[test]
 fn a_zombie_is_refused_though_it_also_sends_its_position_in_an_idle_partition() {
     let host = Host::new();
     let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
-    let send_idle_position = || {
-        let partition = StreamPartition(INPUT.0 + 1);
-        let partition = StreamPartitionRef { stream: "out".into(), partition };
-        let offset = CommittedOffset::at(Offset(7));
-        let idle = [TransactionOffset { partition, stream_id: STREAM, offset }];
-        let Producer { coordinator, connection, epoch, .. } = &zombie;
-        zombie.begin();
-        run(coordinator.add_offsets(connection, *epoch, false, "group".into(), None, &idle))
-    };
+    let send_idle_position = || send_other_position(&zombie, 7);
     hand_over(&host, None, "old");
     send_idle_position().and_then(|()| pay(&zombie, 0, "a", 1)).unwrap();
     hand_over(&host, Some(Departure::Removed), "new");

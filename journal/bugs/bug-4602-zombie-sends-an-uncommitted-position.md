@@ -1,0 +1,17 @@
+# A zombie pays twice if it also sends an idle position that no transaction has committed
+
+**It is open. The position passes for progress, so the zombie looks [ahead of the owner](bug-1220-unnamed-zombie-ahead.md).**
+
+**Who found it.** It is what the fix of [bug 4600](bug-4600-zombie-sends-an-empty-partition.md) leaves. A scripted race shows it.
+
+**How it shows.** A zombie names no member, and sends exactly the offset that the new owner has reached. It adds its position, above 0, in an idle partition. It began there at the end, or at an offset that was committed outside a transaction.
+
+**Why it is not fixed.** Take a new owner after a crash, which also sends all its positions. It is idle where its predecessor stopped, and has processed events of the second partition. Its transaction has the same offsets, and must commit.
+
+| option | why not |
+|---|---|
+| Take the group's committed offset for idle | It refuses that owner if its auto-commit came first, which is [bug 2352](bug-2352-owner-taken-for-a-zombie.md). |
+| Do so only if the offset was committed before the present owner got the partition | It was not tried. It would narrow the bug, but leave the zombie that began at the end. |
+
+**Tests.** `a_zombie_is_refused_though_it_also_sends_an_idle_position_that_no_transaction_has_committed`, in `transactions/tests/races`, is expected to fail.
+`a_new_owner_that_sends_an_idle_position_commits_after_its_consumers_auto_commit` has the owner.
