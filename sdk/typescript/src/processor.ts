@@ -7,6 +7,7 @@ import type { RetryPolicy } from "./config.js";
 import type { Consumer } from "./consumer.js";
 import { Announcer, Crashed } from "./crashes.js";
 import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
+import { exactCreatedMs } from "./records.js";
 import type { Requests } from "./requests.js";
 import { copyOptionalBytes, type StreamRecord } from "./values.js";
 import { monotonic, Notifier } from "./waiting.js";
@@ -167,7 +168,7 @@ export class Processor {
   /** It has the format that `kore stream replay` reads. */
   #deadLetter(record: StreamRecord, attempts: number, cause: unknown): Batch {
     const { stream, group } = this.consumer.config;
-    const { partition, offset, key, value = null, createdMs } = record;
+    const { partition, offset, key, value = null } = record;
     const error = (cause instanceof Error ? String(cause) : inspect(cause)).slice(0, 1000);
     const added = Object.entries({ stream, partition, offset, group, attempts, error }).map(
       ([name, fact]) => [`kore.dead.${name}`, Buffer.from(`${fact}`)] as const,
@@ -181,7 +182,7 @@ export class Processor {
     }
     const letter = new Batch().append(this.policy.deadLetters, value, { key, headers });
     // `append` refuses a time that other libraries can write, such as one before 1970.
-    expected(letter.message.events[0]?.event).createdMs = BigInt.asUintN(64, BigInt(createdMs));
+    expected(letter.message.events[0]?.event).createdMs = BigInt.asUintN(64, exactCreatedMs(record));
     return letter;
   }
 

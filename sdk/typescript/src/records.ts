@@ -19,6 +19,14 @@ const AT = {
   records: 61,
 };
 
+/** The creation times that may be too large for a `number`. */
+const largeCreationTimes = new WeakMap<StreamRecord, bigint>();
+
+/** The record's `createdMs`, without rounding. */
+export function exactCreatedMs(record: StreamRecord): bigint {
+  return largeCreationTimes.get(record) ?? BigInt(record.createdMs);
+}
+
 /** Throws unless the page has exactly its offsets, less any that compaction has removed. */
 export function decodePage(page: Page): StreamRecord[] {
   try {
@@ -70,14 +78,26 @@ class RecordReader {
   record(partition: number, first: bigint, timeMs: number): StreamRecord {
     const end = this.#varint() + this.#at;
     this.#at++; // The attributes are unused.
-    const createdMs = timeMs + this.#varint();
+    const deltaAt = this.#at;
+    const delta = this.#varint();
+    const large =
+      Math.abs(delta) < 2 ** 52 ? undefined : BigInt.asIntN(64, BigInt(timeMs) + this.#exactVarint(deltaAt));
+    const createdMs = large === undefined ? timeMs + delta : Number(large);
     const offset = first + BigInt(this.#varint());
     const key = this.#field();
     const value = this.#field();
     const headers: [string, Buffer | undefined][] = [];
     for (let left = this.#varint(); left > 0; left--) headers.push([this.#field()?.toString() ?? "", this.#field()]);
     if (this.#at !== end || end > this.batch.length) throw new RangeError("a record is malformed");
-    return { partition, offset, timeMs, createdMs, key, value, headers };
+    const record = { partition, offset, timeMs, createdMs, key, value, headers };
+    if (large !== undefined) largeCreationTimes.set(record, large);
+    return record;
+  }
+
+  /** Decodes again the number that was just read from `start`. */
+  #exactVarint(start: number): bigint {
+    const value = this.batch.subarray(start, this.#at).reduceRight((sum, it) => (sum << 7n) | BigInt(it & 0x7f), 0n);
+    return (value >> 1n) ^ -(value & 1n);
   }
 
   #varint(): number {

@@ -162,6 +162,7 @@ export interface StreamRecord {
   readonly offset: bigint;
   /** When it committed. */
   readonly timeMs: number;
+  /** It is rounded beyond 2^53, but exact in a dead letter. */
   readonly createdMs: number;
   readonly key: Buffer | undefined;
   readonly value: Buffer | undefined;

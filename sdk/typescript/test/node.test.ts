@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
-import { Batch, type Consumer, Key, parseChange, type StreamRecord, type Tail } from "kore-client";
+import { Batch, type Consumer, DeadLetter, Key, parseChange, type StreamRecord, type Tail } from "kore-client";
+import { exactCreatedMs } from "../src/records.js";
 import { eventually, startNode } from "./support.js";
 
 const { client } = await startNode();
@@ -211,4 +212,29 @@ test("a program that polls ahead gets each event once, from the result that it r
     const results = [await poll(), await poll()];
     assert.deepEqual(results.map(text), ["a", ""]);
   }
+});
+
+test("a dead letter keeps all 64 bits of its event's creation time", async () => {
+  const [stream, deadLetters] = [await prepare(), await prepare()];
+  const times = [1n, -5n, 2n ** 53n + 1n, 1799999999123456789n, -1799999999123456789n, 2n ** 63n - 1n];
+  const batch = new Batch();
+  for (const time of times) {
+    const event = batch.append(stream, "v").message.events.at(-1)?.event ?? assert.fail();
+    event.createdMs = BigInt.asUintN(64, time);
+  }
+  await client.commit(batch);
+  const stop = new AbortController();
+  const processing = client.process({ group: stream, stream, deadLetters, signal: stop.signal }, () => {
+    throw new DeadLetter("bad");
+  });
+  const tail = await client.tail(deadLetters, "oldest");
+  const letters = await take(tail, times.length);
+  tail.close();
+  stop.abort();
+  await processing;
+  assert.deepEqual(letters.map(exactCreatedMs), times);
+  assert.deepEqual(
+    letters.map((it) => it.createdMs),
+    times.map(Number),
+  );
 });
