@@ -37,8 +37,12 @@ pub struct GroupPartitionStatus {
 
 impl GroupPartitionStatus {
     /// Returns the number of events past the committed offset, or of all that are kept if there is none.
+    /// It is `None` if a lookup that it needs has failed.
     pub fn lag(&self) -> Option<u64> {
-        Some(self.end?.0.saturating_sub(self.committed.or(self.oldest).unwrap_or_default().0))
+        match self.end? {
+            Offset(0) => Some(0),
+            Offset(end) => Some(end.saturating_sub(self.committed.or(self.oldest)?.0)),
+        }
     }
 }
 
@@ -178,5 +182,18 @@ impl Client {
             }
             _ => Err(UnknownOutcome::Interrupted.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lag_of_a_partition_with_no_offset_is_unknown_if_its_oldest_event_is() {
+        let lag = |oldest, end| {
+            GroupPartitionStatus { oldest, end: Some(Offset(end)), ..Default::default() }.lag()
+        };
+        assert_eq!([lag(None, 9), lag(Some(Offset(7)), 9), lag(None, 0)], [None, Some(2), Some(0)]);
     }
 }
