@@ -553,6 +553,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3503-blocking-python-blames-an-old-outage](bug-3503-blocking-python-blames-an-old-outage.md) | Python's blocking processor took every failure for an old outage. | The caller's own thread says which error it is handling. | Fixed. |
 | [bug-3504-rust-dead-letter-loses-its-time](bug-3504-rust-dead-letter-loses-its-time.md) | A Rust dead letter lost its event's time. | A letter's creation time is its original's, or else the original's commit time. | Fixed. |
 | [bug-3505-lag-counts-deleted-events](bug-3505-lag-counts-deleted-events.md) | A group's lag metric counted deleted events. | A partition with no committed offset counts from its oldest event. | Fixed. |
+| [bug-4604-lag-without-the-oldest-event](bug-4604-lag-without-the-oldest-event.md) | `kore group describe` counted deleted events if it could not read the oldest one. | That lag is unknown. | Fixed. |
+| [bug-4603-dead-letter-rounds-a-time](bug-4603-dead-letter-rounds-a-time.md) | TypeScript's dead letters rounded a creation time above 2^53. | The decoder keeps it exactly. | Fixed. |
 | [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library ran a retry again if the ID was brief and the first send's clock was fast. | The libraries and the command allow 10 seconds for that clock, as a node does. | Fixed. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ends early after brief power cuts of all machines. | None. | Open. |
 | [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
@@ -615,6 +617,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3204-commit-asks-the-groups-coordinator](bug-3204-commit-asks-the-groups-coordinator.md) | A sound commit hung, or was denied, because it asked to describe its group. | It reads only rows. | Fixed. |
 | [bug-3250-zombies-pass-the-owners-rule](bug-3250-zombies-pass-the-owners-rule.md) | Three kinds of zombie that name no member paid twice, though they were behind. | The rule tells each from an owner. | Fixed. |
 | [bug-3251-zombie-looks-like-a-pool](bug-3251-zombie-looks-like-a-pool.md) | A zombie that looks like the owner's pool pays twice. | None. Its requests are a pool's too. | Open. |
+| [bug-4600-zombie-sends-an-empty-partition](bug-4600-zombie-sends-an-empty-partition.md) | A zombie that also sent its position in an empty partition paid twice. | Offset 0 is never progress. | Fixed. |
+| [bug-4601-zombie-after-a-named-owner](bug-4601-zombie-after-a-named-owner.md) | A zombie paid twice after its partition came back from an owner that named its member. | A commit records the member that it named. | Fixed. |
+| [bug-4602-zombie-sends-an-uncommitted-position](bug-4602-zombie-sends-an-uncommitted-position.md) | A zombie pays twice if it also sends an idle position that no transaction has committed. | None. Its offsets are a new owner's too. | Open. |
 | [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlived a `cancel` whose clock was wrong. | `cancel` takes a second step after a pause, and no date counts. | Fixed. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |
