@@ -105,9 +105,10 @@ pub(crate) async fn create_in(
         events: 0.into(),
     };
     let (mut cut, states) = copier.copy_states().await?;
-    // By now the slower replicas have applied the cut too.
-    cut.note_starts(&session.tell_holders(HoldEvents::Renew(cut.id)).await, &BTreeSet::new());
-    let groups = copier.copy_all_events(&cut, states).await;
+    let groups = match session.await_earliest_starts(&mut cut).await {
+        Ok(()) => copier.copy_all_events(&cut, states).await,
+        Err(error) => Err(error),
+    };
     session.tell_holders(HoldEvents::Release(cut.id)).await;
     let groups = groups?;
     let manifest = Manifest {

@@ -14,7 +14,7 @@ use kore_model::{
     Timestamp,
 };
 
-use crate::protocol::{HeldEvents, HoldEvents};
+use crate::protocol::{CurrentStart, HeldEvents, HoldEvents};
 use crate::session::{RETRY_PAUSE, STEP_TIMEOUT, Session};
 use crate::{Error, Progress, Source};
 
@@ -81,6 +81,23 @@ impl Cut {
         }
     }
 
+    /// Counts the replicas that have not applied the cut too, though not for events whose deletion has been
+    /// logged. Returns the stream partitions that still start past their logged start offsets.
+    fn note_current_starts(&mut self, held: &BTreeMap<NodeId, HeldEvents>) -> Vec<EventLogId> {
+        let mut bounds = BTreeMap::new();
+        for current in held.values().flat_map(|it| &it.current_starts) {
+            let CurrentStart { stream, partition, logged, local } = *current;
+            let known = bounds.entry(EventLogId { stream, partition }).or_insert((logged, local));
+            *known = (known.0.max(logged), known.1.min(local));
+        }
+        let unlogged = |(log, (logged, local)): (_, (Offset, Offset))| {
+            let starts = self.starts.get_mut(&log)?;
+            starts.earliest = starts.earliest.min(local.max(logged));
+            (starts.earliest > logged).then_some(log)
+        };
+        bounds.into_iter().filter_map(unlogged).collect()
+    }
+
     pub fn describe(&self, group: RaftGroupId) -> CutRequest {
         CutRequest::Describe { id: self.id, after: self.ends[group.0 as usize] }
     }
@@ -116,6 +133,30 @@ impl<S: Source> Session<'_, S> {
     ) -> Result<(), Error> {
         let steps = self.at_every_replica(groups, |_| CutRequest::Release(id));
         self.run_steps(steps, STEP_TIMEOUT).await.map(drop)
+    }
+
+    /// Asks the nodes again where their streams start. A start offset that is past the logged one is an
+    /// earlier release's, and any other replica may have more. So it then waits to hear from them all.
+    pub async fn await_earliest_starts(&self, cut: &mut Cut) -> Result<(), Error> {
+        let (deadline, renew) = (self.deadline(), HoldEvents::Renew(cut.id));
+        let mut held = self.tell_holders(renew).await;
+        loop {
+            cut.note_starts(&held, &BTreeSet::new());
+            let map = self.map();
+            let unheard = cut.note_current_starts(&held).into_iter().find_map(|log| {
+                let (name, _) = cut.map.catalog.streams.iter().find(|it| it.1.id == log.stream)?;
+                let placement = &map.placements[map.layout().group_of(log.partition).0 as usize];
+                Some((name, placement.holders().find(|it| !held.contains_key(it))?))
+            });
+            let Some((name, node)) = unheard else { return Ok(()) };
+            let why = format!(
+                "node {node} does not answer, and may have events of {name} that an earlier release \
+                 deleted on the other replicas. Start that node, or remove it"
+            );
+            self.pause(deadline, why).await?;
+            let nodes = self.latest_map().await?.ring.iter().copied().chain([node]).collect();
+            held.extend(self.hold_events(nodes, renew, STEP_TIMEOUT).await?);
+        }
     }
 
     /// Has every replica checkpoint, so that each has a file and few changes to keep in memory.

@@ -90,6 +90,18 @@ pub struct HeldEvents {
     /// Each stream partition, with its start offset at the cut.
     pub starts: Vec<(StreamId, PartitionId, Offset)>,
     pub time: TimeOrigin,
+    pub current_starts: Vec<CurrentStart>,
+}
+
+/// Where a stream partition starts now, on a replica that may or may not have applied the cut.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CurrentStart {
+    pub stream: StreamId,
+    pub partition: PartitionId,
+    /// As far as the partition's log has set it.
+    pub logged: Offset,
+    /// It is later if an earlier release deleted events here.
+    pub local: Offset,
 }
 
 /// A replica that applies a Cut keeps the events before it for a while. This renews or ends that.
@@ -117,14 +129,23 @@ impl NodeRequest {
 impl HoldEvents {
     pub fn answer(self, store: &EventStore, time: Option<TimeOrigin>) -> NodeResponse {
         let Some(time) = time else { return NodeResponse::Unavailable };
-        let starts = match self {
-            Self::Renew(cut) => store.renew_holds(cut, time.reached),
+        let current = |(stream, partition)| CurrentStart {
+            stream,
+            partition,
+            local: store.retained_offsets(stream, partition).start,
+            logged: store.with_objects(stream, partition, |list| list.start()),
+        };
+        let (starts, current_starts) = match self {
+            Self::Renew(cut) => (
+                store.renew_holds(cut, time.reached),
+                store.stream_partitions().into_iter().map(current).collect(),
+            ),
             Self::Release(cut) => {
                 store.release_holds(cut);
-                Vec::new()
+                Default::default()
             }
         };
-        NodeResponse::Held(HeldEvents { starts, time })
+        NodeResponse::Held(HeldEvents { starts, time, current_starts })
     }
 }
 

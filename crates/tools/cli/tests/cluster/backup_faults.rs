@@ -48,7 +48,8 @@ impl<F: AsyncFn(NodeId, &NodeRequest) -> bool> Source for FaultySource<F> {
         match (&request, &mut response) {
             _ if !self.late_nodes.contains(&node) => {}
             (_, NodeResponse::Held(held)) => {
-                held.starts.iter_mut().for_each(|it| it.2 = LATE_START)
+                held.starts.iter_mut().for_each(|it| it.2 = LATE_START);
+                held.current_starts.iter_mut().for_each(|it| it.local = LATE_START);
             }
             (NodeRequest::ReadEvents(read), NodeResponse::Events { contents, start, next }) => {
                 *start = LATE_START;
@@ -164,17 +165,25 @@ async fn a_backup_has_the_events_that_an_earlier_release_deleted_on_only_one_rep
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 3351")]
-async fn a_backup_has_the_events_of_the_only_whole_replica_though_that_never_says_its_start() {
+async fn a_backup_waits_for_the_only_whole_replica_and_fails_if_that_never_says_its_start() {
     let kore = Kore::start(3).await;
     append(&kore, 10).await;
     let mut late = Vec::from_iter(kore.client.map().nodes().map(|(node, _)| node));
     let whole = late.pop().unwrap();
-    let admit = async |node, request: &NodeRequest| {
-        node != whole || !matches!(request, NodeRequest::HoldEvents(_))
+    let events_after = async |lost: u64, late: &[NodeId]| {
+        let asked = Cell::new(0);
+        let admit = async |node, request: &NodeRequest| {
+            node != whole
+                || !matches!(request, NodeRequest::HoldEvents(_))
+                || asked.replace(asked.get() + 1) >= lost
+        };
+        back_up_with_late_nodes(kore.client.clone(), admit, late.into()).await
     };
-    let events = back_up_with_late_nodes(kore.client.clone(), admit, late).await.unwrap();
-    assert_eq!(events, 10, "known issue 3351");
+    assert_eq!(events_after(8, &late).await.unwrap(), 10);
+    let error = events_after(u64::MAX, &late).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("node {whole} does not answer")), "{error}");
+    // No replica is needed for its start offset if the others are at the logged one.
+    assert_eq!(events_after(u64::MAX, &[]).await.unwrap(), 10);
 }
 
 #[tokio::test]
