@@ -41,7 +41,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 27 | checked | rule `event-order`, `change-order` |  |
 | 28 | checked | rule `stale-end` |  |
 | 29 | checked | rule `table-differs` |  |
-| 30 | in part | rule `retention`, `retained-bytes`, `retained-age` | 2212, 3301, 3350 |
+| 30 | in part | rule `retention`, `retained-bytes`, `retained-age` | 2212, 3301, 4000 |
 | 31 | in part | rule `gap` |  |
 | 32 | checked | rule `start-by-time` | 2603 |
 | 33 | in part | rule `misplaced` |  |
@@ -213,7 +213,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 199 | in part | rule `follow-stops-writes` |  |
 | 200 | in part | `a_continuous_backup_prunes_old_points_and_keeps_the_objects_that_later_bases_use` |  |
 | 201 | in part | `a_hold_outlasts_a_restart_and_then_lapses_unless_it_is_renewed` |  |
-| 202 | in part | borrowed `backup-torn`, `backup-lacks` | 3351 |
+| 202 | in part | borrowed `backup-torn`, `backup-lacks` | |
 | 203 | in part | `the_right_to_read_a_backup_is_enough_for_one_and_for_nothing_else`, `no_variable_moves_a_location_that_names_its_endpoint`, `a_request_is_tried_again_until_the_stall_timeout`, `a_403_for_a_missing_key_counts_as_not_found_only_if_a_listing_agrees` |  |
 | 204 | in part | `a_damaged_or_incomplete_backup_is_refused`, `an_incremental_backup_in_s3_restores_to_a_larger_cluster` |  |
 | 205 | in part | borrowed `backup-torn`, `backup-lacks`, `restored-ids` |  |
@@ -245,7 +245,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 231 | checked | `directories_open_whole`, `backup_is_restored_whole` |  |
 | 232 | checked | `a_node_marks_its_directory_before_it_writes_and_only_once_the_old_nodes_have_stopped`, `the_version_rises_by_itself_before_any_other_change` |  |
 | 233 | not checked | No test that was found runs an old release or library. |  |
-| 234 | checked | `streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore`, `a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore` | 3350 |
+| 234 | checked | `streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore`, `a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore` | 4000 |
 | 235 | in part | `a_log_keeps_to_its_size_through_a_long_transfer`, `reused_checkpoint_files_give_their_room_back_and_outlast_a_power_cut` | 2050 |
 | 236 | in part | `under_overload_a_short_queue_sheds_some_reads_and_no_batch` |  |
 | 237 | in part | `callers_that_repeat_a_refused_call_neither_spin_nor_load_the_leader`, `a_new_call_is_sent_at_once_while_repeats_wait_and_an_unsent_repeat_is_not_attempted` |  |

@@ -3,7 +3,7 @@
 //!
 //! - An event is measured once, by what it takes in the leader's segments. Its logged size never rises.
 //! - A *copy* may take more than the events first did. If any were copied before they were measured,
-//!   the sizes are scaled down until they put the stream over no limit.
+//!   they count as if compressed, and the sizes are scaled down until they put the stream over no limit.
 //! - The log also says how well events were first compressed, which a compacted stream's limit needs.
 //! - A hole counts as no bytes, so it can only make a stream keep more.
 
@@ -22,6 +22,9 @@ use crate::Result;
 const UNLIMITED_BYTES_MIN: u64 = 4 << 20;
 /// The same for its first events, and for copies.
 const FIRST_BYTES_MIN: u64 = 64 << 10;
+/// This many extents of a copied segment are compressed to measure it. With all of them, an upgrade
+/// would read the whole disk before retention could run.
+const COPY_SAMPLES_MAX: usize = 16;
 
 /// What limits one stream on this node.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +74,11 @@ impl CopiedEvents {
         (self.found_to, self.backfilled_to) = (self.found_to.min(end), self.backfilled_to.min(end));
     }
 
+    /// The offset after the last event that may be a copy.
+    fn end(&self, logged: Option<&LoggedSizes>) -> Offset {
+        self.backfilled_to.max(logged.map_or(self.found_to, |it| it.restored_to))
+    }
+
     /// If any event from `from` on is a copy, the limit in bytes and the share that it must fit.
     fn room(
         &mut self,
@@ -117,7 +125,8 @@ impl PartitionLog {
             false => ExaminedExtents::FirstOfEachSegment,
         };
         let end = if is_due { self.end() } else { from };
-        let new = self.sizes_of(from, end, examined, known.ranges().last())?;
+        let copied_to = room.map_or(Offset(0), |_| self.copies.lock().end(logged.as_ref()));
+        let new = self.sizes_of(from, end, copied_to, examined, known.ranges().last())?;
         if new.end() <= from {
             return Ok((known, None));
         }
@@ -155,7 +164,7 @@ impl PartitionLog {
         if before.bytes() <= share.bytes().min(self.written_bytes_in(&(Offset(0)..clean_to))) {
             return Ok(None);
         }
-        let stored = self.sizes_of(start, clean_to, ExaminedExtents::None, None)?;
+        let stored = self.sizes_of(start, clean_to, Offset(0), ExaminedExtents::None, None)?;
         let stored = stored.with_compression_of(known);
         let bytes = share.bytes().clamp(self.least_size(stored.bytes()), stored.bytes());
         let is_lower = stored.end() == clean_to && bytes < before.bytes();
@@ -164,11 +173,12 @@ impl PartitionLog {
     }
 
     /// What the events from `from` take in segments, or else in objects, up to about `end`. It stops
-    /// at any that are only in memory.
+    /// at any that are only in memory. Those before `copied_to` count as if compressed.
     fn sizes_of(
         &self,
         mut from: Offset,
         end: Offset,
+        copied_to: Offset,
         examined: ExaminedExtents,
         previous: Option<&SizedRange>,
     ) -> Result<EventSizes> {
@@ -178,7 +188,10 @@ impl PartitionLog {
         while from < end {
             let previous = sizes.last().or(previous);
             let read = |it: &EventSegment| {
-                Ok((it.file_id.first, self.sizes_in_segment(it, from, examined, previous)?))
+                let mut sizes = self.sizes_in_segment(it, from, examined, previous)?;
+                let copies = sizes.partition_point(|it| it.end <= copied_to);
+                self.count_as_compressed(it, &mut sizes[..copies])?;
+                Ok((it.file_id.first, sizes))
             };
             let (first, local) = self.read_segment(|it| it.at_or_after(from), read)?.unzip();
             let lacking = from..first.unwrap_or(end);
@@ -210,6 +223,21 @@ impl PartitionLog {
             (range.compression, from) = (compression.min(self.own_compression()), range.end);
         }
         Ok(sizes)
+    }
+
+    /// Lowers the sizes of a segment's extents by what compression would save. Their producers may have
+    /// compressed them, and a copy no longer shows that.
+    fn count_as_compressed(
+        &self,
+        segment: &EventSegment,
+        extents: &mut [SizedRange],
+    ) -> Result<()> {
+        for alike in extents.chunks_mut(extents.len().div_ceil(COPY_SAMPLES_MAX).max(1)) {
+            let sample = Offset(alike[0].end.0 - 1);
+            let (compressed, stored) = segment.compressed_share(&*self.directory.disk, sample)?;
+            alike.iter_mut().for_each(|it| it.bytes = (it.bytes * compressed).div_ceil(stored));
+        }
+        Ok(())
     }
 
     pub fn own_compression(&self) -> FirstCompression {

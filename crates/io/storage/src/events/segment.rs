@@ -543,6 +543,15 @@ impl EventSegment {
         Ok(all.fold(FirstCompression::Uncompressed, Ord::min))
     }
 
+    /// What the extent with `offset` would take if it were compressed, and what it takes.
+    pub fn compressed_share(&self, disk: &dyn Disk, offset: Offset) -> Result<(u64, u64)> {
+        let (bytes, batches) = self.load(disk, |index| index.covering(offset, 0))?;
+        let unpacked = batches.iter().filter(|(_, it)| !it.is_packed);
+        let plain = Vec::from_iter(unpacked.map(|(at, it)| &bytes[*at..at + it.len])).concat();
+        let saved = kore_compression::shrink_to(&plain, 100).map_or(0, |it| plain.len() - it.len());
+        Ok(((bytes.len() - saved) as u64, bytes.len() as u64))
+    }
+
     /// Reads and verifies the extents that `choose` picks. Returns their bytes, and the position of
     /// each record batch in them.
     fn load(

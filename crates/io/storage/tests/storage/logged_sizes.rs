@@ -166,7 +166,14 @@ fn a_copy_that_takes_more_than_the_quota_is_not_full_until_new_events_fill_it() 
 #[test]
 fn events_that_an_earlier_release_kept_stay_until_their_limit_is_lowered() {
     let old = Replica::new(false);
-    old.write(0..200, true);
+    // They do not compress, so they are far over the limit however they are counted.
+    for offset in 0..200 {
+        let mut noise = vec![0; VALUE_BYTES];
+        ChaCha8Rng::seed_from_u64(offset).fill_bytes(&mut noise);
+        let events = [Event::new("key", noise)];
+        old.store.append(STREAM, FIRST, Offset(offset), Timestamp(0), &events).unwrap();
+    }
+    old.store.sync(STREAM, FIRST).unwrap();
     let upgraded = old.restart(None);
     (0..3).for_each(|_| upgraded.lead(LIMITED));
     assert_eq!(upgraded.kept(), 200);
@@ -175,7 +182,6 @@ fn events_that_an_earlier_release_kept_stay_until_their_limit_is_lowered() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3350")]
 fn events_that_fit_as_first_stored_stay_though_an_unpacked_copy_leads_after_the_upgrade() {
     let [original, unpacked] = [true, false].map(Replica::new);
     [&original, &unpacked].iter().for_each(|it| it.write(0..40, true));
@@ -188,7 +194,40 @@ fn events_that_fit_as_first_stored_stay_though_an_unpacked_copy_leads_after_the_
         next_leader.offsets().start
     };
     assert_eq!(start_after(&original), Offset(0));
-    assert_eq!(start_after(&unpacked), Offset(0), "known issue 3350");
+    assert_eq!(start_after(&unpacked), Offset(0));
+}
+
+#[test]
+fn an_unpacked_copy_that_goes_on_leading_keeps_what_fitted_and_still_obeys_its_limit() {
+    let unpacked = Replica::new(false);
+    unpacked.write(0..200, true);
+    let restored = LoggedSizes { restored_to: Offset(200), ..Default::default() };
+    for leader in [None, Some(restored)].map(|it| unpacked.restart(it)) {
+        leader.lead(LIMITED);
+        leader.write(200..220, true);
+        leader.lead(LIMITED);
+        assert_eq!(leader.kept(), 220);
+        leader.disk.set_full(true);
+        leader.lead(Retention { bytes: Some(LIMIT / 5), ..LIMITED });
+        assert!((9..13).contains(&leader.kept()), "{} are left", leader.kept());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 4000")]
+fn events_that_their_producer_compressed_best_stay_though_a_copy_leads_after_the_upgrade() {
+    let original = Replica::new(true);
+    write_well_compressed_bundles(&original);
+    let limit = Retention { bytes: Some(2 * original.store.stream_sizes()[&STREAM]), ..LIMITED };
+    let start_under = |old: &Replica| {
+        let leader = old.restart(None);
+        leader.lead(limit);
+        leader.write(0..2500, true);
+        leader.lead(limit);
+        leader.offsets().start
+    };
+    assert_eq!(start_under(&original), Offset(0));
+    assert_eq!(start_under(&original.copy()), Offset(0), "known issue 4000");
 }
 
 #[test]
