@@ -1,6 +1,6 @@
 # The passes of independent testing since `5e9d2a8b`
 
-**Every pass has found new bugs, so testing is not finished. Most of the later ones were in a recent fix.**
+**Each commit that was tested had new bugs, so testing is not finished. Most of the later ones were in a recent fix.**
 
 Each bug was shown on real processes, with a control that passed. Each has [an entry](../bugs/README.md). The kinds are model-labelled.
 
@@ -15,6 +15,10 @@ Each bug was shown on real processes, with a control that passed. Each has [an e
 | `ccc60db2` | The core, and the recorded check | 0 | 6 | 0 | 2 |
 | `ccc60db2` | Clients and connectors | 1 | 7 | 0 | 3 |
 | `ccc60db2` | The operator's tools | 3 | 0 | 0 | 1 |
+| `9b819568` | The core, and the recorded check. It was brief, and left [a lead](../bugs/bug-2603-events-of-a-doubt-are-dated-early.md) that nobody could repeat. | 0 | 0 | 0 | 0 |
+| `9b819568` | Look-ups by time after reboots, which followed that lead | 0 | 1 | 0 | 0 |
+| `9b819568` | Clients and connectors. It was brief. | 0 | 1 | 0 | 1 |
+| `9b819568` | The operator's tools. It was brief. | 0 | 0 | 0 | 0 |
 
 Others attacked each group of fixes, and found these in them or beside them.
 
