@@ -58,7 +58,6 @@ end. It does not show that no unfair schedule could go on for ever.
 
 **Of 742 mutants, 589 had a result: 554 were caught, and 35 survived. The run was incomplete.** The scripted simulations were built at `opt-level` 1.
 The 74 that random seeds judge ran at `7ea3e24f`, because seed 1302 fails before it. Those with no result are judged by `cluster` or `lib` tests.
-Five survivors are not listed below, and were not examined: `budget-counts-as-data`, `hear-fenced-process`, `new-leader-deletes-held-objects`, `read-damage-starts-no-repair` and `transactions-stage-a-retry`.
 
 No survivor that was examined pointed to a bug in Kore. These 21 are now caught: each test was seen to fail with its mutant. The reasons come from reading the code.
 
@@ -80,10 +79,16 @@ No survivor that was examined pointed to a bug in Kore. These 21 are now caught:
 | `time-leap-undisputed`, `time-copy-never-believes` | The judgement of companions, and the doubt of a lone clock, seem to cover the scripts. | New unit tests. |
 | `time-first-time-is-given-at-once`, `time-first-time-is-not-saved`, `time-one-floor-is-evidence`, `time-pause-finds-keys`, `time-leap-awaits-no-answer`, `time-a-reboot-moves-keys-of-synchronised-clocks` | Not found. | New unit tests. They hold each rule, but do not show that a cluster still needs it. |
 
-Nine remain:
+## The rest, at 9b819568
 
-| survivor | state |
-|---|---|
-| `kafka-reset-to-zero`, `backup-trusts-dates-with-unknown-leaps` | Their unchanged tests caught them when they were planted by hand at 34f67d9f. The run's builds are suspect. |
-| `budget-kafka-uncounted`, `kafka-earliest-unchecked` | They survived by hand too, and need tests. |
-| `standby-forgets-fence`, `follow-prunes-shared-objects`, `kafka-any-insync-replicas`, `kafka-redirect-out-of-range`, `kafka-digest-has-timestamps` | Not examined. |
+**All 243 mutants that `cluster` or `lib` tests judge ran, and 235 were caught.** Two earlier survivors with other judges ran too, and survived again.
+Nine that had survived the run above were caught by unchanged tests, so that run's builds are suspect.
+
+| survivor | why | now |
+|---|---|---|
+| `quota-has-no-default` | A second rule stops the stream too. | A unit test judges it. |
+| `retention-does-not-wait` | A node that is cut off can log no deletion. | A new unit test. |
+| `tier-deletes-an-object-that-a-backup-holds` | A second guard keeps the object in the store. | The test also requires that it is still readable. |
+| `follow-prunes-shared-objects` | The bases shared objects only with a backup that is never pruned. | The test writes events after that backup. |
+
+Six still survive, and need tests: `budget-kafka-uncounted`, `kafka-earliest-unchecked`, `relay-finds-the-end-late`, `removed-seed-is-believed`, `standby-forgets-fence` and `transactions-stage-a-retry`.

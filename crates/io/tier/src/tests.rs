@@ -316,6 +316,9 @@ fn an_expired_object_stays_while_a_backup_holds_its_events() {
     replica.expire(for_seconds(975), true).into_iter().for_each(|it| replica.apply(it));
     replica.work(LATER);
     assert_eq!((replica.listed().len(), replica.store.len()), (1, 3));
+    let readable =
+        replica.events.with_objects(STREAM, PARTITION, |it| it.readable_from(Offset(0)).count());
+    assert_eq!(readable, 3, "the backup cannot find the objects that it holds");
     replica.events.release_holds(CutId(1));
     replica.expire(for_seconds(975), true);
     replica.work(LATER);

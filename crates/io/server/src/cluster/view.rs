@@ -248,3 +248,23 @@ impl LocalView {
         self.changes.load(Acquire)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kore_control::{ClusterId, ClusterMember, ClusterSettings, DiskId};
+
+    use super::*;
+
+    #[test]
+    fn a_map_is_current_only_up_to_its_last_confirmation() {
+        let member = ClusterMember::new(DiskId(1), "host:1", "");
+        let map = ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), vec![member]);
+        let (view, confirmed) = (LocalView::new(map), Instant::default());
+        assert!(view.map_current_at(confirmed).is_none());
+        view.set_map_current(confirmed);
+        assert!(view.map_current_at(confirmed).is_some());
+        assert!(view.map_current_at(confirmed + Duration::from_millis(1)).is_none());
+    }
+}

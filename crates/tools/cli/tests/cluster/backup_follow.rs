@@ -197,6 +197,8 @@ async fn a_continuous_backup_prunes_old_points_and_keeps_the_objects_that_later_
     let (kore, store) = (Kore::start(1).await, Store::new());
     pay(&kore, 0..10).await;
     let by_hand = kore.run(&format!("backup create {} --json", store.location())).json();
+    // The first base copies these, and the later ones reuse its objects.
+    pay(&kore, 10..20).await;
     let follower = store.follow(&kore, "--base-every 500ms --keep 1s");
     let (at, oldest) = (store.next_point().await, store.objects("points").remove(0));
     // A point needs the metadata of an earlier one until that changes.
@@ -205,7 +207,7 @@ async fn a_continuous_backup_prunes_old_points_and_keeps_the_objects_that_later_
         || store.run("verify", &format!("--at {at}")).stdout.contains(backup::name(&by_hand));
     until("it has pruned", async || !oldest.exists() && is_pruned()).await;
     drop(follower);
-    assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
+    assert_eq!(store.run("verify", "--at latest --json").json()["events"], 20);
 }
 
 #[tokio::test]
