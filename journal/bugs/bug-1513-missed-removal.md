@@ -9,3 +9,5 @@
 - **What would not help:** ignoring only that answer, since the seed can as well say that the node is retired or fenced, or act as its leader. Nor would waiting for a majority: of three voters, the node and the seed are one. To the node, that is the same as a cluster with one node down, which must serve.
 - **What to do:** take removed nodes out of `--seeds`, or start the node once another member runs.
 - **Test:** `a_node_that_missed_a_removal_and_starts_alone_is_not_stopped_by_that_seed`, which is expected to fail.
+
+With the other nodes left running, the same test's node stopped too, in two runs of two. Their maps should have shown it the removal. The cause is not known.

@@ -103,7 +103,7 @@ fn every_seed_that_ever_failed_passes() {
     pass("", seeds, kore_sim::run);
 }
 
-// The next two have no script yet. If a change draws their runs anew, that has fixed nothing.
+// These known issues have no script yet. If a change draws their runs anew, that has fixed nothing.
 #[test]
 #[should_panic(expected = "known issue 3070")]
 fn no_key_ends_early_after_brief_power_cuts_of_all_machines() {
@@ -115,6 +115,43 @@ fn no_key_ends_early_after_brief_power_cuts_of_all_machines() {
 #[should_panic(expected = "known issue 3071")]
 fn the_fence_of_a_planned_switch_comes_after_faults() {
     kore_sim::run_with_switch(94_055_374, None).expect("known issue 3071");
+}
+
+#[test]
+#[should_panic(expected = "known issue 4050")]
+fn no_key_ends_early_under_faults_with_backups() {
+    kore_sim::run_with_backups(96_006_751, None).expect("known issue 4050");
+}
+
+#[test]
+#[should_panic(expected = "known issue 4051")]
+fn no_key_outlives_its_ttl_under_faults_with_backups() {
+    kore_sim::run_with_backups(96_016_183, None).expect("known issue 4051");
+}
+
+#[test]
+#[should_panic(expected = "known issue 4052")]
+fn a_promotion_falls_back_to_a_sound_base() {
+    kore_sim::run_with_promotions(96_127_210, None).expect("known issue 4052");
+}
+
+#[test]
+#[should_panic(expected = "known issue 4053")]
+fn a_recovery_after_mixed_faults_ends() {
+    kore_sim::run_mixed(96_012_569, None).expect("known issue 4053");
+}
+
+#[test]
+#[should_panic(expected = "known issue 4054")]
+fn a_replica_finishes_restoring_after_faults() {
+    let features = Features { snapshots: true, ..Features::default() };
+    kore_sim::run_with(features, 96_121_733, None).expect("known issue 4054");
+}
+
+#[test]
+#[should_panic(expected = "known issue 4055")]
+fn every_request_ends_after_a_switch_under_faults() {
+    kore_sim::run_with_switch(96_036_271, None).expect("known issue 4055");
 }
 
 #[test]
