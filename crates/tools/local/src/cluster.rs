@@ -71,6 +71,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// Ends [`Self::init`] if it still runs. It would found another cluster on emptied nodes.
+    pub fn end_init(&mut self) {
+        self.init = None;
+    }
+
     /// Starts `kore cluster replace` for a node that runs with an empty directory, and does not wait.
     /// The command goes on until it succeeds, or the node is killed.
     pub fn replace(&mut self, node: usize) -> Result<(), Error> {
@@ -282,7 +287,7 @@ impl Cluster {
     /// [`Self::restart`] runs [`Self::replace`] too, as the operator would.
     pub fn give_up_disk(&mut self, node: usize) {
         self.kill(node);
-        self.init = None;
+        self.end_init();
         self.lost_disks.insert(node);
         // Its certificate is revoked if the node was removed, so the next start issues another.
         _ = fs::remove_dir_all(self.node_certs_dir(node));

@@ -26,6 +26,7 @@ fn launch_beside(seeds: &Cluster) -> Cluster {
 
 /// Starts these nodes again, with empty directories and empty logs. No operator acts.
 fn restart_empty(nodes: &mut Cluster, which: Range<usize>) {
+    nodes.end_init();
     for node in which.clone() {
         nodes.kill(node);
         std::fs::remove_dir_all(nodes.data_dir(node)).unwrap();
