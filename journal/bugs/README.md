@@ -562,6 +562,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery does not end. | None. | Open. |
 | [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A replica never finishes restoring. | None. | Open. |
 | [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stays refused after a switch. | None. | Open. |
+| [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A continuous backup does not go on. | None. | Open. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ends early after brief power cuts of all machines. | None. | Open. |
 | [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |

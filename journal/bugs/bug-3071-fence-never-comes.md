@@ -11,3 +11,5 @@
 **Fix.** None was tried.
 
 **Test.** `the_fence_of_a_planned_switch_comes_after_faults` replays the seed, and is expected to fail. It needs a script.
+
+Seed 96136379 fails with the same message at `9dd59867`.

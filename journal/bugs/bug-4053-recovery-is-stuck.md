@@ -6,3 +6,5 @@
 - **How it shows.** In that run, `recover` never finished rebuilding a Raft group after faults. It has not been shown on real processes.
 - **Cause.** Not known. The oracle has not been ruled out.
 - **Test.** `a_recovery_after_mixed_faults_ends` replays the seed, and is expected to fail.
+
+Seed 96133045 with `--tier` is stuck in a recovery too, at the same commit.

@@ -155,6 +155,12 @@ fn every_request_ends_after_a_switch_under_faults() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 4056")]
+fn a_continuous_backup_goes_on_after_faults() {
+    kore_sim::run_with_follower(96_135_781, None).expect("known issue 4056");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let report = |seed| kore_sim::run(seed, None).unwrap();
     (0..12).into_par_iter().for_each(|seed| assert_eq!(report(seed), report(seed)));
