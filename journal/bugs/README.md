@@ -564,6 +564,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stays refused after a switch. | None. | Open. |
 | [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A continuous backup does not go on. | None. | Open. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ends early after brief power cuts of all machines. | None. | Open. |
+| [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ended early after a brief power cut of all machines. | A log's age counts from the earlier bound of its time. | Fixed. |
 | [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |
 | [bug-2408-import-floods-a-slow-link](bug-2408-import-floods-a-slow-link.md) | An import failed on a link of 10 Mbit/s. | An import starts with one batch in flight, and sends more only while they are quick. | Fixed. |
@@ -670,6 +671,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3108-paused-majority-sets-the-rest-back](bug-3108-paused-majority-sets-the-rest-back.md) | A paused majority set the other nodes back for good. | One was undone, for bug 3150. | Open. |
 | [bug-3150-one-jump-takes-all-along](bug-3150-one-jump-takes-all-along.md) | One monotonic clock's jump ended every key and ID, and retries ran twice. | The fix of bug 3108 is undone. | Fixed. |
 | [bug-3151-leaders-monotonic-clock-jumps](bug-3151-leaders-monotonic-clock-jumps.md) | A jump of a leader's monotonic clock ends its partitions' keys early. | None. | Open. |
+| [bug-4100-fast-clock-wins-a-tie](bug-4100-fast-clock-wins-a-tie.md) | One fast clock ends keys early while another node is down. | None. | Open. |
 | [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
 | [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
 | [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |

@@ -1,13 +1,16 @@
-# Bug 3070: a key ends early after brief power cuts of all machines
+# Bug 3070: a key ended early after a brief power cut of all machines
 
-**Open, and seen only in the simulator.**
+**The fix of [bug 1612](bug-1612-pause-under-a-tenth-of-a-second.md) caused it. No release had it.**
 
-**Who found it.** Seed 94049011 with `--compaction`. It replays on `ec5b5a35`. It passes before `f843cbce`, which may only have drawn the run anew.
+**Who found it.** Seed 94049011 with `--compaction`. It replays on `9b819568`.
 
-**How it showed.** All machines lost power for 50 to 220 ms, and none was paused with its clocks after that. Four seconds later a key was put with a TTL of 1.5 s. It was gone about 80 ms before its time.
+**How it showed.** All machines lost power for 50 to 220 ms. Four seconds later, before NTP had answered, a key was put with a TTL of 1.5 s. It was gone about 80 ms before its time.
 
-**Cause.** Not found. Keys that were put in those seconds show expiries about 85 ms too early, and a later one does not. So cluster time seems to have been behind, and to have caught up without moving them.
+**Cause.** The followers believed a stop of 88 ms just before their leader did. One of them checked an entry, whose later bound was raised to that follower's time, as it is for any lead of under 100 ms.
+The leader then counted the log's age from that bound, and so took 86 ms of the stop for measured. Its leap moved the keys of the doubt by 2 ms. Timers and request IDs move by the same figure.
 
-**Fix.** None was tried.
+**Fix.** The log's age counts from the earlier bound, which is always a leader's own time. That holds for a new leader too.
 
-**Test.** `no_key_ends_early_after_brief_power_cuts_of_all_machines` replays the seed, and is expected to fail. It needs a script.
+**Cost.** A leap that goes by the log's age can prolong a lifetime by the width of the bounds, which is about a round trip.
+
+**Test.** `no_key_ends_early_after_brief_power_cuts_of_all_machines` is now a script, and replaces the replay of the seed. Without the fix, the key went early in 7 of its 12 runs.

@@ -86,7 +86,7 @@ impl Timekeeper {
     /// a replica that has measured it may be about to answer.
     pub fn awaits_answers(
         &mut self,
-        log_time: Timestamp,
+        log_time: TimeBounds,
         starts: Option<Starts>,
         checkers: &Checkers,
         node: &NodeTime,
@@ -103,7 +103,7 @@ impl Timekeeper {
     /// be applied, the last at `log_time`, and a quorum must have answered since we became unsettled.
     pub fn settle(
         &mut self,
-        log_time: Timestamp,
+        log_time: TimeBounds,
         starts: Option<Starts>,
         checkers: &Checkers,
         node: &NodeTime,
@@ -111,7 +111,7 @@ impl Timekeeper {
     ) -> Option<Leap> {
         let (date, leaps, has_news) = (self.date(node), self.leaps(node), self.has_news(node));
         let measured = self.measured(log_time, starts, checkers, node, now);
-        let logged = log_time.moved(-self.leaps.set_ms);
+        let logged = log_time.latest.moved(-self.leaps.set_ms);
         let is_disputed = was_away(starts, node) && date.earliest - measured > PAUSE_MIN;
         let is_unchallenged = !is_disputed
             && leaps.disputed == self.leaps.disputed
@@ -139,7 +139,7 @@ impl Timekeeper {
             stop: node.stop,
             unmeasured_ms,
             stopped: node.ours.stopped,
-            keys: if starts.is_none() && log_time == Timestamp(0) {
+            keys: if starts.is_none() && log_time.latest == Timestamp(0) {
                 UnconfirmedKeys::Absent
             } else if are_dates_likely || is_brief {
                 UnconfirmedKeys::Delayed
@@ -197,14 +197,15 @@ impl Timekeeper {
     /// How far the log's time can go on with no leap.
     fn measured(
         &self,
-        log_time: Timestamp,
+        log_time: TimeBounds,
         starts: Option<Starts>,
         checkers: &Checkers,
         node: &NodeTime,
         now: Instant,
     ) -> ClockReading {
         let leaps = self.leaps(node);
-        let by_log_age = ClockReading::new(log_time + checkers.log_age(now), now);
+        // The later bound may be a follower's time, with a leap that the log has yet to make.
+        let by_log_age = ClockReading::new(log_time.earliest + checkers.log_age(now), now);
         // A node's elapsed time has the believed stops too, which it has not measured.
         let is_all_measured =
             (leaps.believed, leaps.disputed) == (self.leaps.believed, self.leaps.disputed);
@@ -247,6 +248,7 @@ mod tests {
     use crate::Moves;
 
     const PUT_AT: Timestamp = Timestamp(1 << 40);
+    const STAMP: TimeBounds = TimeBounds { earliest: PUT_AT, latest: PUT_AT };
     const ROW: Version = Version(1);
     const GAP: Duration = Duration::from_secs(30);
 
@@ -266,7 +268,7 @@ mod tests {
             starts.confirm(starts.to_confirm(&basis, ROW, PUT_AT, PUT_AT).unwrap());
         }
         let checkers = Checkers::new(now);
-        let leap = Timekeeper::new(basis).settle(PUT_AT, Some(starts), &checkers, &node, now);
+        let leap = Timekeeper::new(basis).settle(STAMP, Some(starts), &checkers, &node, now);
         Some(leap?.apply(&mut basis, &mut starts, ROW))
     }
 
@@ -285,7 +287,7 @@ mod tests {
             (TimeBasis::default(), Starts::default(), Instant::default());
         starts.note(&basis, PUT_AT);
         let (mut keeper, checkers) = (Timekeeper::new(basis), Checkers::new(now));
-        let awaits = |at| keeper.awaits_answers(PUT_AT, Some(starts), &checkers, &leader(), at);
+        let awaits = |at| keeper.awaits_answers(STAMP, Some(starts), &checkers, &leader(), at);
         assert_eq!(
             [now, now + ANSWER_WAIT / 2, now + ANSWER_WAIT].map(awaits),
             [true, true, false]

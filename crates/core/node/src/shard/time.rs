@@ -198,7 +198,7 @@ impl LeaderTime {
             self.unchecked.retain(|_, round| *round > confirmed);
         }
         if self.settling.is_some_and(|round| round <= confirmed && is_applied) {
-            let (log_time, starts) = (partition.time_bounds().latest, partition.starts());
+            let (log_time, starts) = (partition.time_bounds(), partition.starts());
             let (checkers, node, now) = (raft.checkers(), node_time(cx), cx.now.instant);
             if self.keeper.awaits_answers(log_time, starts, checkers, node, now) {
                 return;

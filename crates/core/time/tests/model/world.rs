@@ -224,8 +224,7 @@ impl World {
                 self.put(time, asked, measured);
             } else if leader.is_settling {
                 let checkers = &self.machines[leader.machine].checkers;
-                let leap =
-                    leader.keeper.settle(self.time.latest, self.starts, checkers, &node, now);
+                let leap = leader.keeper.settle(self.time, self.starts, checkers, &node, now);
                 leap.into_iter().for_each(|leap| self.leap(leap));
             }
         }

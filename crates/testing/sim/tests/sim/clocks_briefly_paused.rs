@@ -1,12 +1,15 @@
-//! Machines are paused with their clocks for less time than counts as a leap.
+//! Machines are paused with their clocks, or are off, for less time than counts as a leap.
 
 use std::time::Duration;
 
 use kore_model::{Key, RaftGroupId, Request, Response};
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Ntp, Shape, TABLE, World, wall_clock};
+use kore_sim::{
+    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Ntp, Packet, Shape, TABLE, World,
+    wall_clock,
+};
 use rand::prelude::*;
 
-use crate::leases::{MINUTE, SECOND, claim, has};
+use crate::leases::{MINUTE, SECOND, claim, has, put, restart_all, synchronise};
 
 const PAUSE: Duration = Duration::from_millis(90);
 
@@ -92,6 +95,46 @@ fn a_node_that_a_paused_majority_outvotes_keeps_no_lead_over_it() -> Judgement {
             assert!(date.0.abs_diff(wall_clock(at).0) <= 20, "{host} says {date} at {at:?}");
         }
     }
+    Ok(())
+}
+
+/// The followers believe the stop before their leader does, and check an entry by their new time.
+#[test]
+fn no_key_ends_early_after_brief_power_cuts_of_all_machines() -> Judgement {
+    let mut early = Vec::new();
+    for seed in 0..12 {
+        let world = &mut World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, seed)?;
+        world.run_for(3 * SECOND + SECOND / 50 * (seed as u32 / 2))?;
+        world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+        synchronise(world, false);
+        restart_all(world, |_, _| (), PAUSE / 2)?;
+        let end = world.now() + MINUTE;
+        let answer = world.call(claim(), CALL_TIMEOUT)?;
+        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+        world.run_for(3 * SECOND)?;
+
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+        let node = world.cluster[leader].process().expect("it leads").node;
+        world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
+            let is_of_partition = envelope.group() == RaftGroupId(0).into();
+            if *to == node && !is_of_partition { Delivery::Drop } else { Delivery::Pass }
+        });
+        synchronise(world, true);
+        world.run_for(SECOND / 2)?;
+        put(world, "checked", MINUTE)?;
+        world.cluster.network.heal();
+        if seed % 2 == 1 {
+            world.cluster.kill(leader);
+        }
+
+        world.run_for(end - PAUSE / 3 - world.now())?;
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+        let lease = world.ask(leader, Request::Get(Key::new(TABLE, "lease")), SECOND)?;
+        early.extend((lease == Some(Response::Row(None)) && world.now() < end).then_some(seed));
+        world.run_for(SECOND / 4)?;
+        assert!(!has(world, "lease")?, "the key outlived its TTL");
+    }
+    assert!(early.is_empty(), "the key went early in seeds {early:?}");
     Ok(())
 }
 
