@@ -39,7 +39,7 @@ No shipped file runs `init` by itself.
 
 A cluster that is founded with wrong clocks reads the same as one that is founded at that time. If all monotonic clocks run fast, it reads the same as one with slower hardware.
 
-Fast clocks on a minority of the cluster are no part of it: see [bug 3104](bugs/bug-3104-fast-minority.md). Of two nodes that hear only each other, one that is fast reads the same as one whose peer is paused again and again. One clock that jumps forward is [bug 3151](bugs/bug-3151-leaders-monotonic-clock-jumps.md).
+Fast clocks on a minority of the cluster are no part of it: see [bug 3104](bugs/bug-3104-fast-minority.md). Of two nodes that hear only each other, one that is fast reads the same as one whose peer is paused again and again, which is [bug 4100](bugs/bug-4100-fast-clock-wins-a-tie.md). One clock that jumps forward is [bug 3151](bugs/bug-3151-leaders-monotonic-clock-jumps.md).
 
 Synchronised wall clocks are no second source. On Linux the wall clock *is* the monotonic clock plus an offset, and NTP corrects the rate of both. So a machine that is truly synchronised has no fast monotonic clock, and keeps the assumption already.
 On any other, the two clocks differ only by steps. To age by the slower of them would stop all expiry for an hour when the wall clocks are stepped back by an hour, and a key must go soon after its TTL even if every wall clock jumps.

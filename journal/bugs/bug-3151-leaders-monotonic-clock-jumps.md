@@ -1,6 +1,6 @@
 # Bug 3151: a jump of a leader's monotonic clock ends keys early
 
-**This is open, and no fix has been tried.**
+**This is open. A prototype mends jumps of over 250 ms in the simulator.**
 
 **Found by.** The control for [bug 3150](bug-3150-one-jump-takes-all-along.md), on real processes of `5e9d2a8b`.
 
@@ -8,6 +8,9 @@
 
 **Cause.** By the code, the jump makes every reading of a peer look stale, so the node goes on by its own time until the next vote. Its leaders log that time meanwhile.
 
-**What is left to try.** A leader could log no time that is far ahead of every follower that checked it.
+**What was tried.** Each worker noted any gap of over 250 ms between two readings of its clock. Its leaders then used no time until a quorum had come as far, a majority had agreed, or 4 s had passed.
+Jumps from a third of a second to 10 minutes then ended no key early, and 2,000 fresh seeds passed with `--mixed`. A jump of 230 ms still did, since an idle worker reads its clock only every 100 ms.
+
+**What is left.** It was never run on real processes, where a busy machine has such gaps often. So its cost is unknown, and it is left out.
 
 **Test.** `a_jump_of_a_leaders_monotonic_clock_ends_no_key_early` is expected to fail.

@@ -48,6 +48,22 @@ fn a_jump_of_a_leaders_monotonic_clock_ends_no_key_early() {
     assert!(outlasts_a_jump(true).unwrap(), "known issue 3151");
 }
 
+#[test]
+#[should_panic(expected = "known issue 4100")]
+fn a_clock_that_gains_while_another_node_is_down_ends_no_key_early() {
+    let mut world = World::new(Shape::plain(3, 1), 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world.call(claim(), CALL_TIMEOUT).unwrap();
+    world.cluster.kill(HostId(2));
+    world.run_for(40 * SECOND).unwrap();
+    assert!(has(&mut world, "lease").unwrap());
+    world.cluster.jump_uptime(HostId(0), MINUTE / 2);
+    // The simulator's own check of the other node's time would fail before the key ends.
+    world.cluster.jump_uptime(HostId(1), std::time::Duration::ZERO);
+    world.run_for(5 * SECOND).unwrap();
+    assert!(has(&mut world, "lease").unwrap(), "known issue 4100");
+}
+
 fn outlasts_a_jump(is_leader: bool) -> Judgement<bool> {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     world.run_for(3 * SECOND)?;
