@@ -109,8 +109,9 @@ fn no_key_ends_early_after_brief_power_cuts_of_all_machines() -> Judgement {
         synchronise(world, false);
         restart_all(world, |_, _| (), PAUSE / 2)?;
         let end = world.now() + MINUTE;
-        let answer = world.call(claim(), CALL_TIMEOUT)?;
-        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
+        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+        let answer = world.ask(leader, claim(), CALL_TIMEOUT)?;
+        assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
         world.run_for(3 * SECOND)?;
 
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
