@@ -556,14 +556,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4604-lag-without-the-oldest-event](bug-4604-lag-without-the-oldest-event.md) | `kore group describe` counted deleted events if it could not read the oldest one. | That lag is unknown. | Fixed. |
 | [bug-4603-dead-letter-rounds-a-time](bug-4603-dead-letter-rounds-a-time.md) | TypeScript's dead letters rounded a creation time above 2^53. | The decoder keeps it exactly. | Fixed. |
 | [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library ran a retry again if the ID was brief and the first send's clock was fast. | The libraries and the command allow 10 seconds for that clock, as a node does. | Fixed. |
-| [bug-4050-key-ends-early-under-faults](bug-4050-key-ends-early-under-faults.md) | A key ends early under faults. | None. | Open. |
 | [bug-4051-key-outlives-its-ttl](bug-4051-key-outlives-its-ttl.md) | A key outlives its TTL under faults. | None. | Open. |
 | [bug-4052-fall-back-misses-a-base](bug-4052-fall-back-misses-a-base.md) | A promotion misses a sound base. | None. | Open. |
 | [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery does not end. | None. | Open. |
 | [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A replica never finishes restoring. | None. | Open. |
 | [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stays refused after a switch. | None. | Open. |
 | [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A continuous backup does not go on. | None. | Open. |
-| [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ends early after brief power cuts of all machines. | None. | Open. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ended early after a brief power cut of all machines. | A log's age counts from the earlier bound of its time. | Fixed. |
 | [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |

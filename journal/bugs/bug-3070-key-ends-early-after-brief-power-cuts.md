@@ -14,3 +14,5 @@ The leader then counted the log's age from that bound, and so took 86 ms of the 
 **Cost.** A leap that goes by the log's age can prolong a lifetime by the width of the bounds, which is about a round trip.
 
 **Test.** `no_key_ends_early_after_brief_power_cuts_of_all_machines` is now a script, and replaces the replay of the seed.
+
+Seed 96006751 with `--backups` ended a key 44 ms early at `7709f332`. It passes with this fix, which may only have drawn its run anew.

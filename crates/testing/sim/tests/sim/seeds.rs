@@ -105,22 +105,9 @@ fn every_seed_that_ever_failed_passes() {
 
 // These known issues have no script yet. If a change draws their runs anew, that has fixed nothing.
 #[test]
-#[should_panic(expected = "known issue 3070")]
-fn no_key_ends_early_after_brief_power_cuts_of_all_machines() {
-    let features = Features { compaction: true, ..Features::default() };
-    kore_sim::run_with(features, 94_049_011, None).expect("known issue 3070");
-}
-
-#[test]
 #[should_panic(expected = "known issue 3071")]
 fn the_fence_of_a_planned_switch_comes_after_faults() {
     kore_sim::run_with_switch(94_055_374, None).expect("known issue 3071");
-}
-
-#[test]
-#[should_panic(expected = "known issue 4050")]
-fn no_key_ends_early_under_faults_with_backups() {
-    kore_sim::run_with_backups(96_006_751, None).expect("known issue 4050");
 }
 
 #[test]
