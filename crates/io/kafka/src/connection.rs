@@ -302,18 +302,20 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 )
                 .await;
             }
-            RequestBody::OffsetCommit(it) => {
-                EncodedResponse::new(head, &broker.offset_commit(it).await)
-            }
+            RequestBody::OffsetCommit(it) => EncodedResponse::new(
+                head,
+                &broker.offset_commit(it, &Requester::new(&has_hung_up)).await,
+            ),
             RequestBody::OffsetFetch(it) => {
                 return Box::pin(
                     broker.offset_fetch(it, listing(&mut self.outgoing, &mut self.unsent)),
                 )
                 .await;
             }
-            RequestBody::OffsetDelete(it) => {
-                EncodedResponse::new(head, &broker.offset_delete(it).await)
-            }
+            RequestBody::OffsetDelete(it) => EncodedResponse::new(
+                head,
+                &broker.offset_delete(it, &Requester::new(&has_hung_up)).await,
+            ),
             RequestBody::ListGroups(it) => {
                 EncodedResponse::new(head, &broker.list_groups(it).await)
             }
@@ -323,9 +325,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 )
                 .await;
             }
-            RequestBody::DeleteGroups(it) => {
-                EncodedResponse::new(head, &broker.delete_groups(it).await)
-            }
+            RequestBody::DeleteGroups(it) => EncodedResponse::new(
+                head,
+                &broker.delete_groups(it, &Requester::new(&has_hung_up)).await,
+            ),
             // The connection has logged in already, or needs no login.
             RequestBody::SaslHandshake(_) => {
                 let code = Code::IllegalSaslState.code();

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
+use kore_model::group::{GroupRequest, GroupResult};
+use kore_model::{Name, NotAttempted};
 use tokio::time::{Instant, sleep};
 
 use crate::error::KafkaError;
@@ -47,6 +49,20 @@ impl<'a> Requester<'a> {
 }
 
 impl<H: BrokerBackend> Broker<H> {
+    /// Gives a change to the group's coordinator, unless its client has gone while the request waited.
+    /// That client may have committed since, and nothing in the request would show it to be the older.
+    pub(crate) async fn change_group(
+        &self,
+        requester: &Requester<'_>,
+        group: Name,
+        change: GroupRequest,
+    ) -> GroupResult {
+        if requester.has_hung_up() {
+            return Err(NotAttempted::Unavailable { partition: None }.into());
+        }
+        self.backend.call_coordinator(group, change).await
+    }
+
     /// Returns a map that was the latest at a time when the client was waiting.
     pub(crate) async fn map_for(&self, requester: &Requester<'_>) -> ConfirmedMap {
         loop {

@@ -20,6 +20,7 @@ use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
 use crate::error::CloseReason;
 use crate::listing::ListingWriter;
+use crate::requester::Requester;
 use crate::topic_partition::text;
 use crate::{Broker, BrokerBackend};
 
@@ -73,11 +74,15 @@ impl<H: BrokerBackend> Broker<H> {
         out.gather(groups, |all| DescribeGroupsResponse::default().with_groups(all)).await
     }
 
-    pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+    pub(crate) async fn delete_groups(
+        &self,
+        request: DeleteGroupsRequest,
+        requester: &Requester<'_>,
+    ) -> DeleteGroupsResponse {
         let mut response = DeleteGroupsResponse::default();
         for id in request.groups_names {
             let code =
-                code_of(&self.backend.call_coordinator(name(&id), GroupRequest::Delete).await);
+                code_of(&self.change_group(requester, name(&id), GroupRequest::Delete).await);
             response
                 .results
                 .push(DeletableGroupResult::default().with_group_id(id).with_error_code(code));

@@ -22,6 +22,7 @@ use super::{code, code_of, member_identity, name, partition_refs};
 use crate::error::CloseReason;
 use crate::listing::ListingWriter;
 use crate::request::RequestHead;
+use crate::requester::Requester;
 use crate::topic_partition::{partitions_of, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
@@ -32,7 +33,11 @@ const TOP_LEVEL_ERROR_SINCE: i16 = 2;
 const MANY_GROUPS_SINCE: i16 = 8;
 
 impl<H: BrokerBackend> Broker<H> {
-    pub(crate) async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
+    pub(crate) async fn offset_commit(
+        &self,
+        request: OffsetCommitRequest,
+        requester: &Requester<'_>,
+    ) -> OffsetCommitResponse {
         let asked =
             last_partitions(request.topics.iter().map(partitions_of!(partitions, partition_index)));
         let (map, is_sure) = match self.map_for_group(&asked).await {
@@ -50,7 +55,7 @@ impl<H: BrokerBackend> Broker<H> {
         let commit = GroupRequest::CommitOffsets { identity, offsets };
         // The error is for the refused partitions, or for all if there is no list of them.
         let (error, refused) =
-            match self.backend.call_coordinator(name(&request.group_id), commit).await {
+            match self.change_group(requester, name(&request.group_id), commit).await {
                 Ok(GroupResponse::CommittedExcept(refused, why)) => {
                     (code(&why).code(), Some(BTreeSet::from_iter(refused)))
                 }
@@ -157,7 +162,11 @@ impl<H: BrokerBackend> Broker<H> {
         OffsetFetchResponse::default().with_error_code(error).with_topics(topics.collect())
     }
 
-    pub(crate) async fn offset_delete(&self, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
+    pub(crate) async fn offset_delete(
+        &self,
+        request: OffsetDeleteRequest,
+        requester: &Requester<'_>,
+    ) -> OffsetDeleteResponse {
         let asked =
             last_partitions(request.topics.iter().map(partitions_of!(partitions, partition_index)));
         let map = match self.map_for_group(&asked).await {
@@ -178,7 +187,7 @@ impl<H: BrokerBackend> Broker<H> {
                 .map(|(it, _)| *it);
             let delete =
                 GroupRequest::DeleteOffsets(partition_refs(&topic.name, known.collect()).collect());
-            let error = match self.backend.call_coordinator(name(&request.group_id), delete).await {
+            let error = match self.change_group(requester, name(&request.group_id), delete).await {
                 Ok(_) => 0,
                 Err(GroupError::NotEmpty) => Code::GroupSubscribedToTopic.code(),
                 Err(error) => {

@@ -487,14 +487,11 @@ async fn a_deletion_that_waits_on_a_closed_connection_deletes_no_later_record() 
     until("the partition is led", async || first.delete_before(-1).await.is_ok()).await;
     first.send(FETCH, &fetch(&[(0, 0)]).with_min_bytes(1).with_max_wait_ms(60_000)).await;
     first.send(2, &delete_before(-1)).await;
-    // A child that another test is starting holds a copy of the socket, so a drop alone may not close it.
-    tokio::io::AsyncWriteExt::shutdown(&mut first.socket).await.unwrap();
-    drop(first);
+    first.hang_up().await;
 
     assert_eq!(second.delete_before(-1).await, Ok(0));
     assert_eq!(second.produce(0, batch(&events([1]))).await, Ok(0));
-    // The fetch has now ended. Nothing shows when the request behind it has been dropped.
-    tokio::time::sleep(Duration::from_millis(500)).await;
+    first.await_close().await;
     assert_eq!(second.delete_before(0).await, Ok(0));
 }
 

@@ -11,6 +11,7 @@ use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Request, StrBytes};
 use kore_model::Offset;
+use tokio::io::AsyncWriteExt;
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -233,11 +234,50 @@ async fn a_commit_that_waits_on_a_closed_connection_does_not_undo_a_later_one() 
     let slow = fetch(&[(0, 0)]).with_min_bytes(1).with_max_wait_ms(60_000);
     first.wire.send(FETCH, &slow).await;
     first.wire.send(7, &first.commit_request(5)).await;
-    drop(first);
+    first.wire.hang_up().await;
 
     assert_eq!(second.commit(6).await, Ok(()));
     assert_eq!(second.wire.produce(0, batch(&events([1]))).await, Ok(0));
-    // The fetch has now ended. Nothing shows when the request behind it has been dropped.
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    first.wire.await_close().await;
     assert_eq!(second.committed().await, 6);
+}
+
+/// Each request has begun when its client gives up, and waits for a write: the check of the map for an
+/// unknown partition, or the deletion of another group.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_offsets_that_waits_inside_the_node_does_not_undo_a_later_commit() {
+    let mut kore = Kore::start(1).await;
+    kore.nodes.kill(0);
+    kore.nodes.options_mut().fsync_delay = Some(std::time::Duration::from_millis(300));
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let commit = async |by: &mut Member, offset| {
+        let mut request = by.commit_request(offset);
+        request.topics[0].partitions.truncate(1);
+        until("it commits", async || {
+            by.call(request.clone()).await.topics[0].partitions[0].error_code == 0
+        })
+        .await;
+    };
+    let (mut second, mut other) = (Member::new(&kore, 7).await, Member::new(&kore, 6).await);
+    commit(&mut second, 4).await;
+    commit(&mut other, 4).await;
+
+    let partition = |it| OffsetDeleteRequestPartition::default().with_partition_index(it);
+    let topic = OffsetDeleteRequestTopic::default().with_name(text(STREAM));
+    let uncommit = OffsetDeleteRequest::default().with_group_id(second.group.clone());
+    let uncommit = uncommit.with_topics(vec![topic.with_partitions([0, 99].map(partition).into())]);
+    let delete =
+        DeleteGroupsRequest::default().with_groups_names(vec![other.group, second.group.clone()]);
+    let mut found = Vec::new();
+    for late in [frame(7, &second.commit_request(5)), frame(0, &uncommit), frame(2, &delete)] {
+        let mut first = Wire::to(&kore, 0).await;
+        first.socket.write_all(&late).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        first.hang_up().await;
+        commit(&mut second, 6).await;
+        first.await_close().await;
+        found.push(second.committed().await);
+    }
+    assert_eq!(found, [6; 3]);
 }

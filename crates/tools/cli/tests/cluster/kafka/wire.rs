@@ -65,6 +65,17 @@ impl Wire {
         response
     }
 
+    /// Lets the node see the connection as closed. A drop may not: a child that another test is
+    /// starting holds a copy of the socket until its `exec`.
+    pub async fn hang_up(&mut self) {
+        self.socket.shutdown().await.unwrap();
+    }
+
+    /// Waits until the node has run or dropped each request, and has closed its side too.
+    pub async fn await_close(&mut self) {
+        _ = soon(self.socket.read_to_end(&mut Vec::new())).await;
+    }
+
     /// Returns the offset of the first event.
     pub async fn produce(&mut self, partition: i32, records: Bytes) -> Result<i64, Code> {
         appended(self.call(PRODUCE, &produce(partition, records)).await)
