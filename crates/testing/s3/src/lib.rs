@@ -54,6 +54,8 @@ pub enum StoreCondition {
     Slow(Duration),
     /// Requests wait until the condition changes, and are then carried out.
     Hung,
+    /// The same, but only for reads of a part of an object.
+    HangsOnRanges,
     /// A request's connection is closed.
     Away,
     /// The same, but only after the request has been carried out.
@@ -133,7 +135,8 @@ impl S3Server {
                     let given = next_answer.lock().expect("none panics").take();
                     let is_held = |(part, _): &mut Hold| request.uri().path().contains(*part);
                     let hold = next_hold.lock().expect("none panics").take_if(is_held);
-                    under_condition(watched, async move {
+                    let is_ranged = request.headers().contains_key(hyper::header::RANGE);
+                    under_condition(watched, is_ranged, async move {
                         let answer = match given {
                             Some(answer) => Ok(answer),
                             None => service.call(request).await,
@@ -206,9 +209,11 @@ impl S3Server {
 
 async fn under_condition<T, E: std::fmt::Debug>(
     mut watched: watch::Receiver<StoreCondition>,
+    is_ranged: bool,
     answer: impl Future<Output = Result<T, E>>,
 ) -> io::Result<T> {
-    let condition = watched.wait_for(|&it| it != StoreCondition::Hung).await.map(|it| *it);
+    let hangs = |it| it == StoreCondition::Hung || is_ranged && it == StoreCondition::HangsOnRanges;
+    let condition = watched.wait_for(|&it| !hangs(it)).await.map(|it| *it);
     let closed = || io::Error::from(io::ErrorKind::ConnectionAborted);
     match condition {
         Ok(StoreCondition::Slow(delay)) => tokio::time::sleep(delay).await,

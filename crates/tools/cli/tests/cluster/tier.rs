@@ -708,10 +708,9 @@ async fn a_map_that_is_recovered_from_before_the_tier_finds_its_objects() {
     assert!(kore.replay(2).await == records);
 }
 
-/// Opening a named pipe waits for ever, so each request outlasts its reader. The marker still answers.
-async fn start_with_hanging_objects() -> (Kore, TempDir) {
-    let dir = TempDir::new().unwrap();
-    let mut kore = Kore::start_with(options(dir.path().to_str().unwrap(), None)).await;
+/// Each read of an object outlasts its reader. Listings, look-ups and the marker still answer.
+async fn start_with_hanging_objects() -> (Kore, S3Server) {
+    let (mut kore, s3) = start().await;
     write(&kore, STREAM, 0..10).await;
     until_only_in_tier(&kore).await;
     // The log must not have the events either.
@@ -726,16 +725,13 @@ async fn start_with_hanging_objects() -> (Kore, TempDir) {
         })
         .await;
     }
-    for path in objects(dir.path()) {
-        fs::remove_file(&path).unwrap();
-        assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
-    }
-    (kore, dir)
+    s3.set_condition(StoreCondition::HangsOnRanges);
+    (kore, s3)
 }
 
 #[tokio::test]
 async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up() {
-    let (kore, _dir) = start_with_hanging_objects().await;
+    let (kore, _s3) = start_with_hanging_objects().await;
     until("the status shows a failed read", async || {
         direct(&kore, 0, Start::Offset(Offset(0))).await;
         let tier = kore.client.node_status(kore.nodes.address(0)).await.unwrap().tier;
@@ -746,14 +742,14 @@ async fn the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_g
 
 #[tokio::test]
 async fn a_reader_is_told_that_it_is_the_tier_which_does_not_answer() {
-    let (kore, _dir) = start_with_hanging_objects().await;
+    let (kore, _s3) = start_with_hanging_objects().await;
     let fetch = format!("stream fetch {STREAM} --partition 0 --from 0 --timeout 8s");
     until("the error names the tier", async || kore.run(&fetch).stderr.contains("the tier")).await;
 }
 
 #[tokio::test]
 async fn a_kafka_fetch_gets_its_other_partitions_while_the_objects_of_one_hang() {
-    let (kore, _dir) = start_with_hanging_objects().await;
+    let (kore, _s3) = start_with_hanging_objects().await;
     kore.client.append(STREAM, kore.event_on(1, "new")).await.unwrap();
     let mut wire = Wire::to(&kore, 0).await;
     until("it has the event, and the other read has yet to fail", async || {

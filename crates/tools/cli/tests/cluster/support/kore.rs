@@ -72,6 +72,8 @@ impl Kore {
         let room = Self::room().await;
         let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));
         let kore = Self::connect(nodes, room).await;
+        // Whoever won the first election hands over to the first replica, which interrupts requests.
+        kore.settle_leaders().await;
         kore.client.create_table(TABLE).await.unwrap();
         kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
         kore
