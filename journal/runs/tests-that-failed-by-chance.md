@@ -1,0 +1,11 @@
+# Tests that failed by chance
+
+**Most of these tests had races of their own, and some showed the product's. No limit was raised, and no test is tried twice.**
+
+CI refused `bc2a56dc` for one cluster test, which had passed on that commit before. The cluster tests were then run over and over, mostly on a busy machine. Each failure is below.
+
+| test | cause | now |
+|---|---|---|
+| `the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up` | It hung reads by putting named pipes in place of the objects. A new leader that listed the store afterwards rightly took the objects for lost, and read none. | The store itself hangs on reads of objects, and answers the rest. Two more tests share that. |
+| `every_node_tells_a_retry_from_another_batch_after_a_table_is_dropped` | A request was `interrupted` by a change of leader. Probably that was the handover after the first election, for which most tests did not wait. The log does not show it. | Every test's cluster begins with each group led by its first replica. |
+| `emptied_seeds_found_no_second_cluster_after_a_reboot` | Probably the test's first `kore cluster init` still ran when the seeds were emptied. | The test ends it first. |
