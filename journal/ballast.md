@@ -49,6 +49,6 @@ That leaves of bug 478 only a restart after the reserve is spent, and the test h
 - **The room of 9 MiB was not all usable.** A flush may run past the end of its segment, which takes new blocks although the next segment is ready. This was found by reading.
 - **Stopping a full follower was rejected above for a wrong reason.** It needs no more room to catch up than it would have spent, and meanwhile it keeps that room for votes.
 - **Answering heartbeats was not enough.** A node's own heartbeats wait for its disk. So the leader heard none, took itself for unreachable, and handed the lead to the node that could not save its term. An answer to a ping now counts.
-- **A vote needs a durable byte,** so a reserve can only put the end off. Heartbeats spend it at one sector each. Lending only for elections was not built, because a new leader also needs those heartbeats to learn the time.
+- **A vote needs a durable byte,** so a reserve can only put the end off. Heartbeats spend it at one sector each. Lending only for elections was not built, because a new leader also needs those heartbeats to learn the time. It [has been since](bugs/bug-478-no-room-for-the-log.md), for all that the log writes during one.
 
 The test of the rewrite then failed in 3 of 13 runs. In the two that were examined, the ballast was a reading behind the partition: it held the state, but not the margin of a 32nd. A lone rewrite now needs no margin.

@@ -288,7 +288,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-475-keys-in-doubt-unsaid](bug-475-keys-in-doubt-unsaid.md) | The status did not say that keys waited in a doubt. | It names their partitions. | Fixed. |
 | [bug-476-accepted-with-no-leader](bug-476-accepted-with-no-leader.md) | Timers fire late if the clocks are accepted while their partition has no leader. | None. | Fixed by `one-rule-for-time`. |
 | [bug-477-new-table-with-a-lost-number](bug-477-new-table-with-a-lost-number.md) | A new table can be refused because a lost one had its number. | None. | Open. |
-| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | It answers heartbeats, logs no new data, borrows from a reserve, and learns the time after a restart. | Open for an election with the reserve spent. |
+| [bug-478-no-room-for-the-log](bug-478-no-room-for-the-log.md) | A replica with no room for its log does not help to serve reads. | It answers heartbeats, logs no new data, borrows from a reserve, of which a part is for elections alone, and learns the time after a restart. | Open once elections have spent their part. |
 | [bug-479-two-states-past-the-limit](bug-479-two-states-past-the-limit.md) | A follower passes its memory limit while it holds two states. | None. | Fixed. |
 | [bug-500-lost-drop-stays-busy](bug-500-lost-drop-stays-busy.md) | A name whose drop the map had lost was refused as busy for good. | It gets a final error once the map is confirmed. | Fixed. |
 | [bug-560-terms-escape-the-quota](bug-560-terms-escape-the-quota.md) | A user's requests for a partition's term count against no quota. | A bucket of their own. | Fixed. |

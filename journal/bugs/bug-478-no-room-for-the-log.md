@@ -19,3 +19,10 @@ A restarted follower learns the time from heartbeats, and its own wait for a syn
 **Fixed for a follower that restarts.** A node whose first mark finds no room sends heartbeats with a mark that claims nothing, and so learns the time. `a_replica_with_no_room_for_its_log_still_helps_to_serve_reads` now passes.
 
 What remains is an election once the reserve is spent. A vote that is not saved could be given twice, so with no byte of room there is no safe fix. A larger reserve only puts that off.
+
+**Fixed for a disk that only stays full.** Heartbeats and deletes used to spend the whole reserve, so time alone took a node's vote. The reserve now has a further part, of 1 to 8 MiB, that they cannot reach.
+A replica with no leader opens it for three seconds when a candidate asks for its vote. The stalled log then moves again, and the candidate's next try succeeds. No rule of Raft or of time has changed.
+It costs that much more disk. The test is `a_replica_whose_log_has_run_out_of_room_still_votes`, in `cli/tests/cluster/full_disks.rs`.
+
+Each election adds an entry that only a checkpoint frees, so no fixed room lasts for all of them. A candidate that cannot win, as with three of five replicas down, spends the part too.
+The simulator has no reserve, so its test shows what is then left. To send heartbeats without saving a mark was rejected by argument: each mark also saves the node's time.

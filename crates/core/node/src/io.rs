@@ -283,6 +283,9 @@ pub enum Effect {
     LargestPartition {
         bytes: u64,
     },
+    /// The disk is full, and a group with no leader asks for our vote. Let the log use the room that is
+    /// kept for elections.
+    VoteNeedsRoom,
     /// This shard's checkpoint files must still grow by about this much, to hold what it has applied.
     Unsaved {
         bytes: u64,

@@ -261,6 +261,7 @@ impl RaftGroup {
                 if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.raft.term {
                     self.limits.note_heartbeat(is_needed);
                 }
+                self.ask_for_room_to_vote(message.msg_type, cx);
                 let last_in_message = message.index.saturating_add(message.entries.len() as u64);
                 if message.msg_type == MessageType::MsgAppend && last_in_message < message.commit {
                     cx.note_catching_up();

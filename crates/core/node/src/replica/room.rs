@@ -16,11 +16,11 @@ use raft::eraftpb::{self, MessageType};
 
 use super::election::CHECK_TICKS;
 use super::{RaftGroup, node_id};
-use crate::WorkerId;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::memory::MemoryBudget;
 use crate::message::{Message, OFFER, Room, StateSummary};
+use crate::{Effect, WorkerId};
 
 /// How long a partition stays in its node's pressure reports once its leader has ceased to need it.
 const NEEDED_TTL: Duration = Duration::from_millis(500);
@@ -91,6 +91,17 @@ impl RaftGroup {
     /// answers heartbeats, which promise nothing, so that its leader can go on serving reads.
     pub(super) fn is_stalled_for(kind: MessageType, cx: &Context) -> bool {
         cx.is_disk_hung() && !(cx.state.limits.is_disk_full && kind == MessageType::MsgHeartbeat)
+    }
+
+    /// Asks for the room that is kept for elections, if the message is a candidate's. A stalled log then
+    /// moves again, in time for the candidate's next try.
+    pub(super) fn ask_for_room_to_vote(&self, kind: MessageType, cx: &mut Context) {
+        if cx.state.limits.is_disk_full
+            && matches!(kind, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote)
+            && self.leader().is_none()
+        {
+            cx.effects.push(Effect::VoteNeedsRoom);
+        }
     }
 
     /// Has the partition's new data refused if our leader needs us at the disk limit, or on a full disk.

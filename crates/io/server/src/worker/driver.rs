@@ -214,6 +214,7 @@ impl WorkerDriver {
             Effect::LargestPartition { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
             }
+            Effect::VoteNeedsRoom => self.disks.checkpointer.ledger.log_reserve.note_election(),
             Effect::Unsaved { bytes } => self.disks.checkpointer.ledger.set_unsaved(self.id, bytes),
             Effect::Withhold { log, from } => {
                 node.withhold(log, from);

@@ -515,6 +515,7 @@ impl Cluster {
                 Effect::Trim { before } => process.log.needs[worker.0] = before.0,
                 Effect::LargestPartition { .. }
                 | Effect::Unsaved { .. }
+                | Effect::VoteNeedsRoom
                 | Effect::Withhold { .. } => {}
                 Effect::ReserveMemory { bytes } => {
                     process.threads[worker.0].reserved_memory = bytes

@@ -130,6 +130,36 @@ async fn a_full_replica_that_is_needed_keeps_the_room_in_its_log_for_elections()
     assert_eq!(kore.value(&key).await.unwrap(), "paid");
 }
 
+/// The other program takes whatever the node frees, until deletes and heartbeats have stalled its log.
+#[tokio::test]
+async fn a_replica_whose_log_has_run_out_of_room_still_votes() {
+    let test = "a_replica_whose_log_has_run_out_of_room_still_votes";
+    let Some(mut kore) = on_a_small_volume(test, 3, "8MiB").await else { return };
+    kore.nodes.kill(1);
+    let key = kore.key_on(0, "order");
+    kore.client.put(key.clone(), "paid").await.unwrap();
+    until("the node has its reserve", async || size("log-reserve") > 0).await;
+    // It ends with the test's own process.
+    std::thread::spawn(|| {
+        loop {
+            fill_volume();
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    let impatient = kore.client.with_timeout(Duration::from_secs(3));
+    let absent = Vec::from_iter((0..40).map(|nth| kore.key_on(0, &format!("{nth:0500}"))));
+    let delete = || absent.iter().cloned().fold(Batch::new(), Batch::delete);
+    until("the log has stalled", async || {
+        while matches!(impatient.commit_outcome(delete()).await, Outcome::Committed(_)) {}
+        size("log-reserve") <= 1 << 20
+    })
+    .await;
+
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    assert_eq!(kore.value(&key).await.unwrap(), "paid");
+}
+
 /// The log alone would take all that the other program has left.
 #[tokio::test]
 async fn a_log_keeps_to_the_room_that_its_disk_has() {
