@@ -156,3 +156,24 @@ impl<R: AsyncRead + Unpin> RequestFrames<R> {
         (frame, std::mem::replace(&mut self.claim, next), turn)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_budget::{Evictor, MemoryBudget};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_half_sent_request_counts_against_the_budget_until_its_connection_ends() {
+        const SENT: usize = 1 << 20;
+        let budget = MemoryBudget::new(64 << 20);
+        let half = [&(2 * SENT as u32).to_be_bytes()[..], &vec![7; SENT]].concat();
+        let (silent, _client) = tokio::io::duplex(1);
+        let (claim, queue) = (budget.claim(&Evictor::default()), ReadQueue::new(budget.clone()));
+        let mut frames = RequestFrames::new(AsyncReadExt::chain(&half[..], silent), claim, queue);
+        assert!(poll_immediate(frames.next()).await.is_none());
+        assert!(budget.held() >= SENT, "only {} bytes are counted", budget.held());
+        drop(frames);
+        assert_eq!(budget.held(), 0);
+    }
+}
