@@ -329,6 +329,82 @@ fn a_zombie_is_refused_though_it_also_sends_an_idle_position_that_no_transaction
     assert_eq!(repeat_with_uncommitted_position(7).1, "a", "known issue 4602");
 }
 
+/// Kore gets the same requests as in the test above, apart from the record.
+#[test]
+fn a_pool_that_sends_all_its_positions_commits_the_first_events_of_a_second_partition() {
+    let host = Host::new();
+    hand_over(&host, Some(Departure::Removed), "new");
+    pay(&Producer::new(&host, "b"), 0, "a", 1).unwrap();
+    let second = Producer::new(&host, "a");
+    send_other_position(&second, 7).unwrap();
+    assert_eq!((pay(&second, 0, "b", 1), &*letters(&host)), (Ok(()), "ab"));
+}
+
+/// Writes a row of the second partition, as the group's coordinator would.
+fn put_other(host: &Host, table: TransactionTable, value: impl Into<bytes::Bytes>) {
+    let key = TransactionKey::of_group(table, "group", STREAM, StreamPartition(INPUT.0 + 1));
+    run(host.call(TransactionRequest::Batch(TransactionBatch::default().put(key, value))));
+}
+
+/// Commits the second partition's offset outside a transaction.
+fn commit_other(host: &Host, offset: u64) {
+    put_other(host, TransactionTable::GroupOffsets, CommittedOffset::at(Offset(offset)).encode());
+}
+
+fn assign_other(host: &Host, to: &str) {
+    put_other(host, TransactionTable::GroupOwners, GroupTable::owner(to, Generation(2)));
+}
+
+#[test]
+fn a_zombie_is_refused_though_it_also_sends_the_position_at_which_another_owner_began() {
+    for is_named in [false, true] {
+        let host = Host::new();
+        commit_other(&host, 7);
+        hand_over(&host, Some(Departure::Removed), "new");
+        assign_other(&host, "third");
+        let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
+        if is_named { pay_as("new", &owner, "a", 1) } else { pay(&owner, 0, "a", 1) }.unwrap();
+        send_other_position(&zombie, 7).unwrap();
+        assert_eq!((pay(&zombie, 0, "a", 1), &*letters(&host)), (REFUSED, "a"));
+    }
+}
+
+#[test]
+fn a_pool_that_sends_all_its_positions_commits_past_the_one_at_which_its_member_began() {
+    for auto_commits in [false, true] {
+        let host = Host::new();
+        commit_other(&host, 7);
+        hand_over(&host, Some(Departure::Removed), "new");
+        assign_other(&host, "new");
+        let [first, second] = ["a", "b"].map(|id| Producer::new(&host, id));
+        pay(&first, 0, "a", 1).unwrap();
+        if auto_commits {
+            commit_other(&host, 8);
+        }
+        send_other_position(&second, 8).unwrap();
+        assert_eq!((pay(&second, 0, "b", 1), &*letters(&host)), (Ok(()), "ab"));
+    }
+}
+
+/// The owner's row is written again at each rebalance, so it looks as if the member began at 8.
+#[test]
+fn an_owner_that_sends_all_its_positions_commits_after_an_auto_commit_and_a_rebalance() {
+    for is_pool in [false, true] {
+        let host = Host::new();
+        let pay_with = |id, position: Option<u64>, letter| {
+            let by = Producer::new(&host, id);
+            position.map_or(Ok(()), |it| send_other_position(&by, it))?;
+            pay(&by, 0, letter, 1)
+        };
+        hand_over(&host, Some(Departure::Removed), if is_pool { "new" } else { "old" });
+        pay_with("a", is_pool.then_some(7), "a").unwrap();
+        hand_over(&host, Some(Departure::Removed), "new");
+        commit_other(&host, 8);
+        assign_other(&host, "new");
+        assert_eq!((pay_with("b", Some(8), "b"), &*letters(&host)), (Ok(()), "ab"));
+    }
+}
+
 #[test]
 fn a_new_owner_that_sends_an_idle_position_commits_after_its_consumers_auto_commit() {
     let host = Host::new();
