@@ -20,7 +20,7 @@ const SKEW: Duration = Duration::from_secs(10);
 
 /// The first copy arrives only once its call has ended as unknown, and commits.
 pub async fn after_unknown_outcome(lab: &Relayed<'_>) -> Result<()> {
-    let it = Payments::new(lab, "resent", Duration::from_secs(8)).await?;
+    let it = Payments::new(lab, "resent", SKEW + Duration::from_secs(8)).await?;
     retry_once_forgotten(it, "held-payment", async |_| Ok(())).await
 }
 
@@ -83,9 +83,10 @@ pub async fn held_retry(lab: &Relayed<'_>) -> Result<()> {
     let (name, keep) = ("held-retry", SKEW + Duration::from_secs(15));
     let (it, sent) = (Payments::new(lab, "delayed", keep).await?, UNIX_EPOCH.elapsed()?);
     ensure!(it.pay(name, 1, None).await? == "committed", "the first send failed");
-    sleep(keep / 3).await;
+    // The retry's date must allow for both its seeming age, which is 6 s, and the clock's error.
+    sleep(Duration::from_secs(15)).await;
     let held = lab.relay.hold(name);
-    it.pay(name, 1, Some(sent + keep / 3)).await?;
+    it.pay(name, 1, Some(sent + Duration::from_secs(9))).await?;
     it.until_forgotten(name).await?;
     drop(held);
     sleep(Duration::from_secs(1)).await;
