@@ -8,6 +8,7 @@ from asyncio import CancelledError
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime
+from contextvars import copy_context
 from functools import partial
 from time import monotonic
 from typing import Any
@@ -139,6 +140,8 @@ class Driver:
         return {}
 
     async def process(self, it: Json) -> None:
+        second = await result(self.mode.client.connect()) if it["has_second_client"] else None
+
         async def handler(records: list[kore.Record]) -> kore.Batch:
             batch = kore.Batch()
             if it["stops"]:
@@ -158,7 +161,9 @@ class Driver:
                     except kore.KoreError as error:
                         raise RuntimeError("the lookup failed") from ExceptionGroup("a task failed", [error])
                 if record.value == b"impatient":
-                    await self.mode.within(1, partial(self.client.get, kore.Key(it["table"], "unreachable")))
+                    # The blocking client's lookup runs in a pool, which does not pass the context on.
+                    get = partial(copy_context().run, second.get) if second else self.client.get
+                    await self.mode.within(1, partial(get, kore.Key(it["table"], "unreachable")))
                 cursor = kore.Key(it["table"], "cursor")
                 if record.value == b"scanning" and (row := await result(self.client.get(cursor))):
                     await result(

@@ -117,7 +117,8 @@ function memberFrom(it: Json): GroupConfig {
   };
 }
 
-function runProcessor(client: Client, it: Json): Promise<void> {
+async function runProcessor(client: Client, it: Json): Promise<void> {
+  const second = it.has_second_client ? await Client.connect() : client;
   const stop = new AbortController();
   const count = (name: string) => client.commit(new Batch().add(new Key(it.table, name), 1));
   const handler: Handler = async (records, signal) => {
@@ -148,7 +149,7 @@ function runProcessor(client: Client, it: Json): Promise<void> {
       }
       if (value === "impatient") {
         await count("calls").catch(() => {});
-        await client.get(new Key(it.table, "unreachable"), { signal: AbortSignal.timeout(1000) });
+        await second.get(new Key(it.table, "unreachable"), { signal: AbortSignal.timeout(1000) });
       }
       if (value === "scanning") {
         await count("calls");

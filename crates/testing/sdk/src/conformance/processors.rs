@@ -99,6 +99,7 @@ impl Processors<'_> {
             attempts: 1,
             session_timeout_ms: 10_000,
             has_outage: false,
+            has_second_client: false,
             survives: false,
             stops: false,
         })
