@@ -2,23 +2,112 @@ package kore
 
 import (
 	"bytes"
+	"errors"
 	"strconv"
 )
 
-const foundBytesMax = 64 << 10
+const (
+	outcomeBytesMax = 64 << 10
+	readBytesMax    = 4 << 20
+	// This many values fit in one read, however large they are.
+	largeValuesPerRead = 4
+	// Values of up to this size fit in one read, however many they are.
+	smallValueBytes = 1 << 10
+)
 
-// judgeAgain returns how the blamed condition or add fails on this row of its key, or nil if it does not.
-func judgeAgain(blame *AbortedError, batch *Batch, row *Row) *AbortedError {
+func blamedKeys(blame *AbortedError, batch *Batch) []Key {
+	switch {
+	case blame.Reason == ReadsTooLarge:
+		return batch.reads
+	case blame.Key != Key{}:
+		return []Key{blame.Key}
+	}
+	return nil
+}
+
+// readAnySize reads the keys at one instant, even if their values are too large for one read. The large
+// values are then read beforehand, and the read of the others expects their versions.
+func readAnySize(read func(*Batch) ([]*Row, error), keys []Key) ([]*Row, error) {
+	for rows := make([]*Row, len(keys)); ; {
+		batch := NewBatch()
+		var smallAt []int
+		for i, row := range rows {
+			if row != nil && len(row.Value) > smallValueBytes {
+				batch.ExpectVersion(keys[i], row.Version)
+			} else {
+				batch.Read(keys[i])
+				smallAt = append(smallAt, i)
+			}
+		}
+		small, err := read(batch)
+		if !errors.Is(err, ReadsTooLarge) && !errors.Is(err, ConditionFailed) {
+			for i, row := range small {
+				rows[smallAt[i]] = row
+			}
+			return rows, err
+		}
+		for i := 0; i < len(keys); i += largeValuesPerRead {
+			part, err := read(&Batch{reads: keys[i:min(i+largeValuesPerRead, len(keys))]})
+			if err != nil {
+				return nil, err
+			}
+			copy(rows[i:], part)
+		}
+	}
+}
+
+// judgeAgain returns how the blamed part of the batch fails on these rows of its keys, or nil if it does not.
+func judgeAgain(blame *AbortedError, batch *Batch, rows []*Row) *AbortedError {
 	abort := &AbortedError{Index: blame.Index, Key: blame.Key}
-	if blame.Reason == ConditionFailed {
-		abort.Reason, abort.Found = batch.conditions[blame.Index].judge(row)
-	} else {
-		abort.Reason, abort.Current = batch.writes[blame.Index].judge(row)
+	switch blame.Reason {
+	case ReadsTooLarge:
+		abort.Reason = batch.judgeReads(rows)
+	case ConditionFailed:
+		abort.Reason, abort.Found = batch.conditions[blame.Index].judge(rows[0])
+	default:
+		abort.Reason, abort.Current = batch.writes[blame.Index].judge(rows[0])
 	}
 	if abort.Reason == "" {
 		return nil
 	}
 	return abort
+}
+
+func (b *Batch) judgeReads(rows []*Row) (failure Reason) {
+	room := readBytesMax
+	if !b.isReadOnly() {
+		room = min(room, b.size()+outcomeBytesMax)
+	}
+	for _, row := range rows {
+		if row != nil {
+			room -= len(row.Value)
+		}
+	}
+	if room < 0 {
+		return ReadsTooLarge
+	}
+	return ""
+}
+
+// size is the batch's size as a node counts it.
+func (b *Batch) size() (size int) {
+	ofKey := func(key Key) int { return len(key.Name) + len(key.RoutingKey) }
+	for _, it := range b.conditions {
+		size += ofKey(it.key) + len(it.value)
+	}
+	for _, it := range b.reads {
+		size += ofKey(it)
+	}
+	for _, it := range b.writes {
+		size += ofKey(it.key) + len(it.value)
+	}
+	for _, it := range b.events {
+		size += len(it.event.Key) + len(it.event.Value)
+		for _, header := range it.event.Headers {
+			size += len(header.Name) + len(header.Value)
+		}
+	}
+	return size
 }
 
 func (c *condition) judge(row *Row) (failure Reason, found *Row) {
@@ -29,7 +118,7 @@ func (c *condition) judge(row *Row) (failure Reason, found *Row) {
 		c.kind == expectVersion && c.number == row.Version,
 		c.kind == expectValue && bytes.Equal(c.value, row.Value):
 		return "", nil
-	case c.kind == expectAbsent && len(row.Value) <= foundBytesMax:
+	case c.kind == expectAbsent && len(row.Value) <= outcomeBytesMax:
 		// Nil would say that the value was left out.
 		return ConditionFailed, &Row{Version: row.Version, Value: append([]byte{}, row.Value...)}
 	}

@@ -100,17 +100,8 @@ func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row
 		}
 		return c.Commit(ctx, batch)
 	}
-	// A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
-	var lastAbort *AbortedError
-	var lastRows []*Row
-	var batch Batch
-	for conflicts := 0; ; conflicts++ {
-		// An absent key may have come and gone, so the abort must then hold for the blamed key's row too.
-		reads := keys
-		if lastAbort != nil && lastAbort.Key != (Key{}) && slices.Contains(lastRows, nil) {
-			reads = append(slices.Clip(keys), lastAbort.Key)
-		}
-		read, err := commit(&Batch{reads: reads})
+	read := func(batch *Batch) ([]*Row, error) {
+		receipt, err := commit(batch)
 		if unknown := (*UnknownOutcomeError)(nil); errors.As(err, &unknown) {
 			// Only the read is in doubt, and nothing has been written.
 			err = &NotAttemptedError{Reason: Unavailable, Cause: unknown.Cause}
@@ -118,10 +109,32 @@ func (c *Client) Update(ctx context.Context, keys []Key, decide func(rows []*Row
 		if err != nil {
 			return nil, err
 		}
-		rows := read.Reads[:len(keys)]
+		return receipt.Reads, nil
+	}
+	// A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
+	var lastAbort *AbortedError
+	var lastRows []*Row
+	var batch Batch
+	for conflicts := 0; ; conflicts++ {
+		// An absent key may have come and gone, so the abort must then hold for the blamed keys' rows too.
+		var blamed []Key
+		if lastAbort != nil && slices.Contains(lastRows, nil) {
+			blamed = blamedKeys(lastAbort, &batch)
+		}
+		var all []*Row
+		var err error
+		if len(blamed) > 0 {
+			all, err = readAnySize(read, append(slices.Clip(keys), blamed...))
+		} else {
+			all, err = read(&Batch{reads: keys})
+		}
+		if err != nil {
+			return nil, err
+		}
+		rows := all[:len(keys)]
 		if lastAbort != nil && slices.EqualFunc(rows, lastRows, isSameVersion) {
-			if len(reads) > len(keys) {
-				lastAbort = judgeAgain(lastAbort, &batch, read.Reads[len(keys)])
+			if len(blamed) > 0 {
+				lastAbort = judgeAgain(lastAbort, &batch, all[len(keys):])
 			}
 			if lastAbort != nil {
 				return nil, lastAbort

@@ -1,4 +1,4 @@
-"""Known issues that every library has."""
+"""Known issues that every library has, and their nearest cases that work."""
 
 import asyncio
 import os
@@ -6,6 +6,7 @@ import random
 import subprocess
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
+from contextvars import Context
 
 import pytest
 from conftest import TIMEOUT, eventually
@@ -13,7 +14,6 @@ from test_tasks import connect
 
 import kore
 from kore import AsyncClient, Batch, Client, GroupConfig, Key
-from kore._update import Update
 
 
 @pytest.fixture
@@ -83,43 +83,57 @@ def test_another_tasks_refused_calls_excuse_no_event(client: Client, name: str, 
     assert not asyncio.run(run())
 
 
-@pytest.mark.xfail(reason="known issue 3552", raises=AssertionError, strict=True)
-def test_a_timeout_on_a_second_client_hides_no_outage(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_timeout_in_a_worker_that_a_handler_waits_for_hides_no_outage(
+    name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The library cannot tell this handler from the one above, so a fix for that must pass this."""
+
+    async def run() -> bool:
+        turns = asyncio.Queue[None]()
+
+        async def fail() -> None:
+            turns.put_nowait(None)
+            await turns.join()
+            raise ValueError("there is no fee")
+
+        async def look_up(shared: AsyncClient) -> None:
+            while True:
+                await turns.get()
+                with suppress(TimeoutError), monkeypatch.context() as outage:
+                    outage.setattr(shared._router, "find_leader", lambda _: None)
+                    await asyncio.wait_for(shared.get(Key(name, "fee")), 0.1)
+                turns.task_done()
+
+        async with await connect() as shared:
+            worker = asyncio.create_task(look_up(shared))
+            try:
+                return await is_excused(shared, name, fail)
+            finally:
+                worker.cancel()
+
+    assert asyncio.run(run())
+
+
+def is_excused_by_a_second_client(name: str, monkeypatch: pytest.MonkeyPatch, has_context: bool) -> bool:
     async def run() -> bool:
         async with await connect() as first, await connect() as second:
             monkeypatch.setattr(second._router, "find_leader", lambda _: None)
 
             async def fail() -> None:
-                await asyncio.wait_for(second.get(Key(name, "fee")), 0.6)
+                context = None if has_context else Context()
+                await asyncio.wait_for(asyncio.create_task(second.get(Key(name, "fee")), context=context), 0.6)
 
             return await is_excused(first, name, fail)
 
-    assert asyncio.run(run())
+    return asyncio.run(run())
 
 
-@pytest.mark.xfail(reason="known issue 3553", raises=AssertionError, strict=True)
-def test_an_update_reports_no_past_size_of_its_reads(
-    client: Client, name: str, monkeypatch: pytest.MonkeyPatch
+def test_a_timeout_on_a_second_client_hides_no_outage(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert is_excused_by_a_second_client(name, monkeypatch, has_context=True)
+
+
+@pytest.mark.xfail(reason="known issue 3552", raises=AssertionError, strict=True)
+def test_a_timeout_on_a_second_client_in_another_context_hides_no_outage(
+    name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    hold, blobs, commit = Key(name, "hold"), [Key(name, f"blob/{n}") for n in range(8)], Update.commit
-    take, release, decided = Batch(), Batch(), Batch().append(name, "taken", key="hold")
-    for key in [hold, *blobs]:
-        take.put(key, "x" * 70_000)
-        release.delete(key)
-    for key in blobs:
-        decided.read(key)
-
-    async def commit_while_held(update: Update, batch: Batch) -> kore.Receipt | None:
-        await update._requests.commit(take)
-        receipt = await commit(update, batch)
-        await update._requests.commit(release)
-        monkeypatch.undo()
-        return receipt
-
-    monkeypatch.setattr(Update, "commit", commit_while_held)
-    try:
-        # The event puts the batch's home with the hold. The home votes last, so a blob is blamed.
-        client.update([hold], lambda _: decided)
-    except kore.AbortedError as error:
-        assert error.reason is not kore.Reason.READS_TOO_LARGE
-        raise
+    assert is_excused_by_a_second_client(name, monkeypatch, has_context=False)

@@ -1,6 +1,6 @@
 /** The protocol's messages, which `npm run build` generates from `proto/`. */
 
-export { Batch, Key, KeyCondition, OffsetCommit, RequestId } from "./generated/kore/v1/batch.js";
+export { Batch, Condition, Key, KeyCondition, OffsetCommit, RequestId } from "./generated/kore/v1/batch.js";
 export { Call, CallResponse } from "./generated/kore/v1/call.js";
 export {
   AlterClusterRequest,

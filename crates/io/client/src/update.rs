@@ -3,7 +3,7 @@
 //! An abort is reported only if it holds at one instant with the rows that the batch was made of. A
 //! node gives any one of a batch's reasons to abort, so the rows are read again. Equal versions show
 //! that they have not changed, but an absent key may have come and gone. So if one is absent, that read
-//! also has the blamed key, and the abort is judged again by its row.
+//! also has the blamed keys, and the abort is judged again by their rows.
 
 use kore_model::{
     AbortReason, Batch, Condition, Expect, FoundState, Invalid, Key, Mutation, NotAttempted, Row,
@@ -13,6 +13,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::policy::backoff;
 use crate::{Client, CommitError, CommitFailure, Committed, Error};
+
+const UNAVAILABLE: NotAttempted = NotAttempted::Unavailable { partition: None };
+/// This many values fit in one read, however large they are.
+const LARGE_VALUES_PER_READ: usize = limits::READ_BYTES / limits::VALUE_BYTES;
+/// Values of up to this size fit in one read, however many they are.
+const SMALL_VALUE_BYTES: usize = limits::READ_BYTES / limits::BATCH_PARTS;
 
 impl Client {
     /// Reads `keys` at one instant, and commits the batch that `decide` makes of their rows, on the
@@ -42,26 +48,23 @@ impl Client {
         mut decide: impl FnMut([Option<&Row>; N]) -> Result<Batch, E>,
     ) -> Result<Committed, E> {
         let (deadline, mut conflicts) = (Instant::now() + self.timeout, 0);
-        let in_time = || {
-            let left = deadline - Instant::now();
-            (!left.is_zero()).then(|| self.with_timeout(left))
-        };
-        let too_late = |batch| {
-            CommitError::not_attempted(NotAttempted::Unavailable { partition: None }, batch)
-        };
         let mut last_abort: Option<(CommitError, [Option<_>; N])> = None;
         loop {
             let blamed = last_abort.as_ref().filter(|(_, read)| read.contains(&None));
-            let blamed = blamed.and_then(|(error, _)| error.key());
-            let reads = keys.iter().chain(blamed).cloned().collect();
-            let mut rows =
-                in_time().ok_or_else(|| too_late(Batch::new()))?.read_for_update(reads).await?;
-            let blamed = blamed.and_then(|_| rows.pop());
-            let rows: [_; N] = rows.try_into().expect("`read_for_update` has counted them");
+            let blamed = blamed.map_or(&[][..], |(error, _)| blamed_keys(error));
+            let reads = [&keys[..], blamed].concat();
+            let rows = match blamed {
+                [] => self.read_by(deadline, &reads).await,
+                _ => self.read_any_size_by(deadline, &reads).await,
+            };
+            let mut rows = rows.map_err(|error| failed_read(error, reads))?;
+            let blamed = rows.split_off(N);
+            let rows: [_; N] = rows.try_into().expect("the read has counted them");
             let versions = rows.each_ref().map(|row| row.as_ref().map(|it| it.version));
             if let Some((mut error, _)) = last_abort.take().filter(|(_, read)| *read == versions) {
-                let Some(row) = blamed else { return Err(error.into()) };
-                if let Some(reason) = judge_again(&error, row) {
+                if blamed.is_empty() {
+                    return Err(error.into());
+                } else if let Some(reason) = judge_again(&error, blamed) {
                     error.failure = CommitFailure::Aborted(reason);
                     return Err(error.into());
                 }
@@ -77,7 +80,9 @@ impl Client {
                     row.as_ref().map_or(Expect::Absent, |row| Expect::Version(row.version));
                 batch.expect(key.clone(), expect)
             };
-            let Some(client) = in_time() else { return Err(too_late(batch).into()) };
+            let Ok(client) = self.until(deadline) else {
+                return Err(CommitError::not_attempted(UNAVAILABLE, batch).into());
+            };
             let error = match client.commit(keys.iter().zip(&rows).fold(batch, unchanged)).await {
                 Ok(committed) => return Ok(committed),
                 Err(error) => error,
@@ -101,28 +106,85 @@ impl Client {
         }
     }
 
-    /// However the read fails, the update has written nothing, so it was not attempted.
-    async fn read_for_update(&self, keys: Vec<Key>) -> Result<Vec<Option<Row>>, CommitError> {
-        let rows = match &keys[..] {
-            [key] => self.get(key.clone()).await.map(|row| vec![row]),
-            _ => self.get_many(keys.clone()).await,
+    /// Returns a client whose calls have the time that is left.
+    fn until(&self, deadline: Instant) -> Result<Self, NotAttempted> {
+        let left = deadline - Instant::now();
+        (!left.is_zero()).then(|| self.with_timeout(left)).ok_or(UNAVAILABLE)
+    }
+
+    async fn read_by(&self, deadline: Instant, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        let client = self.until(deadline)?;
+        let rows = match keys {
+            [key] => vec![client.get(key.clone()).await?],
+            _ => client.get_many(keys.to_vec()).await?,
         };
-        let reason = match rows {
-            Ok(rows) if rows.len() == keys.len() => return Ok(rows),
-            Err(Error::NotAttempted(reason)) => reason,
-            Err(Error::Aborted(reason)) => Invalid::Malformed(reason.to_string()).into(),
-            Ok(_) | Err(_) => NotAttempted::Unavailable { partition: None },
-        };
-        Err(CommitError::not_attempted(reason, Batch { reads: keys, ..Batch::new() }))
+        if rows.len() == keys.len() { Ok(rows) } else { Err(UNAVAILABLE.into()) }
+    }
+
+    /// Reads the keys at one instant, even if their values are too large for one read. The large
+    /// values are then read beforehand, and the read of the others expects their versions.
+    async fn read_any_size_by(
+        &self,
+        deadline: Instant,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Row>>, Error> {
+        let mut large: Vec<Option<Row>> = vec![None; keys.len()];
+        loop {
+            let batch = keys.iter().zip(&large).fold(Batch::new(), |batch, (key, row)| match row {
+                Some(row) => batch.expect(key.clone(), Expect::Version(row.version)),
+                None => batch.read(key.clone()),
+            });
+            match self.until(deadline)?.commit_for_receipt(batch).await {
+                Ok(receipt) => {
+                    let mut small = receipt.reads.into_iter();
+                    let rows = large.into_iter().map(|it| it.map(Some).or_else(|| small.next()));
+                    return rows.collect::<Option<_>>().ok_or(UNAVAILABLE.into());
+                }
+                Err(Error::Aborted(
+                    AbortReason::ReadsTooLarge | AbortReason::ConditionFailed { .. },
+                )) => large.clear(),
+                Err(error) => return Err(error),
+            }
+            for keys in keys.chunks(LARGE_VALUES_PER_READ) {
+                let rows = self.read_by(deadline, keys).await?.into_iter();
+                large.extend(rows.map(|row| row.filter(|it| it.value.len() > SMALL_VALUE_BYTES)));
+            }
+        }
     }
 }
 
-/// Returns how the blamed condition or add fails on this row of its key, if it does.
-fn judge_again(error: &CommitError, row: Option<Row>) -> Option<AbortReason> {
+/// However the read fails, the update has written nothing, so it was not attempted.
+fn failed_read(error: Error, reads: Vec<Key>) -> CommitError {
+    let reason = match error {
+        Error::NotAttempted(reason) => reason,
+        Error::Aborted(reason) => Invalid::Malformed(reason.to_string()).into(),
+        _ => UNAVAILABLE,
+    };
+    CommitError::not_attempted(reason, Batch { reads, ..Batch::new() })
+}
+
+fn blamed_keys(error: &CommitError) -> &[Key] {
+    match error.failure {
+        CommitFailure::Aborted(AbortReason::ReadsTooLarge) => &error.batch().reads,
+        _ => error.key().map_or(&[], std::slice::from_ref),
+    }
+}
+
+/// Returns how the blamed part of the batch fails on these rows of its keys, if it does.
+fn judge_again(error: &CommitError, mut rows: Vec<Option<Row>>) -> Option<AbortReason> {
     use AbortReason::{ConditionFailed, NotACounter, OutOfBounds, Overflow};
     let (CommitFailure::Aborted(reason), batch) = (&error.failure, error.batch()) else {
         return None;
     };
+    if *reason == AbortReason::ReadsTooLarge {
+        let bytes: usize = rows.iter().flatten().map(|row| row.value.len()).sum();
+        let limit = match batch.is_read_only() {
+            true => limits::READ_BYTES,
+            false => limits::check_batch(batch).ok()? + limits::STORED_OUTCOME_BYTES,
+        };
+        return (bytes > limit.min(limits::READ_BYTES)).then_some(AbortReason::ReadsTooLarge);
+    }
+    let row = rows.pop()?;
     match *reason {
         ConditionFailed { condition, .. } => {
             let Condition::Key { expect, .. } = batch.conditions.get(condition as usize)? else {
@@ -175,7 +237,7 @@ mod tests {
         let mut error = CommitError::not_attempted(NotAttempted::Contended, batch);
         error.failure = CommitFailure::Aborted(short(0));
         let row = |value: &'static str| {
-            Some(Row { value: value.into(), version: Version(1), expires: None })
+            vec![Some(Row { value: value.into(), version: Version(1), expires: None })]
         };
         assert_eq!(judge_again(&error, row("9")), Some(short(9)));
         assert_eq!(judge_again(&error, row("10")), None);

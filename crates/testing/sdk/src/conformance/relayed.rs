@@ -90,6 +90,10 @@ async fn failures(
         ("a rejoined member commits offsets", members::offsets_after_removal(it).boxed_local()),
         ("an update that read old rows starts again", it.stale_update().boxed_local()),
         ("an update confirms its abort", updates::key_comes_and_goes(it).boxed_local()),
+        (
+            "an update confirms the size of its reads",
+            updates::size_comes_and_goes(it).boxed_local(),
+        ),
         ("a handler's timeout with no outage counts", it.stuck_handler().boxed_local()),
         ("a handler's lost snapshot is an outage", it.lost_snapshot().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),

@@ -1,8 +1,8 @@
 //! An update reports only an abort that holds at one instant with the rows that it decided on.
 
 use anyhow::{Result, ensure};
-use kore_model::{Batch, Key, Retention};
-use kore_sdk_tests::messages::{Op, Receipt};
+use kore_model::{Batch, Key, Retention, limits};
+use kore_sdk_tests::messages::{self, Op, Receipt};
 use serde_json::{Value, from_value, json};
 
 use super::relayed::Relayed;
@@ -74,6 +74,67 @@ pub async fn key_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
             None => failure.is_null(),
         };
         ensure!(is_right, "{part} on {during:?} and then {after:?} ended with {failure}");
+    }
+    Ok(())
+}
+
+/// As above, but a value that the batch reads has another size while the hold is there.
+pub async fn size_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
+    const TABLE: &str = "sizes";
+    it.admin.create_table(TABLE).await?;
+    it.admin.create_stream(TABLE, None, Retention::default()).await?;
+    let driver = it.driver().await?;
+    // The batch's home is with the hold, and votes last.
+    let catalog = &it.admin.describe().await?.catalog;
+    let partition = |name: &str| catalog.partition_of_key(name.as_bytes());
+    let mut names = (0..).map(|n| format!("lease/{n}"));
+    let hold = names.find(|it| partition(it) != partition("blob")).expect("names never end");
+    let set = async |is_held: bool, bytes: usize| {
+        let (hold, blob) = (Key::new(TABLE, hold.clone()), Key::new(TABLE, "blob"));
+        let batch = Batch::new().put(blob, vec![b'x'; bytes]);
+        it.admin
+            .commit(if is_held { batch.put(hold, "another's") } else { batch.delete(hold) })
+            .await
+    };
+    it.admin.put(Key::new(TABLE, "sized by an update"), "").await?;
+    let key = |name: &str| json!({"table": TABLE, "key": name});
+    let routed = json!({"table": TABLE, "key": "routed", "routing_key": hold});
+    // Each kind of part counts towards the limit on reads.
+    let writing = json!({
+        "conditions": [{"kind": "absent", "key": routed}, {"kind": "value", "key": key("mode"), "value": "on"}],
+        "reads": [key("blob")],
+        "writes": [{"kind": "put", "key": routed, "value": "sized by an update"}],
+        "events": [{"stream": TABLE, "key": hold, "value": "é", "headers": [{"name": "é", "value": "h"}]}],
+    });
+    it.admin.put(Key::new(TABLE, "mode"), "on").await?;
+    let sent = Batch::try_from(from_value::<messages::Batch>(writing.clone())?)?;
+    let limit = limits::check_batch(&sent)? + hold.len() + limits::STORED_OUTCOME_BYTES;
+    let reads = [vec![key(&hold)], vec![key("blob"); 8], vec![key("sized by an update")]].concat();
+    let (reading, eighth) = (json!({"reads": reads}), limits::READ_BYTES / 8);
+    // The batch, the size with the hold and after it, and whether the update must commit.
+    let cases = [
+        (&writing, limit + 1, limit + 1, false),
+        (&writing, limit + 1, limit, true),
+        (&reading, eighth + 1, eighth + 1, false),
+        (&reading, eighth + 1, eighth, true),
+    ];
+    for (batch, during, after, must_commit) in cases {
+        set(false, after).await?;
+        let batch = from_value(batch.clone())?;
+        let update = Op::Update { key: from_value(key(&hold))?, batch, wait_ms: 0 };
+        let commit = it.relay.hold("sized by an update");
+        let meddling = async {
+            commit.until_holding().await?;
+            set(true, during).await?;
+            let read = it.relay.hold(&hold);
+            drop(commit);
+            read.until_holding().await?;
+            anyhow::Ok(set(false, after).await?)
+        };
+        let (reply, _) = tokio::try_join!(driver.ask::<Receipt>(update), meddling)?;
+        let failure = reply.err().map(|it| it.reason);
+        let expected = (!must_commit).then_some("reads_too_large");
+        ensure!(failure.as_deref() == expected, "{during} and then {after} bytes gave {failure:?}");
     }
     Ok(())
 }

@@ -162,33 +162,30 @@ public final class KoreClient implements AutoCloseable {
     // A node gives any one of a batch's reasons to abort, so this may hide a change of the rows.
     AbortedException abort = null;
     List<Optional<Long>> versions = null;
-    dev.kore.proto.v1.Batch decided = null;
+    dev.kore.proto.v1.Batch sent = null;
     for (int conflicts = 0; ; conflicts++) {
-      var reads = new Batch();
-      keys.forEach(reads::read);
-      // An absent key may have come and gone, so the abort must then hold for the blamed key's row.
+      var reads = dev.kore.proto.v1.Batch.newBuilder();
+      keys.forEach(it -> reads.addReads(it.message));
+      // An absent key may have come and gone, so the abort must then hold for the blamed rows.
       if (abort != null && versions.contains(Optional.<Long>empty())) {
-        abort.key().ifPresent(reads::read);
+        reads.addAllReads(Judge.blamedKeys(abort, sent));
       }
-      List<Optional<Row>> read;
-      try {
-        read = commitBy(deadline, reads.message()).reads();
-      } catch (UnknownOutcomeException e) {
-        // Only the read is in doubt, and nothing has been written.
-        throw router.unavailable();
-      }
+      List<Optional<Row>> read =
+          reads.getReadsCount() > keys.size()
+              ? LargeRead.run(reads.getReadsList(), it -> readBy(deadline, it))
+              : readBy(deadline, reads.build());
       List<Optional<Row>> rows = read.subList(0, keys.size());
       List<Optional<Long>> current = rows.stream().map(it -> it.map(Row::version)).toList();
       if (abort != null && current.equals(versions)) {
         if (read.size() > keys.size()) {
-          abort = Judge.again(abort, decided, read.get(keys.size()).orElse(null));
+          abort = Judge.again(abort, sent, read.subList(keys.size(), read.size()));
         }
         if (abort != null) {
           throw abort;
         }
       }
       versions = current;
-      decided = decide.apply(rows).message();
+      var decided = decide.apply(rows).message();
       if (decided.hasId()) {
         throw new IllegalArgumentException("an update's batch must have no request ID");
       }
@@ -196,8 +193,9 @@ public final class KoreClient implements AutoCloseable {
       for (int i = 0; i < keys.size(); i++) {
         unchanged.expectUnchanged(keys.get(i), rows.get(i));
       }
+      sent = decided.toBuilder().mergeFrom(unchanged.message()).build();
       try {
-        return commitBy(deadline, decided.toBuilder().mergeFrom(unchanged.message()).build());
+        return commitBy(deadline, sent);
       } catch (AbortedException e) {
         abort = e;
         if (e.reason() == Reason.CONDITION_FAILED && e.index() >= decided.getConditionsCount()) {
@@ -210,6 +208,15 @@ public final class KoreClient implements AutoCloseable {
           LockSupport.parkNanos(pause);
         }
       }
+    }
+  }
+
+  private List<Optional<Row>> readBy(long deadline, dev.kore.proto.v1.Batch reads) {
+    try {
+      return commitBy(deadline, reads).reads();
+    } catch (UnknownOutcomeException e) {
+      // Only the read is in doubt, and nothing has been written.
+      throw router.unavailable();
     }
   }
 
