@@ -12,4 +12,4 @@
 
 **Cost.** A retry under an ID that is kept for 10 s or less is never run. It gets the first outcome, or `too_old`.
 
-**Test.** The conformance cases *a fast clock hides no age* and *a held retry does not outlive its ID*, and the two tests that end in `allows_for_a_fast_clock_though_the_id_is_kept_briefly`. The tests of held retries and of clocks that are set back keep their IDs for 10 s longer, or the margin alone would pass them.
+**Test.** The conformance cases *a fast clock hides no age* and *a held retry does not outlive its ID*, and the two tests that end in `allows_for_a_fast_clock_though_the_id_is_kept_briefly`. The tests of held retries and of clocks that are set back keep their IDs for 10 s longer, or the margin alone would pass them. So does *a late retry is not run*. The held retry is 15 s old and seems 6 s old, so it fails if a library leaves out either its age or the margin.

@@ -10,8 +10,8 @@
 
 **Fix.** If a key was absent, the library reads the blamed key with the others, and evaluates the condition or the add on that row. It reports what that gives, with that row's details, or starts again. Comparing the blamed key's versions instead would never report a hot counter that is below its floor.
 
-An abort that blames no key is not judged again. By argument, a failed `next_offset` held at one of the two reads, because offsets only rise, and a drop or a fence lasts. `reads_too_large` can still come from the moment in between.
+An abort that blames no key is not judged again. By argument, a failed `next_offset` held at one of the two reads, because offsets only rise, and a drop or a fence lasts. `reads_too_large` could still come from the moment in between, which was [bug 3553](bug-3553-update-reports-a-false-size.md).
 
-**Cost.** One more key in the read after an abort, which counts towards the limit on a batch's reads.
+**Cost.** One more key in the read after an abort.
 
 **Test.** The conformance case *an update confirms its abort*.

@@ -1,13 +1,19 @@
 # Bug 3553: an update reports a false `reads_too_large`
 
-**Open. Nothing is written, but the reason is wrong.**
+**That abort is judged again too, and the read that confirms an abort may be of any size.**
 
 **Who found it.** An attack on the fix of bug 3510.
 
 **How it showed.** A value was large only while a hold was present. An update that found the hold absent read that value in its batch. In all five libraries, 18% to 33% of such updates got `reads_too_large`.
 
-**Cause.** That abort blames no key, so it is not judged again when an absent key may have come and gone. That fix also adds the blamed key to the confirming read, which can then pass 4 MiB: with five values of 1 MB, Python reported this in place of a failed condition.
+**Cause.** That abort blames no key, so it was not judged again when an absent key may have come and gone. That fix also added the blamed key to the confirming read, which could then pass 4 MiB: with five values of 1 MB, Python reported this in place of a failed condition.
 
-**Fix.** One was written, and not kept. It judged the abort by a read of only the absent keys and the blamed key, or all of the batch's reads. It compared those reads with 64 KiB, but a node's limit is that plus the batch's own size, which each library would have to compute. If the reads pass 4 MiB, no one read can show them with the absent keys.
+**Fix.** `reads_too_large` blames all of the batch's reads. The library reads them with its keys, and compares their size with a node's limit, which it computes from the batch's own size.
 
-**Test.** `test_an_update_reports_no_past_size_of_its_reads` is expected to fail.
+If the confirming read passes 4 MiB, the library reads the keys four at a time. It then sends one batch that expects the versions of the values over 1 KiB, and reads the other keys again. That shows all the rows at one instant, and a hot counter does not fail it.
+
+An earlier attempt compared the reads with 64 KiB alone, and still reported the abort if they passed 4 MiB.
+
+**Cost.** If a key was absent, a true `reads_too_large` comes only once those values have been read. If they pass 4 MiB, and one of over 1 KiB changes during every such read, the update ends as `unavailable`.
+
+**Test.** The conformance case *an update confirms the size of its reads*, which tries both sides of both limits, and Python's `test_update.py`.

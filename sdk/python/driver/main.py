@@ -6,9 +6,9 @@ import sys
 import threading
 from asyncio import CancelledError
 from contextlib import suppress
+from contextvars import copy_context
 from dataclasses import replace
 from datetime import UTC, datetime
-from contextvars import copy_context
 from functools import partial
 from time import monotonic
 from typing import Any

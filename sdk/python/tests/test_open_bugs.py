@@ -13,7 +13,7 @@ from conftest import TIMEOUT, eventually
 from test_tasks import connect
 
 import kore
-from kore import AsyncClient, Batch, Client, GroupConfig, Key
+from kore import AsyncClient, Client, GroupConfig, Key
 
 
 @pytest.fixture
@@ -86,7 +86,7 @@ def test_another_tasks_refused_calls_excuse_no_event(client: Client, name: str, 
 def test_a_timeout_in_a_worker_that_a_handler_waits_for_hides_no_outage(
     name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The library cannot tell this handler from the one above, so a fix for that must pass this."""
+    """Counting only the calls in a handler's context would pass the test above, and fail this one."""
 
     async def run() -> bool:
         turns = asyncio.Queue[None]()
@@ -99,13 +99,16 @@ def test_a_timeout_in_a_worker_that_a_handler_waits_for_hides_no_outage(
         async def look_up(shared: AsyncClient) -> None:
             while True:
                 await turns.get()
-                with suppress(TimeoutError), monkeypatch.context() as outage:
-                    outage.setattr(shared._router, "find_leader", lambda _: None)
-                    await asyncio.wait_for(shared.get(Key(name, "fee")), 0.1)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(0.1):
+                        await shared.get(Key(name, "fee"))
                 turns.task_done()
 
         async with await connect() as shared:
-            worker = asyncio.create_task(look_up(shared))
+            worker, find_leader = asyncio.create_task(look_up(shared)), shared._router.find_leader
+            monkeypatch.setattr(
+                shared._router, "find_leader", lambda it: None if asyncio.current_task() is worker else find_leader(it)
+            )
             try:
                 return await is_excused(shared, name, fail)
             finally:
