@@ -556,7 +556,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4604-lag-without-the-oldest-event](bug-4604-lag-without-the-oldest-event.md) | `kore group describe` counted deleted events if it could not read the oldest one. | That lag is unknown. | Fixed. |
 | [bug-4603-dead-letter-rounds-a-time](bug-4603-dead-letter-rounds-a-time.md) | TypeScript's dead letters rounded a creation time above 2^53. | The decoder keeps it exactly. | Fixed. |
 | [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library ran a retry again if the ID was brief and the first send's clock was fast. | The libraries and the command allow 10 seconds for that clock, as a node does. | Fixed. |
-| [bug-4051-key-outlives-its-ttl](bug-4051-key-outlives-its-ttl.md) | A key outlives its TTL under faults. | None. | Open. |
+| [bug-4051-key-outlives-its-ttl](bug-4051-key-outlives-its-ttl.md) | A woken leader showed an expired key to a get that its client confirms. | A get that finds a row with a TTL waits for the leader's own round. | Fixed. |
 | [bug-4052-fall-back-misses-a-base](bug-4052-fall-back-misses-a-base.md) | A promotion misses a sound base. | None. | Open. |
 | [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery does not end. | None. | Open. |
 | [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A replica never finishes restoring. | None. | Open. |

@@ -18,6 +18,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a follower installed a snapshot",
     "a get met pending adds or an expired row, and locked",
     "a get was left to its client to confirm",
+    "an unconfirmed get found a TTL that came after it",
     "a group changed its membership",
     "a queued Decide timed out",
     "a home had lost the record of a committed batch",

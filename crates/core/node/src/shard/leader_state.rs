@@ -152,7 +152,7 @@ impl LeaderState {
                 self.reads.push(read, commit, &mut self.rounds)
             }
             JobBody::UnconfirmedRead(query) => {
-                // A client cannot check our time, so a row with a TTL needs our own round.
+                // A row with a TTL needs our own round, which can begin at once if the row is here.
                 let is_unconfirmed =
                     !matches!(&query, ReadQuery::Row(key) if partition.has_ttl(key.into()));
                 let read = PendingRead { caller, query, deadline, is_unconfirmed };
@@ -265,12 +265,12 @@ impl LeaderState {
     }
 
     pub fn serve_reads(&mut self, partition: &Partition, raft: &RaftGroup, cx: &mut Context) {
-        let round = self.rounds.confirmed();
-        if !self.reads.has_confirmed(round) {
+        if !self.reads.has_confirmed(self.rounds.confirmed()) {
             return;
         }
         let time = self.time.read_time(partition, cx);
-        for (caller, plan, deadline) in self.reads.serve(partition, raft, round, time, cx) {
+        let locking = self.reads.serve(partition, raft, &mut self.rounds, time, cx);
+        for (caller, plan, deadline) in locking {
             self.coordinate(Requester::Get(caller), plan, deadline, partition, cx);
         }
     }
@@ -301,6 +301,8 @@ impl LeaderState {
         !self.actions.is_empty()
             || self.entries.is_due(now)
             || !self.reads.scans.is_empty()
+            // A lone voter's round ends as it begins, with no message that would bring us back.
+            || self.reads.has_unserved(self.rounds.confirmed())
             || self.time.now(cx).is_none()
     }
 

@@ -6,7 +6,8 @@
 //!
 //! An *unconfirmed* get skips the round, because its client checks the quorum itself. It still
 //! waits for the log to be applied, and for intents. See [`kore_model::UnconfirmedRead`] and
-//! `journal/one-round-trip-reads.md`.
+//! `journal/one-round-trip-reads.md`. A client cannot check our time, so a get that finds a row with
+//! a TTL waits for a round after all.
 
 use std::collections::VecDeque;
 
@@ -95,8 +96,12 @@ impl ReadQueue {
 
     /// Whether any read no longer waits for a round.
     pub fn has_confirmed(&self, round: u64) -> bool {
-        let mut oldest = self.arrived.iter().filter_map(VecDeque::front);
-        oldest.any(|it| it.round <= round) || self.is_waiting()
+        self.has_unserved(round) || self.is_waiting()
+    }
+
+    /// Whether any read has had its round, and has yet to be looked up.
+    pub fn has_unserved(&self, round: u64) -> bool {
+        self.arrived.iter().filter_map(VecDeque::front).any(|it| it.round <= round)
     }
 
     /// `index` is the commit index.
@@ -120,13 +125,13 @@ impl ReadQueue {
         &mut self,
         partition: &Partition,
         raft: &RaftGroup,
-        confirmed_round: u64,
+        rounds: &mut Rounds,
         time: ReadTime,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
         self.scans.iter_mut().for_each(|scan| scan.follow_retime(partition, time));
         let is_due =
-            |it: &ArrivedRead| it.round <= confirmed_round && it.index <= raft.applied_index();
+            |it: &ArrivedRead| it.round <= rounds.confirmed() && it.index <= raft.applied_index();
         for queue in &mut self.arrived {
             while queue.front().is_some_and(is_due) {
                 let read = queue.pop_front().expect("it is there").read;
@@ -147,6 +152,7 @@ impl ReadQueue {
             _ => None,
         }));
         let (mut locking, mut blocked) = (Vec::new(), BlockedReads::default());
+        let mut unchecked = Vec::new();
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
             let lookup = match query {
                 ReadQuery::Row(key) => partition.get(key, *began, time).map(Response::Row),
@@ -165,6 +171,14 @@ impl ReadQueue {
                 ReadQuery::Scan(..) => unreachable!("scans have a queue of their own"),
             };
             match (lookup, query) {
+                (LocalRead::Found(Response::Row(Some(row))), ReadQuery::Row(key))
+                    if *is_unconfirmed && row.expires.is_some() =>
+                {
+                    rare!("an unconfirmed get found a TTL that came after it");
+                    let (caller, query, deadline) =
+                        (*caller, ReadQuery::Row(key.clone()), *deadline);
+                    unchecked.push(PendingRead { caller, query, deadline, is_unconfirmed: false });
+                }
                 (LocalRead::Found(Response::Row(row)), _) if *is_unconfirmed => {
                     cx.reply(*caller, Response::Unconfirmed(raft.unconfirmed_read(row, cx).into()));
                 }
@@ -192,6 +206,7 @@ impl ReadQueue {
             }
             false
         });
+        unchecked.into_iter().for_each(|read| self.push(read, raft.commit_index(), rounds));
         locking
     }
 

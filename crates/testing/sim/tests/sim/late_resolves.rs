@@ -75,6 +75,47 @@ fn a_participant_that_wakes_to_a_put_with_a_ttl_prepares_it_again() -> Judgement
     Ok(())
 }
 
+/// The row is not there when the get arrives, and a follower's term says nothing of the time.
+#[test]
+fn a_client_confirms_no_expired_row_that_a_woken_leader_had_yet_to_resolve() -> Judgement {
+    let mut world = world(false)?;
+    let paused = world.cluster.leaders_of(AWAY)[0];
+    let (node, (request, [_, away])) = (world.cluster[paused].node(), put_both(&world));
+    intercept(&mut world, "decision: Commit", || Delivery::Hold);
+    let response = world.call(request, CALL_TIMEOUT)?;
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+    world.run_for(SECOND / 20)?;
+    // Its followers cannot elect another, and it does not hear the time.
+    world.cluster.network.intercept(move |Packet { from, to, envelope }| {
+        let is_lost = match [Some(*from), Some(*to)].contains(&node) {
+            true => envelope.is_heartbeat() || envelope.commit_message().is_some(),
+            false => envelope.group() == RaftGroupId(AWAY.0).into(),
+        };
+        if is_lost { Delivery::Drop } else { Delivery::Pass }
+    });
+    world.cluster.pause_machine(paused);
+    world.run_for(2 * TTL)?;
+    world.cluster.resume(paused);
+
+    let get = world.history.begin(Request::Get(away));
+    let followers = Vec::from_iter(world.cluster.hosts().filter(|&it| it != paused));
+    world.send_unconfirmed_get(get, AWAY, &[paused], &followers, CALL_TIMEOUT);
+    world.run_for(SECOND / 100)?;
+    for packet in std::mem::take(&mut world.cluster.network.held) {
+        world.cluster.deliver(packet);
+    }
+    world.run_for(SECOND / 10)?;
+    let replicas = world.cluster.status(paused);
+    let replica = replicas.iter().find(|it| it.group == RaftGroupId(AWAY.0).into()).unwrap();
+    assert!(replica.serving && replica.intents == 0, "{replica:?}");
+    assert_eq!(world.history.last_answer(get), None);
+
+    world.cluster.network.heal();
+    world.run_for(CALL_TIMEOUT)?;
+    assert_eq!(world.history.last_answer(get), Some(&Response::Row(None)));
+    world.recover_and_judge()
+}
+
 #[test]
 fn setting_the_clocks_before_the_resolve_leaves_the_ttl_its_length() -> Judgement {
     let mut world = world(false)?;

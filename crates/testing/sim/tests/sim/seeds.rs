@@ -111,12 +111,6 @@ fn the_fence_of_a_planned_switch_comes_after_faults() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 4051")]
-fn no_key_outlives_its_ttl_under_faults_with_backups() {
-    kore_sim::run_with_backups(96_016_183, None).expect("known issue 4051");
-}
-
-#[test]
 #[should_panic(expected = "known issue 4052")]
 fn a_promotion_falls_back_to_a_sound_base() {
     kore_sim::run_with_promotions(96_127_210, None).expect("known issue 4052");
