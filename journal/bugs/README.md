@@ -558,8 +558,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library ran a retry again if the ID was brief and the first send's clock was fast. | The libraries and the command allow 10 seconds for that clock, as a node does. | Fixed. |
 | [bug-4051-key-outlives-its-ttl](bug-4051-key-outlives-its-ttl.md) | A woken leader showed an expired key to a get that its client confirms. | A get that finds a row with a TTL waits for the leader's own round. | Fixed. |
 | [bug-4052-fall-back-misses-a-base](bug-4052-fall-back-misses-a-base.md) | A promotion misses a sound base. | None. | Open. |
-| [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery does not end. | None. | Open. |
-| [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A replica never finishes restoring. | None. | Open. |
+| [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery waited minutes for a checkpoint on a slow disk. | A checkpoint for which the whole group waits is written eight slices at a time. | Fixed. |
+| [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A sender kept an ever longer file for a transfer that could not catch up. | A peer that is too far from the end gets a new file, even if it asks to keep the old. | Fixed. |
 | [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stays refused after a switch. | None. | Open. |
 | [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A continuous backup does not go on. | None. | Open. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ended early after a brief power cut of all machines. | A log's age counts from the earlier bound of its time. | Fixed. |

@@ -87,6 +87,11 @@ impl RaftGroup {
                 && cx.limiting_node(self.group).is_some())
     }
 
+    /// Whether the group has no leader that we know of, or one that has no quorum without us.
+    pub fn may_hold_up_group(&self) -> bool {
+        self.leader().is_none() || (self.limits.is_needed && !self.is_leader())
+    }
+
     /// Whether to ignore a message because our log is stalled. One that only waits for room still
     /// answers heartbeats, which promise nothing, so that its leader can go on serving reads.
     pub(super) fn is_stalled_for(kind: MessageType, cx: &Context) -> bool {

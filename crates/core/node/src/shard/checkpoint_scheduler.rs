@@ -4,6 +4,7 @@
 //! A checkpoint is incremental: it appends the changes since the last one to the partition's file.
 //! Each slice waits for the previous one to be written. So a checkpoint never blocks the shard for
 //! longer than one slice. On a busy node it also pauses between slices, unless something waits for it.
+//! Slices are larger while writers or the whole group wait, because each takes its turn at the disk.
 //!
 //! A new file lies beside the old one until it is complete, so the driver must first reserve room
 //! for it. While that is refused, checkpoints are appended to the old file if they can be.
@@ -43,6 +44,8 @@ const SLICE_PAUSE: Duration = Duration::from_millis(4);
 const HURRIED_AGE: f64 = 0.6;
 /// While writers wait for the log, this many slices are written at a time.
 const SLICES_WHEN_CROWDED: usize = 4;
+/// While its group can commit nothing until the checkpoint ends, this many are.
+const SLICES_WHEN_STALLED: usize = 8;
 /// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
 /// size, and this much more.
 const WASTE_BYTES_MIN: usize = 16 << 10;
@@ -75,6 +78,8 @@ pub(super) struct CheckpointScheduler {
     progress: Option<InProgress>,
     due_age: f64,
     due_at: Instant,
+    /// See [`Self::make_urgent`].
+    holds_up_replica: bool,
     /// When the last checkpoint ended.
     saved_at: Instant,
     pinned_until: Instant,
@@ -123,6 +128,7 @@ impl CheckpointScheduler {
             progress: None,
             due_age: cx.state.rng.random_range(DUE_AGE),
             due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
+            holds_up_replica: false,
             saved_at: cx.now.instant,
             pinned_until: Instant::default(),
             fetched_until: Instant::default(),
@@ -175,6 +181,12 @@ impl CheckpointScheduler {
         self.due_at = Instant::default();
     }
 
+    /// The same, for a replica that can take no entry until the checkpoint has ended.
+    pub fn make_urgent(&mut self) {
+        self.make_due();
+        self.holds_up_replica = true;
+    }
+
     /// Keeps the file from being rewritten while a backup begins. Returns false if it is too late
     /// for that.
     pub fn pin_file(&mut self, now: Instant) -> bool {
@@ -184,13 +196,23 @@ impl CheckpointScheduler {
 
     /// The same while a peer reads it, but only until the node is near its disk limit. A slow
     /// transfer would otherwise make the file grow until no rewrite fits beside it. A peer that is too
-    /// far from the end, having `read` so many bytes, gets a new file instead.
-    pub fn pin_file_for_peer(&mut self, read: usize, partition: &Partition, cx: &Context) -> bool {
+    /// far from the end, having `read` so many bytes, gets a new file instead, even if it says
+    /// that we `must_keep` this one.
+    pub fn pin_file_for_peer(
+        &mut self,
+        read: usize,
+        must_keep: bool,
+        partition: &Partition,
+        cx: &mut Context,
+    ) -> bool {
         let unread_max = UNREAD_MAX * (self.overhead + partition.bytes()) + WASTE_BYTES_MIN;
         let is_too_far = self.file_bytes.saturating_sub(read) > unread_max
             && self.shrinks_to(unread_max, partition, cx);
         if !is_too_far {
             self.fetched_until = cx.now.instant + PIN_DURATION;
+            if must_keep {
+                self.keep_file_for_peer(partition.id(), cx);
+            }
         }
         let is_about_to_go = is_too_far && read == 0 && self.may_rewrite(cx);
         self.has_whole_file() && !is_about_to_go
@@ -198,7 +220,7 @@ impl CheckpointScheduler {
 
     /// Keeps the file for a peer even near the disk limit. The node's pressure reports then have the
     /// partition's new data refused, so that the file stops growing.
-    pub fn keep_file_for_peer(&mut self, partition: RaftGroupId, cx: &mut Context) {
+    fn keep_file_for_peer(&mut self, partition: RaftGroupId, cx: &mut Context) {
         self.kept_until = cx.now.instant + PIN_DURATION;
         cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, self.kept_until));
     }
@@ -248,6 +270,11 @@ impl CheckpointScheduler {
             || cx.now.instant < self.fetched_until.max(self.pinned_until)
             || cx.is_disk_scarce()
             || cx.log_fill() > LogFill::Roomy
+    }
+
+    /// Whether a restore, a snapshot or a rebuild waits for the checkpoint, and the group for that.
+    fn stalls_group(&self, raft: &RaftGroup) -> bool {
+        (raft.is_restoring() || self.holds_up_replica) && raft.may_hold_up_group()
     }
 
     /// Whether a new file was refused a moment ago.
@@ -333,6 +360,10 @@ impl CheckpointScheduler {
         let mut progress = self.progress.take().expect("a slice was at the disk");
         if self.is_awaited(raft, cx) {
             progress.pause = Duration::ZERO;
+        }
+        if self.stalls_group(raft) {
+            progress.budget =
+                progress.budget.max(SLICES_WHEN_STALLED * cx.state.config.slice_bytes);
         }
         if progress.is_reserving {
             return self.write(progress, true, partition, cx);

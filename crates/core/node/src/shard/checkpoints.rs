@@ -17,6 +17,15 @@ use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 /// The most of the log that a rewrite withholds from writers as it begins.
 const WITHHELD_LOG: f64 = 0.2;
 
+/// A peer's request for a chunk. See [`TransferMessage::Fetch`].
+struct Fetch {
+    index: LogIndex,
+    from: Option<TransferCursor>,
+    slices: usize,
+    room: usize,
+    must_keep: bool,
+}
+
 /// How many more checkpoints and snapshot transfers a shard may start. They are limited because
 /// each holds a slice or a backlog in memory.
 #[derive(Clone, Copy, Debug, Default)]
@@ -240,7 +249,7 @@ impl PartitionReplica {
             return false;
         }
         if self.raft.checkpoint_index() < self.applier.partition.index() {
-            self.checkpoints.make_due();
+            self.checkpoints.make_urgent();
             return false;
         }
         // New entries pile up in the backlog until the transfer is done, so it must be able to
@@ -307,10 +316,8 @@ impl PartitionReplica {
         }
         if let TransferMessage::Fetch { min_entry, from, slices, room, must_keep } = message {
             self.raft.learn_committed(min_entry);
-            if must_keep && from.is_some_and(|it| it.incarnation == cx.state.config.incarnation) {
-                self.checkpoints.keep_file_for_peer(self.applier.partition.id(), cx);
-            }
-            return self.serve_snapshot(peer, min_entry.index(), from, slices, room, cx);
+            let fetch = Fetch { index: min_entry.index(), from, slices, room, must_keep };
+            return self.serve_snapshot(peer, fetch, cx);
         }
         let entry = self.entry_to_fetch();
         let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) else { return };
@@ -355,15 +362,8 @@ impl PartitionReplica {
 
     /// Answers a peer that needs a snapshot which includes the entry at `index`. It is sent the
     /// checkpoints that we have while we write the one that it needs.
-    fn serve_snapshot(
-        &mut self,
-        to: NodeId,
-        index: LogIndex,
-        from: Option<TransferCursor>,
-        slices: usize,
-        room: usize,
-        cx: &mut Context,
-    ) {
+    fn serve_snapshot(&mut self, to: NodeId, fetch: Fetch, cx: &mut Context) {
+        let Fetch { index, from, slices, room, must_keep } = fetch;
         let partition = self.applier.partition.id();
         let stale = from.filter(|from| from.incarnation != cx.state.config.incarnation);
         let (is_applied, is_saved) =
@@ -383,7 +383,7 @@ impl PartitionReplica {
             TransferMessage::TooLarge
         } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.partition, cx) {
             TransferMessage::NotReady
-        } else if self.checkpoints.pin_file_for_peer(read, &self.applier.partition, cx) {
+        } else if self.checkpoints.pin_file_for_peer(read, must_keep, &self.applier.partition, cx) {
             let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
             let from = from.map(|it| it.cursor);
             if self.checkpoints.reads.begin(to, from, cx.now.instant) {

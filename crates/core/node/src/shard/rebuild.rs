@@ -33,7 +33,7 @@ impl PartitionReplica {
         if !self.is_state_behind_log() && !self.raft.is_state_ahead_of_log() {
             self.raft.advance_rebuild(cx);
         } else if self.raft.checkpoint_index() < self.applier.partition.index() {
-            self.checkpoints.make_due();
+            self.checkpoints.make_urgent();
         } else if self.raft.is_at_rest() && !self.checkpoints.is_busy() && !self.must_reload() {
             self.transfer = None;
             self.applier.drop_backlog_through(LogIndex::MAX);

@@ -1,10 +1,12 @@
 //! A follower that is too far behind for the log installs a snapshot's metadata, follows the log
 //! from there, and fetches the snapshot's data meanwhile.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use kore_model::{Key, LogIndex, PartitionId, Resource, Response};
-use kore_sim::{Delivery, Judgement, Packet, Shape, TABLE};
+use kore_sim::{Delivery, Judgement, Packet, Shape, TABLE, lost_majority};
 
 use crate::lagging::{A_MOMENT, GROUP, LOG_BYTES, ROW_BYTES, ROWS, Story};
 
@@ -119,10 +121,42 @@ fn outlast_eight_logs(restarts: bool) -> Judgement<Story> {
 #[test]
 fn a_transfer_that_the_writes_have_outrun_goes_on_with_a_new_file() -> Judgement {
     let mut story = Story::with_b_far_behind()?;
-    let b = story.b;
-    story.world.cluster.start(b);
+    story.world.cluster.start(story.b);
     story.run_until("B has a chunk", |story| !story.chunks.borrow().is_empty())?;
     story.slow_transfers();
+    outrun_the_transfer(story)
+}
+
+/// Both senders have restarted under B's transfer, so B asks the next to keep its file.
+#[test]
+fn a_file_is_not_kept_for_a_transfer_that_the_writes_have_outrun() -> Judgement {
+    let mut story = Story::with_b_far_behind()?;
+    let (chunks, asks) = (story.chunks.clone(), Rc::new(Cell::new(false)));
+    let has_asked = asks.clone();
+    story.world.cluster.network.intercept(move |Packet { from, envelope, .. }| {
+        let Some(end) = envelope.snapshot_chunk_end() else {
+            asks.set(asks.get() || format!("{envelope:?}").contains("must_keep: true"));
+            return Delivery::Pass;
+        };
+        chunks.borrow_mut().push((*from, end));
+        if chunks.borrow().len() % 2 == 0 { Delivery::Drop } else { Delivery::Pass }
+    });
+    story.world.cluster.start(story.b);
+    for restarts in 0.. {
+        story.world.run_for(Duration::from_secs(5))?;
+        if has_asked.get() {
+            break;
+        }
+        assert!(restarts < 5, "B never asks");
+        let sender = story.world.cluster.host_of(story.chunks.borrow().last().unwrap().0);
+        story.world.cluster.kill(sender);
+        story.world.cluster.start(sender);
+    }
+    outrun_the_transfer(story)
+}
+
+fn outrun_the_transfer(mut story: Story) -> Judgement {
+    let b = story.b;
     story.write(10 * ROWS)?;
     story.world.run_for(Duration::from_secs(15))?;
     assert!(story.replica(b).restoring);
@@ -535,4 +569,63 @@ fn one_pass_is_enough_from_a_slow_disk() -> Judgement {
     story.world.run_for(Duration::from_secs(120))?;
     assert_eq!((story.b_is_whole(), story.passes()), (true, 1));
     story.world.recover_and_judge()
+}
+
+/// With a write for each slice of the state, the recovery would outlast the command.
+#[test]
+fn a_survivor_with_a_slow_disk_saves_its_fetched_state_in_few_writes() -> Judgement {
+    let mut story = with_b_saving_to_a_slow_disk()?;
+    let Story { leader, c, .. } = story;
+    let lost = [leader, c].map(|host| story.world.cluster[host].node().expect("a member"));
+    [leader, c].into_iter().for_each(|host| story.world.cluster.kill(host));
+    story.world.run_for(10 * A_MOMENT)?;
+    story.world.accept_loss();
+    lost_majority::recover(&mut story.world, &lost.into())?;
+    assert!(story.b_is_whole());
+    Ok(())
+}
+
+#[test]
+fn a_follower_with_a_slow_disk_saves_its_fetched_state_in_few_writes_if_it_is_needed() -> Judgement
+{
+    for is_needed in [true, false] {
+        let mut story = with_b_saving_to_a_slow_disk()?;
+        if is_needed {
+            story.world.cluster.kill(story.c);
+        }
+        story.world.run_for(Duration::from_secs(45))?;
+        assert_eq!(story.b_is_whole(), is_needed);
+        story.world.recover_and_judge()?;
+    }
+    Ok(())
+}
+
+/// B must checkpoint its rows before it may install a snapshot.
+#[test]
+fn a_follower_with_a_slow_disk_gets_ready_for_a_snapshot_in_few_writes_if_it_is_needed() -> Judgement
+{
+    let mut story = Story::shaped(Shape { log_bytes: 16 * LOG_BYTES, ..Story::shape(1) }, 0)?;
+    let Story { b, c, .. } = story;
+    story.write(ROWS / 2)?;
+    story.world.run_for(A_MOMENT)?;
+    story.keep_entries_from(b);
+    story.write(10 * ROWS)?;
+    story.world.cluster[b].sync_micros = 250_000..300_000;
+    story.world.cluster.kill(c);
+    story.world.cluster.network.heal();
+    story.world.run_for(Duration::from_secs(5))?;
+    assert!(!story.replica(b).restoring && !story.b_is_whole(), "B had no checkpoint to write");
+    story.world.run_for(Duration::from_secs(20))?;
+    assert!(story.replica(b).restoring, "B has installed no snapshot");
+    story.world.recover_and_judge()
+}
+
+fn with_b_saving_to_a_slow_disk() -> Judgement<Story> {
+    let mut story = Story::with_b_far_behind()?;
+    let b = story.b;
+    story.world.cluster[b].sync_micros = 250_000..300_000;
+    story.world.cluster.start(b);
+    story.run_until("B has the rows", |story| story.replica(b).keys as usize == ROWS)?;
+    assert!(story.replica(b).restoring);
+    Ok(story)
 }

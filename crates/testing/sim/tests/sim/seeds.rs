@@ -117,19 +117,6 @@ fn a_promotion_falls_back_to_a_sound_base() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 4053")]
-fn a_recovery_after_mixed_faults_ends() {
-    kore_sim::run_mixed(96_012_569, None).expect("known issue 4053");
-}
-
-#[test]
-#[should_panic(expected = "known issue 4054")]
-fn a_replica_finishes_restoring_after_faults() {
-    let features = Features { snapshots: true, ..Features::default() };
-    kore_sim::run_with(features, 96_121_733, None).expect("known issue 4054");
-}
-
-#[test]
 #[should_panic(expected = "known issue 4055")]
 fn every_request_ends_after_a_switch_under_faults() {
     kore_sim::run_with_switch(96_036_271, None).expect("known issue 4055");
