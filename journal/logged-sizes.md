@@ -24,9 +24,12 @@ Only the last was built. The reasons are argued.
 - **Sizes are a short list.** Old ranges are merged while they have at most a sixteenth of the bytes after them. So any later limit is met to a sixteenth, and
   20,000 measurements left under 250 ranges.
 - **Every stream is measured,** a limited one after each flush and any other every 4 MiB. Otherwise a limit that is set later could not be told from an upgrade,
-  and events in the tier would have only their uncompressed size.
+  and events in the tier would [count as nothing](bugs/bug-5101-tiered-events-count-uncompressed-after-an-upgrade.md).
 - **Copies that were never measured are scaled down** until they fit the limit and the quota that held when they were first seen. That covers an earlier release's data and backups, and the
   last events before a cut or a move. It keeps the proportions, so a lower limit still frees its share.
+- **A limit adds no estimate to an exact size.** The size of such a copy may be too great by any factor, so each kind must fill the limit alone. After an upgrade, the leader
+  [settles the estimates](bugs/bug-4000-copy-of-better-compressed-events.md) by what every replica takes.
+- **A range whose bundles were not all examined has [a bound from the densest](bugs/bug-3301-compacted-later-with-an-unsampled-producer.md),** in case its stream is compacted later.
 - **A compacted stream loses an event by size only if two measures agree:** the logged sizes, and the live keys by a count that began after the stream was found over that limit.
   The count's result is not logged. An older one could be from before a mass deletion. A count [only reads](bugs/bug-1050-limit-freed-no-full-disk.md).
 - **A quota counts the lesser of the stored and the logged bytes.** The disk limit, and the rule for streams with no quota, still count the disk.

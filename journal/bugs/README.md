@@ -638,10 +638,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3304-slow-store-is-never-read-ahead](bug-3304-slow-store-is-never-read-ahead.md) | A store that took over a second was never read ahead. | Slowness is judged by its latency. | Fixed. |
 | [bug-3303-backup-takes-the-latest-start](bug-3303-backup-takes-the-latest-start.md) | A backup lacked the events that one replica had deleted. | It begins at the earliest start. | Fixed. |
 | [bug-3302-promotion-trusts-a-stuck-standby](bug-3302-promotion-trusts-a-stuck-standby.md) | A promotion trusted a standby that was stuck before the base. | The base is read for such a machine. | Fixed. |
-| [bug-3301-compacted-later-with-an-unsampled-producer](bug-3301-compacted-later-with-an-unsampled-producer.md) | A stream that is compacted later can lose well compressed keys. | None. | Open. |
+| [bug-3301-compacted-later-with-an-unsampled-producer](bug-3301-compacted-later-with-an-unsampled-producer.md) | A stream that is compacted later can lose well compressed keys. | The log has the fewest bytes for each event of any bundle. | Fixed. |
 | [bug-3352-copied-stream-taken-for-a-runaway](bug-3352-copied-stream-taken-for-a-runaway.md) | Replacing disks stopped streams that had not grown. | Copies count as no growth. | Fixed. |
 | [bug-3350-unpacked-copy-leads-after-an-upgrade](bug-3350-unpacked-copy-leads-after-an-upgrade.md) | After an upgrade, an unpacked copy can make every replica delete early. | Copies count as if compressed. | Fixed. |
-| [bug-4000-copy-of-better-compressed-events](bug-4000-copy-of-better-compressed-events.md) | After an upgrade, a copy of very well compressed events counts too much. | None. | Open. |
+| [bug-4000-copy-of-better-compressed-events](bug-4000-copy-of-better-compressed-events.md) | After an upgrade, a copy of very well compressed events counts too much. | A limit adds no estimate to exact sizes, and the leader asks every replica. | Fixed. |
+| [bug-5100-lower-limit-goes-by-an-estimate](bug-5100-lower-limit-goes-by-an-estimate.md) | A limit that is lowered goes by an estimate of what copied events first took. | None is possible. | Open. |
+| [bug-5101-tiered-events-count-uncompressed-after-an-upgrade](bug-5101-tiered-events-count-uncompressed-after-an-upgrade.md) | After an upgrade, events that were only in the tier counted uncompressed, and went early. | They count as nothing. | Fixed. |
 | [bug-3351-backup-misses-the-whole-replica](bug-3351-backup-misses-the-whole-replica.md) | A backup is short if the only whole replica does not answer. | It waits for that replica, or fails. | Fixed. |
 | [bug-3510-update-blames-a-key-that-came-and-went](bug-3510-update-blames-a-key-that-came-and-went.md) | An update reported a false abort when an absent key came and went. | The confirming read also has the blamed key, and the abort is judged again by its row. | Fixed. |
 | [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Fixed. |

@@ -1,6 +1,6 @@
 # After an upgrade, an unpacked copy can make every replica delete early
 
-**Fixed, unless the producer compressed better than Kore does, which is [bug 4000](bug-4000-copy-of-better-compressed-events.md).**
+**Fixed. A producer that compressed better than Kore does was [bug 4000](bug-4000-copy-of-better-compressed-events.md).**
 
 - **Found by** an independent test of the fix of [bug 3306](bug-3306-restore-to-the-tier-counts-uncompressed.md).
 - **How it shows.** Under release 0.2.0, both followers' disks were replaced, and their copies of a stream of 1.9 MiB took about 21. One of them led for some seconds after the upgrade. Then 10 MiB were written, and over 300 of the 1,300 old events were deleted, though the limit was 24 MiB. The same steps deleted nothing on the leader with no upgrade, or with no replaced disk.

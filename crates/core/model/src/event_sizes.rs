@@ -22,6 +22,29 @@ pub struct SizedRange {
     pub end: Offset,
     pub bytes: u64,
     pub compression: FirstCompression,
+    pub basis: SizeBasis,
+}
+
+/// How much is known of what a range's events first took. Only ranges of one kind are merged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SizeBasis {
+    /// Their size is exact, and so is their compression.
+    Examined,
+    /// Their size is exact, but their compression is a sample's. No compressed bundle among them is known
+    /// to have taken fewer bytes than this for each of its events.
+    Sampled(u32),
+    /// An estimate, since an earlier release may have copied them. Another replica may have the originals.
+    Found,
+    /// An estimate for good, since they were copied before they were measured.
+    Copied,
+}
+
+/// A sum of sizes, to compare with a limit. An estimate may be too great by any factor, so it is not added
+/// to the exact sizes. The estimates fitted the limit, and so reach it by themselves only if it is lowered.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SizeSum {
+    exact: u64,
+    estimated: u64,
 }
 
 /// How well the best compressed events of a range were compressed when they were first stored. It holds
@@ -45,6 +68,46 @@ pub struct LoggedSizes {
     pub restored_to: Offset,
 }
 
+impl SizeBasis {
+    /// Of events that were in no compressed bundle.
+    pub const SAMPLED: Self = Self::Sampled(u32::MAX);
+
+    fn is_estimate(self) -> bool {
+        matches!(self, Self::Found | Self::Copied)
+    }
+
+    fn is_like(self, other: Self) -> bool {
+        std::mem::discriminant(&self) == std::mem::discriminant(&other)
+    }
+}
+
+impl SizeSum {
+    /// Adds the bytes, and returns what was there of their kind before.
+    pub fn add(&mut self, basis: SizeBasis, bytes: u64) -> u64 {
+        let sum = if basis.is_estimate() { &mut self.estimated } else { &mut self.exact };
+        std::mem::replace(sum, *sum + bytes)
+    }
+
+    fn reaches(self, limit: u64) -> bool {
+        self.exact.max(self.estimated) >= limit
+    }
+}
+
+impl SizedRange {
+    fn followed_by(self, next: Self) -> Self {
+        Self {
+            end: next.end,
+            bytes: self.bytes + next.bytes,
+            compression: self.compression.min(next.compression),
+            basis: self.basis.min(next.basis),
+        }
+    }
+}
+
+fn part_of(bytes: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(bytes) * u128::from(part) / u128::from(whole)) as u64
+}
+
 impl EventSizes {
     /// The offset after the last event that has been measured.
     pub fn end(&self) -> Offset {
@@ -65,18 +128,38 @@ impl EventSizes {
     }
 
     fn around(&self, offsets: Range<Offset>) -> impl Iterator<Item = &SizedRange> {
+        let first = self.0.partition_point(|it| it.end <= offsets.start);
         let past = self.0.partition_point(|it| it.end < offsets.end) + 1;
-        self.0.iter().take(past).filter(move |it| it.end > offsets.start && !offsets.is_empty())
+        self.0.iter().take(if offsets.is_empty() { 0 } else { past }).skip(first)
     }
 
-    /// Gives these sizes the compression that was `first` measured for the same events.
-    pub fn with_compression_of(mut self, first: &Self) -> Self {
-        let mut start = Offset(0);
-        for range in &mut self.0 {
-            let around = first.around(std::mem::replace(&mut start, range.end)..range.end);
-            range.compression = around.map(|it| it.compression).min().unwrap_or(range.compression);
+    /// The sizes that the events from `start` on have `now`, with the compression and the basis that these
+    /// ranges have for them. A range is divided where the basis changes.
+    pub fn measured_again(&self, mut start: Offset, now: Vec<SizedRange>) -> Self {
+        let runs = self.0.chunk_by(|a, b| a.basis.is_like(b.basis));
+        let (changes, mut parts) = (Vec::from_iter(runs.map(|it| it[it.len() - 1].end)), vec![]);
+        for mut rest in now {
+            while start < rest.end {
+                let change = changes.get(changes.partition_point(|&it| it <= start));
+                let end = change.map_or(rest.end, |&it| it.min(rest.end));
+                let bytes = part_of(rest.bytes, end.0 - start.0, rest.end.0 - start.0);
+                let first = self.around(start..end).copied().reduce(SizedRange::followed_by);
+                parts.push(SizedRange { end, bytes, ..first.unwrap_or(rest) });
+                (start, rest.bytes) = (end, rest.bytes - bytes);
+            }
         }
-        self
+        parts.into_iter().collect()
+    }
+
+    /// The first ranges, as far as they wait for the other replicas' sizes.
+    pub fn found(&self) -> &[SizedRange] {
+        &self.0[..self.0.iter().take_while(|it| it.basis == SizeBasis::Found).count()]
+    }
+
+    /// About how much more `limit` keeps because some sizes are estimates.
+    pub fn kept_in_doubt(&self, limit: u64) -> u64 {
+        let estimates = self.0.iter().filter(|it| it.basis.is_estimate());
+        estimates.map(|it| it.bytes).sum::<u64>().min(self.bytes().saturating_sub(limit))
     }
 
     /// The ranges that end by `offset`, and the rest.
@@ -103,17 +186,18 @@ impl EventSizes {
     pub fn scaled_to(mut self, bytes: u64) -> Self {
         let total = self.bytes();
         for range in self.0.iter_mut().filter(|_| total > bytes) {
-            range.bytes = (u128::from(range.bytes) * u128::from(bytes) / u128::from(total)) as u64;
+            range.bytes = part_of(range.bytes, bytes, total);
         }
         self
     }
 
-    /// The last offset from which at least `limit` bytes are left, and never none. Or else 0.
+    /// The last offset from which a [`SizeSum`] of at least `limit` is left, and never nothing. Or else 0.
     pub fn expiry(&self, limit: u64) -> Offset {
-        let mut kept = 0;
+        let mut kept = SizeSum::default();
         let last = self.0.iter().rfind(|it| {
-            kept += it.bytes;
-            kept - it.bytes >= limit.max(1)
+            let is_past = kept.reaches(limit.max(1));
+            kept.add(it.basis, it.bytes);
+            is_past
         });
         last.map_or(Offset(0), |it| it.end)
     }
@@ -124,9 +208,11 @@ impl FromIterator<SizedRange> for EventSizes {
         let (mut merged, mut later) = (Vec::<SizedRange>::new(), 0);
         for range in Vec::from_iter(ranges).into_iter().rev() {
             match merged.last_mut() {
-                Some(next) if range.bytes + next.bytes <= later / PRECISION => {
-                    next.bytes += range.bytes;
-                    next.compression = next.compression.min(range.compression);
+                Some(next)
+                    if range.bytes + next.bytes <= later / PRECISION
+                        && range.basis.is_like(next.basis) =>
+                {
+                    *next = range.followed_by(*next);
                 }
                 next => {
                     later += next.map_or(0, |it| it.bytes);
@@ -143,11 +229,24 @@ impl FromIterator<SizedRange> for EventSizes {
 mod tests {
     use super::*;
 
+    fn range(end: u64, bytes: u64, basis: SizeBasis) -> SizedRange {
+        SizedRange { end: Offset(end), bytes, compression: FirstCompression::Uncompressed, basis }
+    }
+
+    #[test]
+    fn each_basis_keeps_its_offsets_through_merges_and_new_measurements() {
+        use SizeBasis::{Copied, Examined, Sampled};
+        let old = [range(5, 1, Copied), range(10, 1, Sampled(3)), range(15, 1, Sampled(7))];
+        let first = EventSizes::from_iter(old.into_iter().chain([range(40, 1000, Examined)]));
+        let again = first.measured_again(Offset(0), vec![range(20, 40, Examined)]);
+        let parts = [range(5, 10, Copied), range(15, 20, Sampled(3)), range(20, 10, Examined)];
+        assert_eq!(again.0, parts);
+    }
+
     #[test]
     fn few_ranges_meet_any_limit_and_never_keep_less() {
         const EVENTS: u64 = 20_000;
-        let compression = FirstCompression::Uncompressed;
-        let one = |end| EventSizes(vec![SizedRange { end: Offset(end), bytes: 100, compression }]);
+        let one = |end| EventSizes(vec![range(end, 100, SizeBasis::Examined)]);
         let sizes = (1..=EVENTS).fold(EventSizes::default(), |all, it| all.followed_by(&one(it)));
         assert!(sizes.0.len() < 250 && sizes.bytes() == 100 * EVENTS);
         for limit in (1..=100 * EVENTS).step_by(997) {

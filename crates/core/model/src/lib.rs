@@ -54,7 +54,7 @@ pub use cut::{
 };
 pub use early_dates::EarlyDates;
 pub use event_ages::EventAges;
-pub use event_sizes::{EventSizes, FirstCompression, LoggedSizes, SizedRange};
+pub use event_sizes::{EventSizes, FirstCompression, LoggedSizes, SizeBasis, SizeSum, SizedRange};
 pub use events_change::EventsChange;
 pub use id_age::{CallersTime, IdAge};
 pub use ids::{

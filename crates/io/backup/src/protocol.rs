@@ -11,11 +11,13 @@ use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
 use kore_node::{CheckpointCursor, SnapshotChunk};
-use kore_storage::{EventStore, ReadMiss};
+use kore_storage::{EventStore, ReadMiss, SizeAnswer, SizeQuestion};
 use serde::{Deserialize, Serialize};
 
 /// The most that one read asks for. It may get one block or one record batch more.
 pub const OBJECT_BYTES_MAX: u64 = 4 << 20;
+/// The most questions that one [`NodeRequest::Sizes`] may have.
+pub const SIZE_QUESTIONS_MAX: usize = 64;
 /// After this long a node answers with what it has read from the tier, well before the backup gives up.
 const TIER_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -36,6 +38,8 @@ pub enum NodeRequest {
     Ticket,
     /// Says that there is a standby, and that the store had no promotion after this ticket was issued.
     NotPromoted(LeaseTicket),
+    /// Asks what an earlier release's events take on the node. Their partitions' leader uses it.
+    Sizes(Vec<SizeQuestion>),
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -67,6 +71,8 @@ pub enum NodeResponse {
     Stored(Vec<StoredOffsets>),
     Done,
     Ticket(LeaseTicket),
+    /// An answer for each question, in order.
+    Sizes(Vec<SizeAnswer>),
 }
 
 /// An instant in one node's process. It keeps a late request from granting a site lease.
@@ -121,7 +127,8 @@ impl NodeRequest {
             | Self::ReadFile(_)
             | Self::ReadEvents(_)
             | Self::HoldEvents(_)
-            | Self::Stored(_) => false,
+            | Self::Stored(_)
+            | Self::Sizes(_) => false,
         }
     }
 }
@@ -296,6 +303,13 @@ pub fn stored(store: &EventStore, partition: PartitionId) -> NodeResponse {
         StoredOffsets { stream, retained: (start, end), holes }
     };
     NodeResponse::Stored(store.unreadable(partition).into_iter().map(of).collect())
+}
+
+/// Answers a [`NodeRequest::Sizes`].
+pub fn sizes(store: &EventStore, questions: &[SizeQuestion]) -> NodeResponse {
+    let answer = || questions.iter().map(|it| store.answer_size_question(it).ok()).collect();
+    let answers = (questions.len() <= SIZE_QUESTIONS_MAX).then(answer).flatten();
+    answers.map_or(NodeResponse::Unavailable, NodeResponse::Sizes)
 }
 
 /// Encodes a request or a response.

@@ -1,9 +1,9 @@
 //! Measures the events that a restore puts in the tier, if the backup has no size for them.
 //!
-//! No disk will have them, so a leader could measure only their objects, which are not compressed. Every
-//! machine must come to the same sizes, so they depend on no setting of a node.
+//! No disk will have them, so a leader would count them as nothing, and no lower limit could delete them.
+//! Every machine must come to the same sizes, so they depend on no setting of a node.
 
-use kore_model::{EventSizes, FirstCompression, Offset, SizedRange};
+use kore_model::{EventSizes, FirstCompression, Offset, SizeBasis, SizedRange};
 use kore_storage::EventStoreConfig;
 
 /// The sizes of one stream partition.
@@ -43,8 +43,8 @@ impl RestoredSizes {
         if !self.run.is_empty() {
             let packed = kore_compression::shrink_to(&self.run, 100);
             let bytes = packed.map_or(self.run.len(), |it| it.len()) as u64;
-            let range =
-                SizedRange { end: self.end, bytes, compression: FirstCompression::Percent(100) };
+            let (compression, basis) = (FirstCompression::Percent(100), SizeBasis::Copied);
+            let range = SizedRange { end: self.end, bytes, compression, basis };
             self.all = self.all.followed_by(&EventSizes::from_iter([range]));
             self.run.clear();
         }

@@ -293,6 +293,26 @@ fn retention_unlists_whole_objects_and_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn events_that_left_the_disk_before_they_were_measured_count_as_nothing() {
+    let (mut old, upgraded) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
+    old.work(LATER);
+    upgraded.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, old.listed()));
+    upgraded.events.extend_to(STREAM, PARTITION, Offset(30));
+    assert_eq!(upgraded.expire(Retention::FOR_EVER, true), []);
+    // Their objects take thirty times as much, but do not show what a disk had taken.
+    let retention = Retention { bytes: Some(1000), ..Retention::FOR_EVER };
+    assert_eq!(upgraded.expire(retention, true), []);
+
+    let (time, later) = (Timestamp(30_000), [Event::new("key", vec![0; 1000])]);
+    upgraded.events.append(STREAM, PARTITION, Offset(30), time, &later).unwrap();
+    upgraded.events.sync(STREAM, PARTITION).unwrap();
+    let limits = |_| Some(retention.into());
+    let plan = upgraded.events.plan_retention(StoreTime::steady(LATER), limits, |_, _| true);
+    let changes = plan.unwrap().confirmed(|_| true).into_iter().map(|(_, it)| it.change);
+    assert_eq!(Vec::from_iter(changes), [TierChange::Expire(Offset(30))]);
+}
+
+#[test]
 fn a_leaders_own_log_start_offset_is_never_proposed() {
     let mut replica = Replica::with(0..30, 4000);
     // An earlier release has deleted these events here, and not on the other replicas.

@@ -4,7 +4,8 @@
 //! is the live one, and it stops at the limit. It writes nothing, so a limit frees a full disk too.
 //! The live events of a logged range count what they would take here, compressed at least as well as they
 //! first were. That needs no memory of a pass. They also count no more than
-//! [their share](super::surviving_sizes) of its size.
+//! [their share](super::surviving_sizes) of its size, or than they would in its
+//! [densest bundle](super::bundle_sizes), unless each of its bundles was examined.
 //!
 //! The limit deletes nothing until a count has covered every event that the log had when it was first
 //! found to be over that limit. Replaced events and tombstones never push out a live key, however late
@@ -12,7 +13,9 @@
 
 use std::sync::Arc;
 
-use kore_model::{EventLogId, EventSizes, FirstCompression, Offset, SizedRange, StreamId};
+use kore_model::{
+    EventLogId, EventSizes, FirstCompression, Offset, SizeBasis, SizeSum, SizedRange, StreamId,
+};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -78,7 +81,7 @@ pub struct LiveKeyCount {
     seen: Vec<u64>,
     logged: EventSizes,
     /// What the live events after `range` count.
-    bytes: u64,
+    sum: SizeSum,
     range: CountedRange,
     /// Live events of `range` that have yet to be compressed.
     run: Vec<u8>,
@@ -94,6 +97,7 @@ struct CountedRange {
     bytes: u64,
     /// Earlier values of those two.
     marks: Vec<(Offset, u64)>,
+    live_events: u64,
 }
 
 impl LiveKeys {
@@ -193,6 +197,7 @@ impl LiveKeyCount {
                 &mut self.run,
             );
             self.range.first = batch.first;
+            self.range.live_events += live.len() as u64;
         }
         self.range.share.iter_mut().for_each(|it| it.note(batch.len, self.run.len() - before));
         if self.percent().is_none() || self.run.len() >= self.log.directory.config.extent_bytes {
@@ -225,11 +230,17 @@ impl LiveKeyCount {
     fn begin_range(&mut self, logged: Option<SizedRange>) -> Option<CountOutcome> {
         self.end_run();
         let next = CountedRange { share: logged.map(RangeShare::new), ..CountedRange::default() };
-        let CountedRange { share, first, bytes, marks } = std::mem::replace(&mut self.range, next);
-        let most = share
-            .map_or(bytes, |it| it.bytes().max(self.log.least_size(bytes)).min(it.logged.bytes));
-        let (counted, room) = (bytes.min(most), self.limit.saturating_sub(self.bytes).max(1));
-        self.bytes += counted;
+        let CountedRange { share, first, bytes, marks, live_events } =
+            std::mem::replace(&mut self.range, next);
+        let basis = share.map_or(SizeBasis::Examined, |it| it.logged.basis);
+        let most = share.map_or(bytes, |it| match basis {
+            SizeBasis::Sampled(least) if basis != SizeBasis::SAMPLED => {
+                it.bytes().min(live_events.saturating_mul(least.into()))
+            }
+            _ => it.bytes().max(self.log.least_size(bytes)).min(it.logged.bytes),
+        });
+        let counted = bytes.min(most);
+        let room = self.limit.saturating_sub(self.sum.add(basis, counted)).max(1);
         let fills = |part: u64| {
             u128::from(part) * u128::from(counted) >= u128::from(room) * u128::from(bytes)
         };
@@ -281,7 +292,7 @@ impl PartitionLog {
             page_starts: Vec::new(),
             seen: Vec::new(),
             logged: EventSizes::default(),
-            bytes: 0,
+            sum: SizeSum::default(),
             range: CountedRange::default(),
             run: Vec::new(),
         })

@@ -4,13 +4,15 @@
 //! - An event is measured once, by what it takes in the leader's segments. Its logged size never rises.
 //! - A *copy* may take more than the events first did. If any were copied before they were measured,
 //!   they count as if compressed, and the sizes are scaled down until they put the stream over no limit.
+//!   Those are estimates, which [a limit does not add](kore_model::SizeSum) to the sizes of other events.
 //! - The log also says how well events were first compressed, which a compacted stream's limit needs.
-//! - A hole counts as no bytes, so it can only make a stream keep more.
+//! - A hole counts as no bytes, so it can only make a stream keep more. So do events that are only in the tier.
 
 use std::collections::BTreeMap;
 
 use kore_model::{
-    EventSizes, FirstCompression, LoggedSizes, Offset, Retention, SizedRange, StreamId, TierChange,
+    EventSizes, FirstCompression, LoggedSizes, Offset, Retention, SizeBasis, SizedRange, StreamId,
+    TierChange,
 };
 
 use super::EventStore;
@@ -43,6 +45,8 @@ pub struct CopiedEvents {
     /// The limit in bytes and the share, when unmeasured copies were first seen. Limits that are
     /// lowered later are meant to take effect.
     limits: Option<[u64; 2]>,
+    /// The [found sizes](super::found_sizes) that every replica has answered for, until they are logged.
+    pub(super) settled: Option<EventSizes>,
 }
 
 /// The extents that a measurement reads, to find how well they are compressed. Any other is taken to be
@@ -50,7 +54,8 @@ pub struct CopiedEvents {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ExaminedExtents {
     None,
-    /// It costs little, and the stream may be compacted one day.
+    /// It costs little, and the stream may be compacted one day. So are those that are no copies and were
+    /// written before a restart, which forgot [their bundles' sizes](super::bundle_sizes).
     FirstOfEachSegment,
     All,
 }
@@ -72,6 +77,7 @@ impl CopiedEvents {
 
     pub fn truncate(&mut self, end: Offset) {
         (self.found_to, self.backfilled_to) = (self.found_to.min(end), self.backfilled_to.min(end));
+        self.settled = None;
     }
 
     /// The offset after the last event that may be a copy.
@@ -109,12 +115,15 @@ impl PartitionLog {
             self.copies.lock().note_backfill(lacking.end);
         }
         let room = self.copies.lock().room(from, logged.as_ref(), limits);
+        if let Some(settled) = self.settled_sizes(start, &known) {
+            return Ok((settled.clone(), Some(TierChange::Measure(Offset(0), settled))));
+        }
         if let Some(compacted) = self.compacted_sizes(start, &known)? {
             return Ok((compacted.clone(), Some(TierChange::Measure(Offset(0), compacted))));
         }
         let least = match limits.retention.bytes.or(limits.share) {
             Some(_) => 1,
-            // Once the events have left the disk, only their uncompressed size is known.
+            // Once the events have left the disk, they would count as nothing.
             None if self.with_objects(|list| list.from(from).next().is_some()) => 0,
             None if logged.is_none() || room.is_some() => FIRST_BYTES_MIN,
             None => UNLIMITED_BYTES_MIN,
@@ -126,7 +135,17 @@ impl PartitionLog {
         };
         let end = if is_due { self.end() } else { from };
         let copied_to = room.map_or(Offset(0), |_| self.copies.lock().end(logged.as_ref()));
-        let new = self.sizes_of(from, end, copied_to, examined, known.ranges().last())?;
+        let mut new = self.sizes_of(from, end, copied_to, examined, known.ranges().last())?;
+        let mut first = from;
+        for range in &mut new {
+            range.basis = match std::mem::replace(&mut first, range.end) {
+                first if first < copied_to && logged.is_none() => SizeBasis::Found,
+                first if first < copied_to => SizeBasis::Copied,
+                _ if examined == ExaminedExtents::All => SizeBasis::Examined,
+                first => self.bundle_sizes.lock().basis_from(first),
+            };
+        }
+        let new = EventSizes::from_iter(new);
         if new.end() <= from {
             return Ok((known, None));
         }
@@ -164,15 +183,19 @@ impl PartitionLog {
         if before.bytes() <= share.bytes().min(self.written_bytes_in(&(Offset(0)..clean_to))) {
             return Ok(None);
         }
-        let stored = self.sizes_of(start, clean_to, Offset(0), ExaminedExtents::None, None)?;
-        let stored = stored.with_compression_of(known);
+        let stored = known.measured_again(start, self.stored_sizes(start, clean_to)?);
         let bytes = share.bytes().clamp(self.least_size(stored.bytes()), stored.bytes());
         let is_lower = stored.end() == clean_to && bytes < before.bytes();
         let compacted = if bytes == share.bytes() { share } else { stored.scaled_to(bytes) };
         Ok(is_lower.then(|| compacted.followed_by(&after)))
     }
 
-    /// What the events from `from` take in segments, or else in objects, up to about `end`. It stops
+    /// What the events from `from` take here, by extent, up to about `end`.
+    pub(super) fn stored_sizes(&self, from: Offset, end: Offset) -> Result<Vec<SizedRange>> {
+        self.sizes_of(from, end, Offset(0), ExaminedExtents::None, None)
+    }
+
+    /// What the events from `from` take in segments, up to about `end`. It stops
     /// at any that are only in memory. Those before `copied_to` count as if compressed.
     fn sizes_of(
         &self,
@@ -181,42 +204,43 @@ impl PartitionLog {
         copied_to: Offset,
         examined: ExaminedExtents,
         previous: Option<&SizedRange>,
-    ) -> Result<EventSizes> {
+    ) -> Result<Vec<SizedRange>> {
         let unwritten = self.tail.lock().unwritten_offsets();
         let end = unwritten.iter().find(|it| it.end > from).map_or(end, |it| it.start.min(end));
         let mut sizes = Vec::new();
         while from < end {
             let previous = sizes.last().or(previous);
             let read = |it: &EventSegment| {
-                let mut sizes = self.sizes_in_segment(it, from, examined, previous)?;
+                let mut sizes = self.sizes_in_segment(it, from, copied_to, examined, previous)?;
                 let copies = sizes.partition_point(|it| it.end <= copied_to);
                 self.count_as_compressed(it, &mut sizes[..copies])?;
                 Ok((it.file_id.first, sizes))
             };
             let (first, local) = self.read_segment(|it| it.at_or_after(from), read)?.unzip();
             let lacking = from..first.unwrap_or(end);
-            sizes.extend(self.with_objects(|list| list.sizes_in(lacking)));
+            sizes.extend(self.with_objects(|list| list.empty_range(lacking)));
             let Some(local) = local.filter(|it| !it.is_empty()) else { break };
             sizes.extend(local);
             from = sizes.last().map_or(end, |it: &SizedRange| it.end);
         }
-        Ok(sizes.into_iter().collect())
+        Ok(sizes)
     }
 
     fn sizes_in_segment(
         &self,
         segment: &EventSegment,
         mut from: Offset,
+        copied_to: Offset,
         examined: ExaminedExtents,
         previous: Option<&SizedRange>,
     ) -> Result<Vec<SizedRange>> {
-        let disk = &*self.directory.disk;
+        let (disk, forgotten) = (&*self.directory.disk, copied_to..self.copies.lock().found_to);
         let mut compression = previous.map_or(FirstCompression::Uncompressed, |it| it.compression);
         let mut sizes = segment.sizes_from(disk, from)?;
         for range in &mut sizes {
             if examined == ExaminedExtents::All
                 || (examined == ExaminedExtents::FirstOfEachSegment
-                    && from <= segment.file_id.first)
+                    && (from <= segment.file_id.first || forgotten.contains(&from)))
             {
                 compression = segment.compression_from(disk, from)?;
             }
@@ -247,8 +271,10 @@ impl PartitionLog {
         }
     }
 
-    /// By how much its segments exceed the logged sizes of their retained events.
+    /// By how much its segments exceed the logged sizes of their retained events. Those that its limit keeps
+    /// only in doubt count as nothing, or the stream could be full before that limit frees any room.
     fn excess_bytes(&self) -> u64 {
+        let limit = self.write_lock.lock().and_then(|it| it.bytes).unwrap_or(u64::MAX);
         let (start, segments) = (self.start_offset(), self.segment_list.lock());
         self.with_objects(|list| {
             let nothing = LoggedSizes::default();
@@ -257,7 +283,8 @@ impl PartitionLog {
             let known = segments.intact().map_while(|it| it.part_before(known_to));
             let (offsets, bytes) =
                 known.reduce(|a, b| (a.0.start..b.0.end, a.1 + b.1)).unwrap_or_default();
-            bytes.saturating_sub(sizes.bytes_around(offsets.start.max(start)..offsets.end))
+            let logged = sizes.bytes_around(offsets.start.max(start)..offsets.end);
+            bytes.saturating_sub(logged.saturating_sub(sizes.kept_in_doubt(limit)))
         })
     }
 }

@@ -15,12 +15,14 @@
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
+mod bundle_sizes;
 mod bundles;
 mod change;
 mod compaction;
 mod consistency;
 mod directory;
 pub(crate) mod file_name;
+mod found_sizes;
 mod hold;
 mod index;
 mod live_keys;
@@ -55,6 +57,7 @@ use parking_lot::Mutex;
 pub use self::compaction::CompactionPass;
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
+pub use self::found_sizes::{SizeAnswer, SizeQuestion};
 use self::hold::HoldLeases;
 use self::logs::{LogTable, log_id};
 pub use self::measuring::StreamLimits;
@@ -153,6 +156,7 @@ pub struct EventStore {
     flush_lock: Mutex<Vec<Weak<PartitionLog>>>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     ages: Mutex<BTreeMap<PartitionId, EventAges>>,
+    size_questions: Mutex<BTreeMap<PartitionLogId, SizeQuestion>>,
     holds: HoldLeases,
     early_dates: Mutex<BTreeMap<PartitionId, kore_model::EarlyDates>>,
     usage: Arc<TailMemory>,
@@ -180,6 +184,7 @@ impl EventStore {
             epochs: Mutex::default(),
             early_dates: Mutex::default(),
             ages: Mutex::default(),
+            size_questions: Mutex::default(),
             holds: HoldLeases::default(),
             usage,
         };

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kore_model::{FirstCompression, LoggedSizes, Offset, SizedRange, TierObject, Timestamp};
+use kore_model::{
+    FirstCompression, LoggedSizes, Offset, SizeBasis, SizedRange, TierObject, Timestamp,
+};
 use rangemap::RangeSet;
 
 /// The objects of one stream partition. They never overlap, but there may be offsets between them.
@@ -135,14 +137,12 @@ impl ObjectList {
         old.last().map_or(Offset(0), |it| it.end)
     }
 
-    /// About what these offsets take in each object.
-    pub(super) fn sizes_in(&self, offsets: Range<Offset>) -> Vec<SizedRange> {
-        let part = |object: &TierObject| {
-            let (first, end) = (object.first.max(offsets.start), object.end.min(offsets.end));
-            let bytes = object.bytes * (end.0 - first.0) / (object.end.0 - object.first.0);
-            SizedRange { end, bytes, compression: FirstCompression::Uncompressed }
-        };
-        self.overlapping(offsets.clone()).filter(|_| !offsets.is_empty()).map(part).collect()
+    /// A range of no bytes up to the last of these offsets that is in an object. That is not compressed,
+    /// so it does not show what its events first took.
+    pub(super) fn empty_range(&self, offsets: Range<Offset>) -> Option<SizedRange> {
+        let last = self.overlapping(offsets.clone()).filter(|_| !offsets.is_empty()).last()?;
+        let (compression, basis) = (FirstCompression::Uncompressed, SizeBasis::SAMPLED);
+        Some(SizedRange { end: last.end.min(offsets.end), bytes: 0, compression, basis })
     }
 
     pub(super) fn add(&mut self, object: TierObject) {

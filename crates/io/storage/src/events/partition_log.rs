@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use kore_model::{Offset, Retention, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::bundle_sizes::BundleSizes;
 use super::consistency::has_stale;
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, PartitionLogId};
@@ -55,7 +56,8 @@ pub struct PartitionLog {
     pub unsynced_backfill: AtomicU64,
     /// Whether the first segment was last found to be worth [shortening](super::oversized).
     pub awaits_shortening: AtomicBool,
-    /// No other lock is taken while one of these five is held.
+    /// No other lock is taken while one of these six is held.
+    pub bundle_sizes: Mutex<BundleSizes>,
     pub copies: Mutex<CopiedEvents>,
     pub live_keys: Mutex<LiveKeys>,
     /// Whether the log may end within a transaction. It is locked before any other.
@@ -112,6 +114,7 @@ impl PartitionLog {
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),
             awaits_shortening: false.into(),
+            bundle_sizes: Mutex::default(),
             live_keys: Mutex::default(),
             is_publishing: Mutex::default(),
             emptied: Mutex::default(),

@@ -98,6 +98,10 @@ impl EventStore {
                 let id = EventLogId { stream, partition };
                 let command = |change| (term, TierCommand { log: id, change });
                 let (sizes, measured) = log.measure(limits)?;
+                if let Some(question) = log.size_question() {
+                    self.size_questions.lock().insert(log.id, question);
+                    self.directory.streams.note_change(stream);
+                }
                 let noted_to =
                     self.ages.lock().get(&partition).map(EventAges::end).unwrap_or_default();
                 plan.expiries.extend(log.expiry(retention, cutoff, noted_to, &sizes)?.map(command));

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{FirstCompression, Offset, SizedRange, Timestamp};
+use kore_model::{FirstCompression, Offset, SizeBasis, SizedRange, Timestamp};
 use kore_records::RecordBatch;
 
 use super::consistency::{CompactedSegment, is_stale};
@@ -530,7 +530,7 @@ impl EventSegment {
             }
             let (end, compression) =
                 (extent.end.min(self.summary.end), FirstCompression::Uncompressed);
-            sizes.push(SizedRange { end, bytes, compression });
+            sizes.push(SizedRange { end, bytes, compression, basis: SizeBasis::SAMPLED });
         }
         Ok(sizes)
     }

@@ -58,12 +58,12 @@ impl SurvivingSizes {
     /// Lowers each range of `logged` that these cover to what was kept of it.
     pub fn lower(&self, logged: &EventSizes) -> EventSizes {
         let mut start = Offset(0);
-        let lower = |&SizedRange { end, bytes, compression }: &SizedRange| {
+        let lower = |range @ &SizedRange { end, bytes, .. }: &SizedRange| {
             let start = std::mem::replace(&mut start, end);
             let first = self.0.partition_point(|it| it.logged.end <= start);
             let around = self.0.get(first..=self.0.partition_point(|it| it.logged.end < end));
             let kept = around.map_or(bytes, |all| all.iter().map(RangeShare::bytes).sum());
-            SizedRange { end, bytes: bytes.min(kept), compression }
+            SizedRange { bytes: bytes.min(kept), ..*range }
         };
         logged.ranges().iter().map(lower).collect()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_model::{
     Bundle, Compaction, Compression, Event, EventAges, EventLogId, LoggedSizes, Offset, Retention,
-    Term, TierChange, TierUpdate, Timestamp,
+    SizedRange, Term, TierChange, TierUpdate, Timestamp,
 };
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, StoreTime, StreamLimits};
 use rand::{RngCore, SeedableRng};
@@ -111,6 +111,16 @@ impl Replica {
         restarted
     }
 
+    /// Settles the sizes of an earlier release's events, as the leader.
+    fn ask(&self, peers: &[&Self], limit: Retention) {
+        (0..2).for_each(|_| self.lead(limit));
+        let [question] = &self.store.take_size_questions()[..] else { panic!("it asks once") };
+        let answers = peers.iter().map(|it| it.store.answer_size_question(question).unwrap());
+        self.store.settle_sizes(question, &Vec::from_iter(answers));
+        self.lead(limit);
+        assert!(self.logged().unwrap().sizes.found().is_empty());
+    }
+
     fn is_full(&self) -> bool {
         self.store.quota_sizes(|_| Some(LIMIT))[&STREAM] >= LIMIT
     }
@@ -167,13 +177,7 @@ fn a_copy_that_takes_more_than_the_quota_is_not_full_until_new_events_fill_it() 
 fn events_that_an_earlier_release_kept_stay_until_their_limit_is_lowered() {
     let old = Replica::new(false);
     // They do not compress, so they are far over the limit however they are counted.
-    for offset in 0..200 {
-        let mut noise = vec![0; VALUE_BYTES];
-        ChaCha8Rng::seed_from_u64(offset).fill_bytes(&mut noise);
-        let events = [Event::new("key", noise)];
-        old.store.append(STREAM, FIRST, Offset(offset), Timestamp(0), &events).unwrap();
-    }
-    old.store.sync(STREAM, FIRST).unwrap();
+    write_noise(&old, 200, VALUE_BYTES);
     let upgraded = old.restart(None);
     (0..3).for_each(|_| upgraded.lead(LIMITED));
     assert_eq!(upgraded.kept(), 200);
@@ -214,7 +218,6 @@ fn an_unpacked_copy_that_goes_on_leading_keeps_what_fitted_and_still_obeys_its_l
 }
 
 #[test]
-#[should_panic(expected = "known issue 4000")]
 fn events_that_their_producer_compressed_best_stay_though_a_copy_leads_after_the_upgrade() {
     let original = Replica::new(true);
     write_well_compressed_bundles(&original);
@@ -227,7 +230,94 @@ fn events_that_their_producer_compressed_best_stay_though_a_copy_leads_after_the
         leader.offsets().start
     };
     assert_eq!(start_under(&original), Offset(0));
-    assert_eq!(start_under(&original.copy()), Offset(0), "known issue 4000");
+    assert_eq!(start_under(&original.copy()), Offset(0));
+}
+
+/// A replica with well compressed bundles, and a limit that is twice what they take.
+fn half_full_of_bundles() -> (Replica, Retention) {
+    let original = Replica::new(true);
+    write_well_compressed_bundles(&original);
+    let bytes = Some(2 * original.store.stream_sizes()[&STREAM]);
+    (original, Retention { bytes, ..LIMITED })
+}
+
+#[test]
+fn once_the_replicas_have_answered_a_copy_keeps_what_the_original_would_and_no_more() {
+    let (original, limit) = half_full_of_bundles();
+    let [copy, lacking] = [original.copy(), Replica::new(true)];
+    lacking.store.extend_to(STREAM, FIRST, original.offsets().end);
+    lacking.write(0..1, true);
+    let starts_under = |old: &Replica, peers: &[&Replica]| {
+        let leader = old.restart(None);
+        leader.ask(peers, limit);
+        [2500, 2500, 1500].map(|events| {
+            leader.write(0..events, true);
+            leader.lead(limit);
+            leader.offsets().start
+        })
+    };
+    let starts = starts_under(&original, &[]);
+    assert!(starts[0] == Offset(0) && starts[1] > Offset(0), "{starts:?}");
+    assert_eq!(starts_under(&copy, &[&copy, &original]), starts);
+    assert_eq!(starts_under(&original, &[&copy, &lacking, &Replica::new(true)]), starts);
+}
+
+#[test]
+fn a_restored_copy_keeps_what_its_producer_compressed_best_until_later_events_fill_the_limit() {
+    let (original, limit) = half_full_of_bundles();
+    let restored_to = original.offsets().end;
+    let leader = original.copy().restart(Some(LoggedSizes { restored_to, ..Default::default() }));
+    leader.lead(limit);
+    leader.write(0..3500, true);
+    leader.lead(limit);
+    assert_eq!(leader.offsets().start, Offset(0));
+    // What it keeps in doubt must not stop the writes that end the doubt.
+    let share = limit.bytes.unwrap() * 5 / 4;
+    assert!(leader.store.quota_sizes(|_| Some(share))[&STREAM] < share);
+    leader.write(0..5000, true);
+    leader.lead(limit);
+    assert!(leader.offsets().start >= restored_to);
+}
+
+#[test]
+fn new_keys_push_out_no_live_key_whose_size_is_an_estimate_though_a_pass_has_run() {
+    let (original, limit) = half_full_of_bundles();
+    let (leader, retention) = (original.copy().restart(None), compacted(limit.bytes));
+    leader.lead(retention);
+    for _ in 0..4 {
+        leader.write(1000..6000, true);
+        leader.lead(retention);
+        leader.compact(retention);
+        leader.lead(retention);
+        assert_eq!(leader.offsets().start, Offset(0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 5100")]
+fn a_lower_limit_keeps_a_restored_copy_that_would_fit_it_as_first_stored() {
+    let (original, limit) = half_full_of_bundles();
+    let restored_to = original.offsets().end;
+    let leader = original.copy().restart(Some(LoggedSizes { restored_to, ..Default::default() }));
+    leader.lead(Retention::FOR_EVER);
+    leader.lead(limit);
+    assert_eq!(leader.offsets().start, Offset(0), "known issue 5100");
+}
+
+#[test]
+fn a_damaged_extent_of_a_copy_counts_as_nothing_and_deletes_nothing() {
+    let old = Replica::new(false);
+    old.write(0..200, true);
+    let (path, size) = old.disk.files().remove(0);
+    for byte in (0..size).step_by(1999) {
+        let leader = old.restart(None);
+        leader.disk.flip_bit(&path, 8 * byte);
+        (0..3).for_each(|_| leader.lead(LIMITED));
+        leader.write(200..220, true);
+        leader.lead(LIMITED);
+        assert_eq!(leader.kept(), 220, "byte {byte}");
+        assert_eq!(leader.logged().unwrap().sizes.end(), Offset(220), "byte {byte}");
+    }
 }
 
 #[test]
@@ -456,7 +546,6 @@ fn live_keys_stay_though_their_producer_compressed_them_far_better_than_a_node_d
 }
 
 #[test]
-#[should_panic(expected = "known issue 3301")]
 fn live_keys_of_a_producer_that_was_in_no_sample_stay_once_compaction_is_turned_on() {
     let replica = Replica::new(true);
     replica.write([0], true);
@@ -466,7 +555,51 @@ fn live_keys_of_a_producer_that_was_in_no_sample_stay_once_compaction_is_turned_
     replica.lead(retention);
     replica.compact(retention);
     replica.lead(retention);
-    assert_eq!(replica.offsets().start, Offset(0), "known issue 3301");
+    assert_eq!(replica.offsets().start, Offset(0));
+}
+
+#[test]
+fn unsampled_live_keys_stay_among_larger_replaced_events_on_a_copy_and_after_a_restart() {
+    for restarts in [false, true] {
+        let mut original = Replica::new(true);
+        original.write([0], true);
+        write_well_compressed_bundles(&original);
+        let limit = original.store.stream_sizes()[&STREAM] / 2;
+        write_noise(&original, 200, 100_000);
+        if restarts {
+            original = Replica::on(original.disk.copy(), true);
+            original.hear(LoggedSizes::default());
+        }
+        original.lead(Retention::FOR_EVER);
+        let leader = Replica::on(original.copy().disk.copy(), true);
+        // Many later events would merge the bundles' ranges with those that compress far worse.
+        let logged = original.logged().unwrap();
+        let later =
+            SizedRange { end: Offset(u64::MAX), bytes: 1 << 40, ..logged.sizes.ranges()[0] };
+        let merged = logged.sizes.followed_by(&[later].into_iter().collect());
+        leader.hear(LoggedSizes { sizes: merged.split(logged.sizes.end()).0, ..logged });
+        let start_with = |limit| {
+            for _ in 0..3 {
+                leader.compact(compacted(Some(limit)));
+                leader.lead(compacted(Some(limit)));
+            }
+            leader.offsets().start
+        };
+        assert_eq!(start_with(limit), Offset(0));
+        assert!(start_with(limit / 3) > Offset(0));
+    }
+}
+
+/// Writes events of one key, which do not compress.
+fn write_noise(replica: &Replica, events: u64, value_bytes: usize) {
+    let first = replica.offsets().end.0;
+    for offset in first..first + events {
+        let mut noise = vec![0; value_bytes];
+        ChaCha8Rng::seed_from_u64(offset).fill_bytes(&mut noise);
+        let events = [Event::new("key", noise)];
+        replica.store.append(STREAM, FIRST, Offset(offset), Timestamp(0), &events).unwrap();
+    }
+    replica.store.sync(STREAM, FIRST).unwrap();
 }
 
 #[test]

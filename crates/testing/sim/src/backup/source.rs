@@ -176,7 +176,9 @@ impl BackupRun {
             (_, NodeRequest::NotPromoted(ticket)) => {
                 Some(world.cluster.grant_site_lease(host, self.source.random(), ticket))
             }
-            (_, NodeRequest::Stored(_)) => unreachable!("no backup asks that"),
+            (_, NodeRequest::Stored(_) | NodeRequest::Sizes(_)) => {
+                unreachable!("no backup asks that")
+            }
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),
             (_, NodeRequest::ReadEvents(read)) => Some(world.cluster.read_events(host, read)),
         };

@@ -19,7 +19,7 @@ use kore_wire::pb;
 
 use crate::stored_data::open_brief;
 use crate::support::command::{command, finish};
-use crate::support::{Kore, STREAM, committed, soon, until};
+use crate::support::{Kore, STREAM, committed, noise, soon, until};
 
 /// Node 0 leads it.
 const FIRST: StreamPartition = StreamPartition(0);
@@ -339,6 +339,51 @@ async fn a_new_replica_gets_the_events_that_one_peer_has_dropped_and_another_has
     kore.nodes.restart(2).unwrap();
     kore.settle().await;
     until_whole(&kore, 2).await;
+}
+
+/// Under 64 KiB of a stream with no limit have no logged size, just like an earlier release's events.
+#[tokio::test]
+async fn new_events_push_out_unmeasured_ones_only_once_every_replica_has_said_what_those_take() {
+    let options = Options { partitions: 1, secure: true, ..Kore::options(3) };
+    let (mut kore, store) = (Kore::start_with(options).await, tempfile::tempdir().unwrap());
+    // A backup has at least one replica write its events.
+    let flush =
+        |kore: &Kore| _ = kore.run(&format!("backup create {}", store.path().display())).text();
+    let append = async |kore: &Kore, stream: &str, bytes| {
+        kore.client.append(stream, Event::new("key", noise(bytes))).await.unwrap()
+    };
+    // The partition's log has an earlier plan's commands before the one that expires this event.
+    let until_retention_has_run = async |kore: &Kore, name: &str| {
+        let brief = Retention { age: Duration::from_secs(1), ..Retention::default() };
+        kore.client.create_stream(name, None, brief).await.unwrap();
+        append(kore, name, 1).await;
+        until("it expires", async || first_kept(kore, name).await == 1).await;
+    };
+    // Each gets a segment of its own on every node. In one extent, they could only go together.
+    for count in 1..=2 {
+        append(&kore, STREAM, 25_000).await;
+        for node in 0..3 {
+            let has_written = || segments(&kore, node).len() == count;
+            until("it has written that", async || {
+                (!has_written()).then(|| flush(&kore));
+                has_written()
+            })
+            .await;
+            kore.nodes.stop(node);
+            kore.nodes.restart(node).unwrap();
+            kore.settle().await;
+        }
+    }
+    kore.nodes.stop(2);
+    kore.run(&format!("stream alter {STREAM} --retention-bytes 85000")).text();
+    until_retention_has_run(&kore, "first").await;
+
+    // It is too large to wait in memory.
+    append(&kore, STREAM, 70_000).await;
+    until_retention_has_run(&kore, "second").await;
+    assert_eq!(first_kept(&kore, STREAM).await, 0);
+    kore.nodes.restart(2).unwrap();
+    until("the limit applies to both", async || first_kept(&kore, STREAM).await == 1).await;
 }
 
 #[tokio::test]

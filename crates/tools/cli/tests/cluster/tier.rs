@@ -537,6 +537,10 @@ async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_co
     for _ in 0..40 {
         kore.client.append(STREAM, kore.event_on(0, "x".repeat(1_000_000))).await.unwrap();
     }
+    kore.run("stream create lowered --partitions 1").text();
+    for _ in 0..18 {
+        kore.client.append("lowered", Event::new("", "x".repeat(1_000_000))).await.unwrap();
+    }
     kore.run(&format!("backup create {backups}")).text();
     fs::create_dir(&tier).unwrap();
     let mut cluster = Cluster::prepare(options(&tier, None)).unwrap();
@@ -560,6 +564,13 @@ async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_co
     await_retention("third").await;
     let page = client.fetch(Fetch::new(STREAM, FIRST, Start::OLDEST)).await.unwrap();
     assert_eq!(page.first, Offset(0));
+
+    shell.read("stream alter lowered --retention-bytes 1000").unwrap();
+    until("they count for something", async || {
+        let page = client.fetch(Fetch::new("lowered", FIRST, Start::OLDEST)).await;
+        page.is_ok_and(|it| it.first > Offset(0))
+    })
+    .await;
 }
 
 #[tokio::test]
