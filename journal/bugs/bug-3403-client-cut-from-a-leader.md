@@ -8,7 +8,14 @@
 - **Cause.** A library sends each call straight to the leader. It waits for another when that one is silent, and the cluster has no reason to elect one.
 - **Test.** `a_client_commits_at_a_leader_that_only_other_nodes_reach` is expected to fail. It covers the Rust library.
 
-No fix was built. These were weighed by reading the five transports:
+The second option below was built in the Rust library, and not kept. A call that had found no leader for 1.5 s went to another node, without `direct`. The test then passed. In one run on three nodes with one replica:
+
+- A put across the cut committed after 2.4 s. A fetch still failed, and so did a retry under an ID that was kept for 25 s.
+- With the leader frozen, the second put ended as unknown. Without the change, it was not attempted.
+
+The code also shows that a node ignores the date of a copy that is not `direct`. That date is what keeps [a delayed retry](bug-3152-brief-id-and-a-fast-clock.md) from being applied twice. So the change would have to leave out chosen IDs, as well as tails and groups.
+
+The other two options were weighed by reading the five transports:
 
 | option | why not yet |
 |---|---|
