@@ -122,7 +122,9 @@ impl Promoter {
     pub async fn try_to_decide(&mut self) -> Result<Result<ChosenCut, ChosenCut>, Error> {
         let (number, mut last) = self.repository.last_step().await?;
         if last == Some(Promotion::Requested(self.id)) {
-            let (taken, checked) = match self.repository.newest_cut(self.id).await {
+            let newest = self.repository.newest_cut(self.id).await;
+            let is_final = newest.as_ref().is_ok_and(|it| it.is_final);
+            let (taken, checked) = match newest {
                 Ok(newest) if !newest.is_final && !self.is_site_lost => return Ok(Err(newest)),
                 Ok(newest) => (newest.taken, self.check(newest).await.map(|()| newest)),
                 // The name of a damaged point still gives its time.
@@ -137,7 +139,9 @@ impl Promoter {
                     if self.is_site_lost && self.on_damage == OnDamage::FallBack =>
                 {
                     (self.repository.warn)(&damage);
-                    self.last_sound_cut(taken).await?.ok_or(damage)?
+                    let mut cut = self.last_sound_cut(taken).await?.ok_or(damage)?;
+                    cut.is_final = is_final && cut.taken > taken;
+                    cut
                 }
                 checked => checked?,
             };
@@ -170,10 +174,11 @@ impl Promoter {
         checked.add_base_while(repository, base, is_needed).await
     }
 
+    /// A base needs no earlier point, so this may be later than the damaged cut.
     async fn last_sound_cut(&mut self, damaged: Timestamp) -> Result<Option<ChosenCut>, Error> {
         let repository = &self.repository.clone();
         let names = &mut repository.base_names().await?;
-        while let Some(base) = repository.pop_sound(names, damaged).await? {
+        while let Some(base) = repository.pop_sound(names, Repository::LATEST).await? {
             // The first check only spares the search.
             if repository.unless_damaged(self.check_base(&base, damaged).await)?.is_some() {
                 let cut = self.last_sound_cut_of(&base, damaged).await?;

@@ -410,3 +410,66 @@ impl Operator {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+    use object_store::{ObjectStore, ObjectStoreExt};
+
+    use super::*;
+
+    #[test]
+    fn a_fall_back_from_a_damaged_final_point_takes_the_base_after_it() -> Judgement {
+        let (volume, rng) = (Arc::new(InMemory::new()), &mut SimRng::new(1));
+        let mut site = FirstSite::start(&volume, rng)?;
+        site.schedule = Schedule { base_every: 10 * ROUND, keep: Duration::MAX, ..site.schedule };
+        site.restart_follower(rng);
+        site.mount.set_faults(StoreFaults::default());
+        let (id, store) = (PromotionId(1), site.truth.clone());
+        let newest_base = || block_on(store.newest_base()).unwrap().unwrap().taken;
+        let newest_cut = || block_on(store.newest_cut(id)).unwrap();
+        let mut run_until = |is_done: &dyn Fn(&FirstSite) -> bool| {
+            while !is_done(&site) {
+                require!(site.world.now() < 10 * ROUND * ROUNDS_MAX, "the backup does not go on");
+                site.run_round()?;
+            }
+            Ok(())
+        };
+        run_until(&|site| site.newest_reported > Timestamp(0))?;
+        let mut promoter = Promoter::new(store.clone(), id, true, OnDamage::FallBack);
+        block_on(promoter.request()).unwrap();
+        run_until(&|_| newest_cut().is_final)?;
+        // The point before the second of these is final too.
+        for _ in 0..2 {
+            let after = newest_cut().taken;
+            run_until(&|_| newest_base() > after)?;
+        }
+
+        // The site was lost before it stored a point after that base.
+        let base = newest_base();
+        let objects: Vec<_> = block_on(volume.list(None).try_collect()).unwrap();
+        let dated = |kind: &'static str| {
+            let paths = objects.iter().map(|it| &it.location);
+            paths.filter_map(move |it| {
+                let (date, _) = it.as_ref().split_once(kind)?.1.split_once('-')?;
+                Some((Timestamp(date.parse().unwrap()), it))
+            })
+        };
+        for (_, path) in dated("/points/").filter(|it| it.0 > base) {
+            block_on(volume.delete(path)).unwrap();
+        }
+        let point = newest_cut();
+        assert!(point.is_final && point.taken < base, "{point:?}");
+        let (_, entries) = dated("/data/").rfind(|it| it.0 == point.taken).unwrap();
+        let bytes = block_on(async { volume.get(entries).await?.bytes().await });
+        let mut bytes = bytes.unwrap().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        block_on(volume.put(entries, bytes.into())).unwrap();
+
+        let decided = block_on(promoter.try_to_decide()).unwrap().unwrap();
+        assert_eq!((decided.taken, decided.is_final), (base, true));
+        let machine = run_machine(store.clone(), NodeId(1)).now_or_never();
+        assert_eq!(machine.map(|it| it.1), Some(decided));
+        Ok(())
+    }
+}

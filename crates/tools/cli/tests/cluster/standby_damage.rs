@@ -1,9 +1,9 @@
 //! A lost site's promotion, and its standby, meet a damaged base or a damaged record.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kore_local::Cluster;
 
@@ -221,4 +221,32 @@ async fn a_record_with_no_sound_copy_stops_no_backup_and_lifts_no_fence() {
     both.iter().for_each(|it| fs::remove_file(it).unwrap());
     standby(&store, "cancel", "").text();
     until("it commits again", async || !is_fenced(&kore.client).await).await;
+}
+
+#[tokio::test]
+async fn a_fall_back_takes_a_sound_base_that_is_later_than_the_damaged_point() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    pay(&kore, 0..5).await;
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    drop(follower);
+    pay(&kore, 5..10).await;
+    cause_gap(&kore).await;
+    let (bases, follower) = (manifests(&store).len(), store.follow(&kore, ""));
+    until("it has another base", async || manifests(&store).len() > bases).await;
+    drop(follower);
+
+    // The site was lost before it stored a point after that base.
+    let from = store.list("windows").pop().unwrap()["from"].as_str().map(humantime::parse_rfc3339);
+    let from = from.unwrap().unwrap().duration_since(UNIX_EPOCH).unwrap().as_millis();
+    let mut points = store.objects("points");
+    let date = |it: &PathBuf| it.file_name().unwrap().to_str().unwrap()[..14].parse::<u128>();
+    for later in points.extract_if(.., |it| date(it).unwrap() > from) {
+        fs::remove_file(later).unwrap();
+    }
+    flip_a_bit(points.last().unwrap());
+    standby(&store, "promote", FALL_BACK).text();
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
+    assert_eq!(events(&second), 10);
 }
