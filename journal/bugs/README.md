@@ -557,13 +557,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4603-dead-letter-rounds-a-time](bug-4603-dead-letter-rounds-a-time.md) | TypeScript's dead letters rounded a creation time above 2^53. | The decoder keeps it exactly. | Fixed. |
 | [bug-3152-brief-id-and-a-fast-clock](bug-3152-brief-id-and-a-fast-clock.md) | A library ran a retry again if the ID was brief and the first send's clock was fast. | The libraries and the command allow 10 seconds for that clock, as a node does. | Fixed. |
 | [bug-4051-key-outlives-its-ttl](bug-4051-key-outlives-its-ttl.md) | A woken leader showed an expired key to a get that its client confirms. | A get that finds a row with a TTL waits for the leader's own round. | Fixed. |
-| [bug-4052-fall-back-misses-a-base](bug-4052-fall-back-misses-a-base.md) | A promotion misses a sound base. | None. | Open. |
+| [bug-4052-fall-back-misses-a-base](bug-4052-fall-back-misses-a-base.md) | A fall-back gave up batches that a later, sound base had. | It considers every base. | Fixed. |
 | [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery waited minutes for a checkpoint on a slow disk. | A checkpoint for which the whole group waits is written eight slices at a time. | Fixed. |
 | [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A sender kept an ever longer file for a transfer that could not catch up. | A peer that is too far from the end gets a new file, even if it asks to keep the old. | Fixed. |
-| [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stays refused after a switch. | None. | Open. |
-| [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A continuous backup does not go on. | None. | Open. |
+| [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stayed refused after a simulated switch. | The run waits for the control group before it cancels. | Fixed in the simulator. |
+| [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A simulated base outlasted the time for it. | The run allows for its own rate limit and lost reads. | Fixed in the simulator. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ended early after a brief power cut of all machines. | A log's age counts from the earlier bound of its time. | Fixed. |
-| [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a planned switch never comes. | None. | Open. |
+| [bug-3071-fence-never-comes](bug-3071-fence-never-comes.md) | The fence of a simulated switch came too late. | The run waits for the control group first. | Fixed in the simulator. |
 | [bug-2407-processor-never-joins](bug-2407-processor-never-joins.md) | A processor with a short timeout never joined. | Each step of a processor's join has its own timeout. | Fixed. |
 | [bug-2408-import-floods-a-slow-link](bug-2408-import-floods-a-slow-link.md) | An import failed on a link of 10 Mbit/s. | An import starts with one batch in flight, and sends more only while they are quick. | Fixed. |
 | [bug-2409-cursor-of-another-stream](bug-2409-cursor-of-another-stream.md) | A search by key took another stream's cursor. | The cursor's checksum covers the stream's ID. | Fixed. |

@@ -8,7 +8,7 @@ use kore_backup::{Error, Manifest, NodeDisks, Repository, Restore, Schedule, Sta
 use kore_control::ClusterMap;
 use kore_model::Timestamp;
 
-use super::{Backups, FAULT_PHASE, draw_traffic, draw_world};
+use super::{Backups, COMPLETION_TIMEOUT, FAULT_PHASE, draw_traffic, draw_world};
 use crate::nemesis::Nemesis;
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
@@ -17,7 +17,8 @@ use crate::{Report, Time, World, wall_clock};
 
 /// How many of a run's points are restored, besides the first after the faults.
 const RESTORES_MAX: usize = 3;
-/// Once the cluster is well, a point must be restorable within this time.
+/// Once the cluster is well, a point must be restorable within this time, and what
+/// [the run imposes](super::source::BackupRun::imposed_delay) on a base.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct Follower {
@@ -135,18 +136,87 @@ impl Follower {
 
     /// Restarts the backup of a cluster that is well, and returns its second new cut.
     pub fn await_point(&mut self, world: &mut World) -> Judgement<(Timestamp, Time)> {
+        self.next_kill = world.now();
+        self.act(world, None)?;
+        self.await_second_cut(world)
+    }
+
+    fn await_second_cut(&mut self, world: &mut World) -> Judgement<(Timestamp, Time)> {
         let began = world.now();
-        self.next_kill = began;
-        loop {
-            self.act(world, None)?;
-            self.next_kill = Time::MAX;
-            if let [.., (_, before), last] = self.restorable[..]
-                && before > began
-            {
-                return Ok(last);
-            }
-            require!(world.now() < began + RECOVERY_TIMEOUT, "the backup does not go on");
+        self.run_until(world, |it, _| matches!(it.restorable[..], [.., (_, at), _] if at > began))?;
+        Ok(*self.restorable.last().expect("there are two"))
+    }
+
+    /// Lets the backup run on, in a cluster that is well.
+    pub fn run_until(
+        &mut self,
+        world: &mut World,
+        is_done: impl Fn(&Self, &World) -> bool,
+    ) -> Judgement {
+        let began = world.now();
+        self.next_kill = Time::MAX;
+        while !is_done(self, world) {
+            let imposed = self.backups.running.as_ref().expect("it runs").imposed_delay();
+            let timeout = COMPLETION_TIMEOUT.min(RECOVERY_TIMEOUT + imposed);
+            require!(world.now() < began + timeout, "the backup does not go on");
             world.step()?;
+            self.act(world, None)?;
         }
+        Ok(())
+    }
+
+    /// It takes a base only for a new series.
+    #[cfg(test)]
+    pub fn with_rare_bases(point_every: Duration) -> Self {
+        let hour = Duration::from_secs(3600);
+        Self::new(SimRng::new(1), Schedule { point_every, base_every: hour, keep: hour })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_backup::Options;
+    use kore_model::{Batch, Key, Request, RequestId};
+
+    use super::*;
+    use crate::backup::source::BackupRun;
+    use crate::{CALL_TIMEOUT, FOR_EVER, Shape, TABLE};
+
+    /// Returns a follower whose first base takes over three minutes.
+    fn start_slow_base() -> Judgement<(Follower, World)> {
+        let mut world = World::new(Shape { slice_bytes: 1000, ..Shape::plain(3, 1) }, 1)?;
+        world.recover()?;
+        for _ in 0..100 {
+            let label = world.history.next_id().label(0);
+            let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+            let batch = batch.put(Key::new(TABLE, label), vec![7; 1000]);
+            world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        }
+        let mut follower = Follower::with_rare_bases(Duration::from_secs(1));
+        let (repository, schedule) = (follower.backups.repository.clone(), follower.schedule);
+        let bytes_per_second = 500.try_into().ok();
+        let options = Options { bytes_per_second, object_bytes: 2000, ..Options::new("") };
+        let run = BackupRun::start(&mut world, repository, options, Some(schedule), SimRng::new(1));
+        follower.backups.running = Some(run);
+        Ok((follower, world))
+    }
+
+    #[test]
+    fn a_base_has_the_time_that_its_rate_limit_takes() -> Judgement {
+        let (mut follower, mut world) = start_slow_base()?;
+        follower.await_second_cut(&mut world)?;
+        assert!(world.now() > RECOVERY_TIMEOUT);
+        Ok(())
+    }
+
+    #[test]
+    fn a_backup_that_copies_nothing_has_no_more_time_for_its_rate_limit() -> Judgement {
+        let (mut follower, mut world) = start_slow_base()?;
+        world.cluster.hosts().for_each(|host| world.cluster.kill(host));
+        let began = world.now();
+        let violation = follower.await_second_cut(&mut world).unwrap_err();
+        assert_eq!(violation.0, "the backup does not go on");
+        assert!(world.now() < began + RECOVERY_TIMEOUT + Duration::from_secs(1));
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -39,6 +40,11 @@ struct SimSource {
     restorable: RefCell<Vec<(Timestamp, Time)>>,
     /// How many milliseconds its machine's clock is ahead.
     clock_error: Cell<i64>,
+    bytes_per_second: Option<NonZero<u64>>,
+    /// The most bytes of states, and of events, that any one try has copied.
+    copied: [Cell<u64>; 2],
+    /// How long it has waited for reads that got no answer.
+    lost_reads: Cell<Duration>,
 }
 
 /// Where a request's answer goes. The first of the answers and the timeout wins.
@@ -73,6 +79,9 @@ impl BackupRun {
             has_begun_cut: Cell::default(),
             restorable: RefCell::default(),
             clock_error: Cell::default(),
+            bytes_per_second: options.bytes_per_second,
+            copied: Default::default(),
+            lost_reads: Cell::default(),
         });
         let (mut pool, (finished, result), ours) =
             (LocalPool::new(), oneshot::channel(), source.clone());
@@ -94,6 +103,14 @@ impl BackupRun {
     /// The cuts that it has said can be restored, since the last call, and when each began.
     pub fn take_restorable(&self) -> Vec<(Timestamp, Time)> {
         self.source.restorable.take()
+    }
+
+    /// The time that its rate limit and its lost reads have taken so far. A copy that starts again earns none
+    /// for the same bytes.
+    pub fn imposed_delay(&self) -> Duration {
+        let SimSource { bytes_per_second, copied, lost_reads, .. } = &*self.source;
+        let bytes: u64 = copied.iter().map(Cell::get).sum();
+        lost_reads.get() + Duration::from_secs(bytes_per_second.map_or(0, |rate| bytes / rate))
     }
 
     pub fn set_clock_error(&self, millis: i64) {
@@ -213,14 +230,19 @@ impl Source for SimSource {
         {
             self.has_begun_cut.set(true);
         }
-        let (sender, answer) = oneshot::channel();
+        let is_read = matches!(request, NodeRequest::ReadFile(_) | NodeRequest::ReadEvents(_));
+        let (began, (sender, answer)) = (self.now(), oneshot::channel());
         let reply_to = Rc::new(Cell::new(Some(sender)));
         if self.rng.borrow_mut().percent(2) {
             self.send(Due::Arrival(node, request.clone(), reply_to.clone()));
         }
         self.send(Due::Arrival(node, request, reply_to.clone()));
         self.schedule.borrow_mut().after(timeout, Due::Answer(reply_to, None));
-        answer.await.ok().flatten().ok_or(SourceError::Unreachable)
+        let answer = answer.await.ok().flatten();
+        if is_read && answer.is_none() {
+            self.lost_reads.update(|it| it + (self.now() - began));
+        }
+        answer.ok_or(SourceError::Unreachable)
     }
 
     async fn sleep(&self, span: Duration) {
@@ -243,7 +265,9 @@ impl Source for SimSource {
 
     fn report(&self, progress: Progress<'_>) {
         match progress {
-            Progress::Checkpointing { .. } | Progress::State { .. } | Progress::Events { .. } => {}
+            Progress::Checkpointing { .. } => {}
+            Progress::State { done, .. } => self.copied[0].update(|it| it.max(done)),
+            Progress::Events { bytes, .. } => self.copied[1].update(|it| it.max(bytes)),
             Progress::Restorable { taken, age } => self
                 .restorable
                 .borrow_mut()

@@ -103,31 +103,6 @@ fn every_seed_that_ever_failed_passes() {
     pass("", seeds, kore_sim::run);
 }
 
-// These known issues have no script yet. If a change draws their runs anew, that has fixed nothing.
-#[test]
-#[should_panic(expected = "known issue 3071")]
-fn the_fence_of_a_planned_switch_comes_after_faults() {
-    kore_sim::run_with_switch(94_055_374, None).expect("known issue 3071");
-}
-
-#[test]
-#[should_panic(expected = "known issue 4052")]
-fn a_promotion_falls_back_to_a_sound_base() {
-    kore_sim::run_with_promotions(96_127_210, None).expect("known issue 4052");
-}
-
-#[test]
-#[should_panic(expected = "known issue 4055")]
-fn every_request_ends_after_a_switch_under_faults() {
-    kore_sim::run_with_switch(96_036_271, None).expect("known issue 4055");
-}
-
-#[test]
-#[should_panic(expected = "known issue 4056")]
-fn a_continuous_backup_goes_on_after_faults() {
-    kore_sim::run_with_follower(96_135_781, None).expect("known issue 4056");
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let report = |seed| kore_sim::run(seed, None).unwrap();
