@@ -335,6 +335,49 @@ async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_histo
     .await;
 }
 
+/// Earlier releases logged no deletion by retention, so a new replica learns of it only from its peers.
+#[tokio::test]
+async fn a_new_node_gives_no_earliest_offset_that_an_earlier_release_has_deleted() {
+    const FIRST: i64 = 3;
+    let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=256KiB".into()];
+    let mut kore = Kore::start_uncompressed(Options { flags, ..Kore::options(3) }).await;
+    // A node fills the holes of its oldest streams first, so this one keeps it busy.
+    kore.client.drop_stream(STREAM).await.unwrap();
+    for stream in ["archive", STREAM] {
+        kore.client.create_stream(stream, None, Retention::default()).await.unwrap();
+    }
+    for _ in 0..2 * FIRST {
+        kore.client.append(STREAM, kore.event_on(0, "paid")).await.unwrap();
+    }
+    for partition in (0..Kore::PARTITIONS).cycle().take(200) {
+        let large = kore.event_on(partition, "x".repeat(100_000));
+        kore.client.append("archive", large).await.unwrap();
+    }
+    let stream = kore.client.status().await.map.catalog.streams[STREAM].clone();
+    let floor = format!("events/{}-{}.1000000.{FIRST}.floor", stream.id.0, stream.first.0);
+    for node in 0..3 {
+        kore.nodes.stop(node);
+        std::fs::write(kore.nodes.data_dir(node).join(&floor), "").unwrap();
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    until("it knows its leaders", async || {
+        let status = kore.client.node_status(kore.nodes.address(0)).await;
+        let replicas = status.map(|it| it.replicas).unwrap_or_default();
+        !replicas.is_empty() && replicas.iter().all(|it| it.leader.is_some())
+    })
+    .await;
+    let (mut wire, mut earliest) = (Wire::to(&kore, 0).await, 0);
+    until("it answers", async || {
+        ask(&mut wire, 6, -2).await.inspect(|(offset, _)| earliest = *offset).is_ok()
+    })
+    .await;
+    assert_eq!(earliest, FIRST);
+}
+
 #[tokio::test]
 async fn a_change_stream_is_a_read_only_topic_with_tombstones() {
     use crate::changes::{CHANGES, HOLDS, with_holds};
