@@ -90,5 +90,8 @@ Nine that had survived the run above were caught by unchanged tests, so that run
 | `retention-does-not-wait` | A node that is cut off can log no deletion. | A new unit test. |
 | `tier-deletes-an-object-that-a-backup-holds` | A second guard keeps the object in the store. | The test also requires that it is still readable. |
 | `follow-prunes-shared-objects` | The bases shared objects only with a backup that is never pruned. | The test writes events after that backup. |
+| `budget-kafka-uncounted` | Not found. The queue of large requests may slow the test's senders enough. | A new unit test. |
+| `kafka-earliest-unchecked` | Retention is now logged, so only an earlier release's deletions need the rule. | A new cluster test has such a deletion. |
+| `transactions-stage-a-retry` | A second check made it refuse the retry, and stage nothing. | It removes both checks, and `transactions-refuse-a-retry` only the first. A scripted race catches each. |
 
-Six still survive, and need tests: `budget-kafka-uncounted`, `kafka-earliest-unchecked`, `relay-finds-the-end-late`, `removed-seed-is-believed`, `standby-forgets-fence` and `transactions-stage-a-retry`.
+Three still survive, and need tests: `relay-finds-the-end-late`, `removed-seed-is-believed` and `standby-forgets-fence`.

@@ -629,6 +629,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4602-zombie-sends-an-uncommitted-position](bug-4602-zombie-sends-an-uncommitted-position.md) | A zombie pays twice if it also sends an idle position that no transaction has committed. | Only if the group had that offset before. Otherwise its requests are a pool's too. | Open. |
 | [bug-5150-offset-change-waits-past-its-client](bug-5150-offset-change-waits-past-its-client.md) | A change of offsets that waited inside a node undid a later commit. | The node looks for a closed connection again, just before the change. | Fixed. |
 | [bug-5151-dropped-socket-stays-open](bug-5151-dropped-socket-stays-open.md) | The test of a commit on a closed connection did not always close it. | It shuts the socket down. | Fixed. |
+| [bug-5152-successor-with-unmoved-positions](bug-5152-successor-with-unmoved-positions.md) | After a crash, a producer's records are refused if none of its positions has moved. | None. Its requests are a zombie's too. | Open. |
 | [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlived a `cancel` whose clock was wrong. | `cancel` takes a second step after a pause, and no date counts. | Fixed. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |

@@ -216,6 +216,15 @@ fn a_pool_of_new_ids_commits_its_first_transactions_out_of_order_after_a_crash()
 }
 
 #[test]
+#[should_panic(expected = "known issue 5152")]
+fn a_successor_commits_a_record_with_a_position_that_has_not_moved_since_a_crash() {
+    let host = Host::new();
+    overtake(&host);
+    hand_over(&host, Some(Departure::Removed), "successor");
+    assert_eq!(pay(&Producer::new(&host, "c"), 0, "t", 2), Ok(()), "known issue 5152");
+}
+
+#[test]
 fn a_zombie_that_names_no_member_is_refused_however_it_lost_its_partition() {
     for (how, has_committed) in Departure::ALL.into_iter().flat_map(|it| [(it, false), (it, true)])
     {
