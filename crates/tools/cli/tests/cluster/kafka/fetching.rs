@@ -353,7 +353,7 @@ async fn a_new_node_gives_no_earliest_offset_that_an_earlier_release_has_deleted
         let large = kore.event_on(partition, "x".repeat(100_000));
         kore.client.append("archive", large).await.unwrap();
     }
-    let stream = kore.client.status().await.map.catalog.streams[STREAM].clone();
+    let stream = kore.client.status().await.map.catalog.streams[STREAM];
     let floor = format!("events/{}-{}.1000000.{FIRST}.floor", stream.id.0, stream.first.0);
     for node in 0..3 {
         kore.nodes.stop(node);
