@@ -71,6 +71,8 @@ impl Shard {
             || (cx.log_fill() > LogFill::Roomy && cx.now.instant - trimmed_at > TICK / 4)
         {
             self.replicas.iter_mut().for_each(|replica| replica.raft.release_log_early(cx));
+            // The room for a rewrite must be taken before these checkpoints add waste.
+            self.report_largest(cx);
             self.start_checkpoints(cx);
             self.trim_log(cx);
         }
@@ -98,14 +100,16 @@ impl Shard {
         self.maintenance.trimmed = (cx.now.instant, wal.total_bytes());
     }
 
-    fn report_sizes(&mut self, cx: &mut Context) {
+    fn report_largest(&mut self, cx: &mut Context) {
         let (last, slice) = (&mut self.maintenance, cx.state.config.slice_bytes);
-        let change = |last: &mut usize, bytes: usize, slack: usize| {
-            (bytes.abs_diff(*last) > slack).then(|| *last = bytes).map(|()| bytes as u64)
-        };
         let largest = self.replicas.iter().map(|it| it.applier.partition.bytes()).max();
         let largest = change(&mut last.largest_bytes, largest.unwrap_or(0), slice);
         cx.effects.extend(largest.map(|bytes| Effect::LargestPartition { bytes }));
+    }
+
+    fn report_sizes(&mut self, cx: &mut Context) {
+        self.report_largest(cx);
+        let (last, slice) = (&mut self.maintenance, cx.state.config.slice_bytes);
         let unsaved = self.replicas.iter().map(PartitionReplica::unsaved_bytes).sum();
         let unsaved = change(&mut last.unsaved_bytes, unsaved, slice);
         cx.effects.extend(unsaved.map(|bytes| Effect::Unsaved { bytes }));
@@ -113,4 +117,9 @@ impl Shard {
         let reserved = change(&mut last.reserved_memory, reserved, 0);
         cx.effects.extend(reserved.map(|bytes| Effect::ReserveMemory { bytes }));
     }
+}
+
+/// Returns the size to report, and notes it, if it is over `slack` from the last.
+fn change(last: &mut usize, bytes: usize, slack: usize) -> Option<u64> {
+    (bytes.abs_diff(*last) > slack).then(|| *last = bytes).map(|()| bytes as u64)
 }

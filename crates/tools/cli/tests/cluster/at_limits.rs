@@ -5,6 +5,7 @@
 //! `KORE_TEST_SEED` sets it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -168,8 +169,10 @@ async fn watch_logs() {
     loop {
         for node in 0..NODES {
             let files = fs::read_dir(volume(node).join("kore/wal")).unwrap().flatten();
-            let bytes: u64 = files.flat_map(|it| it.metadata()).map(|it| it.blocks() * 512).sum();
-            assert!(bytes <= LOG_BYTES, "the log of node {node} grew to {} KiB", bytes >> 10);
+            let size = |it: fs::DirEntry| Some((it.file_name(), it.metadata().ok()?.blocks() / 2));
+            let sizes = BTreeMap::from_iter(files.filter_map(size));
+            let kib: u64 = sizes.values().sum();
+            assert!(kib << 10 <= LOG_BYTES, "the log of node {node} grew to {kib} KiB: {sizes:?}");
         }
         sleep(TRY_PAUSE / 5).await;
     }
