@@ -689,3 +689,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3402-two-slow-neighbours](bug-3402-two-slow-neighbours.md) | Of two slow neighbours, one kept its leaders. | Both are demoted if they are far over their limits. | Fixed. |
 | [bug-3403-client-cut-from-a-leader](bug-3403-client-cut-from-a-leader.md) | A client does not route round its broken link to a leader. | Forwarding served only some calls, and made more outcomes unknown. | Open. |
 | [bug-4500-search-in-a-doubt-passes-a-new-event](bug-4500-search-in-a-doubt-passes-a-new-event.md) | In a doubt, Kafka's search by time passed an event that committed while it ran. | Both parts of the search have one end. | Fixed. |
+| [bug-5000-reused-segments-pass-the-log-size](bug-5000-reused-segments-pass-the-log-size.md) | Segments that were kept for reuse took a small log past its size. | They are deleted a margin earlier. | Fixed. |
+| [bug-5001-ballast-lags-a-burst](bug-5001-ballast-lags-a-burst.md) | The room for a rewrite lagged behind a burst of writes. | The size is reported before early checkpoints. | Fixed. |

@@ -15,7 +15,7 @@ use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use super::maintenance::{FreeSpace, is_disk_full_or_halt};
+use super::maintenance::{FreeSpace, is_disk_full_or_halt, log_target};
 use super::rewrite_room::RewriteLedger;
 use crate::os::machine::{self, thread_cpu};
 use crate::shared::node::Node;
@@ -39,9 +39,6 @@ const PLENTIFUL_BELOW: u64 = 60;
 /// Catching up stops at [`AT_LIMIT_ENTER`] of the memory limit too. Where it may pass that, it stops
 /// at this percentage of what the machine has.
 const MACHINE_FULL: u64 = 98;
-/// The workers are given this much less than the log's size, or a quarter less. A large flush makes its
-/// segment larger, and no shard counts what the others have yet to sync.
-const LOG_MARGIN_BYTES_MAX: u64 = 32 << 20;
 /// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
 /// A node that has been idle for this long gives back the room that reused checkpoint files hold.
@@ -182,8 +179,7 @@ pub fn monitor_disk(
         let is_plentiful = assessment.room == RewriteRoom::Ample
             && promised < usable / 100 * PLENTIFUL_BELOW
             && !node.is_disk_full.load(Relaxed);
-        let bytes = ledger.log_limit();
-        let bytes = bytes - LOG_MARGIN_BYTES_MAX.min(bytes / 4);
+        let bytes = log_target(ledger.log_limit());
         if log_limit.replace(bytes) != Some(bytes) {
             node.inboxes.iter().for_each(|inbox| inbox.post([Input::LogLimit { bytes }]));
         }

@@ -35,6 +35,13 @@ const SPARES_SHARE: u64 = 16;
 const RESERVE_BYTES: u64 = 256 << 20;
 /// The same for inodes. Each segment of the log or of a stream, and each draft, takes one.
 const RESERVE_INODES: u64 = 1024;
+const LOG_MARGIN_BYTES_MAX: u64 = 32 << 20;
+
+/// What the workers may fill of a log of this size, and what its files may take with those kept for
+/// reuse. A large flush makes its segment larger, and no shard counts what the others have yet to sync.
+pub fn log_target(log_bytes: u64) -> u64 {
+    log_bytes - LOG_MARGIN_BYTES_MAX.min(log_bytes / 4)
+}
 
 /// For each worker, the log position before which it needs nothing. One lock covers them all,
 /// because a migrating partition takes its need from one worker to another.
@@ -51,7 +58,7 @@ impl TrimPoints {
 
     /// Deletes what no worker needs of the log, if it is about to pass its size.
     pub fn keep_log_within(&self, log_bytes: u64, preallocator: &WalPreallocator) {
-        is_disk_full_or_halt(preallocator.keep_within(log_bytes, self.lowest()));
+        is_disk_full_or_halt(preallocator.keep_within(log_target(log_bytes), self.lowest()));
     }
 
     fn lowest(&self) -> u64 {
