@@ -86,3 +86,37 @@ A second reader compared `security::every_call` (`b5e1b730`) with the tests that
 | All framed calls shared one connection, and had no options. | Each has its own, so a denial that ends its connection could pass. |
 
 The rest is kept. It is stricter in that every Kafka request and framed call meets five bad logins, framed calls also go direct, and a user with every right but `admin` tries each call.
+
+## The edits after `7709f332`
+
+A reader who wrote none of them compared each with what it replaced, and replayed six seeds on existing builds. It built nothing and planted no bug.
+One limit was raised, three tests cover less, and one known issue was closed without proof.
+
+| edit | verdict |
+|---|---|
+| A simulated backup's 120 s now grow by what its rate limit and its lost reads take, up to 600 s (`33aa6ffe`). | **Looser.** A sound backup could not meet the old limit, and a stuck one still fails. But reads that are lost at the same time each count, and so do needless ones, so a slow backup can pass. |
+| A simulated switch waits until the control group commits (`33aa6ffe`). | Sound, since no fence can come without it. The four points are the same. The wait adds up to 30 s, and an entry in that group's log. |
+| Reads of the tier hang in the S3 server, and not on named pipes (`5cc734d6`). | The same assertions. **No test now hangs a read of a tier that is a directory.** |
+| `Kore::start_with` waits for settled leaders (`5cc734d6`). | No assertion changed. **Tests no longer meet the first handover by chance.** The failure that led to this has only a probable cause. |
+| The test of the hash index's parts has fixed hashes (`9b819568`, an earlier edit). | **Narrower, and a seed was fixed so that it passes.** It checks its two bounds for one spread of keys, and no longer uses the index's own hasher. A hasher that spreads badly would pass, and a rare random seed does break a bound. |
+| Two Kafka tests shut their socket down, and wait for the node's close in place of 500 ms (`cc5fa10c`). | Stricter. A slow node cannot pass by luck. |
+| Two cases of late retries have longer times (`40bfcb1c`). | Stricter. The margin of 10 s no longer passes them by itself. `held_retry` does not check that its retry was sent. |
+| The first `init` ends before the seeds are emptied (`3014cb29`). | As strict. The test assumes that no operator acts. |
+| The test of a brief power cut sends its lease to the leader (`07e1fd4f`). | The same seeds, times and assertions. |
+| The test of an earlier release's events writes noise (`9dd59867`, `c60478cb`). | As strict. Its old events would now count compressed, and fit the limit. A new test has those. |
+| A backup must fail if the only whole replica never answers (`a5dc8784`). | The expected failure had asked for success. The new test allows no short backup either, and needs success after eight lost requests. The entry records the cost. |
+| The expected failures of 3301, 3350, 3553 and 4000 are plain tests. | The same demands, or more. That of 3552 is now the narrower case that is left. |
+| `1e7b0be6`, `68583c2a`, and the rest of `55395728` and `c60478cb`. | They add tests, share code or print more. No assertion was weakened. |
+| Seven mutants name another test. For five, it is a unit or scripted test in place of a cluster test or a sweep. | No test lost anything. But only the test that a mutant now names is known to catch it. |
+
+No pinned seed became a plain test. Scripts replace all but one.
+
+| seed of | evidence |
+|---|---|
+| 3070, 4051, 4053, 4054 | Each has a cause and a script. The entries of the last three record a replay with the fix switched on late. That was not repeated. |
+| 4055, 4056 | They fail at `05c13f8f`, and pass at `33aa6ffe`. Only the harness was changed for them. |
+| 3071, 4052 | They already pass at `05c13f8f`, before their fixes. So only their scripts are evidence. |
+| 4050 (96006751 with `--backups`) | **It was dropped with no diagnosis** (`ed822585`). Its key was put in a doubt, and a leap followed, as in [bug 3070](../bugs/bug-3070-key-ends-early-after-brief-power-cuts.md). The traces with and without that fix agree until after the leap, but part before the key ends. So it is probably that bug. |
+
+Two new tests depend on time, though neither was seen to fail. In `a_replica_whose_log_has_run_out_of_room_still_votes`, many failed elections could spend the reserve.
+In `size_comes_and_goes`, a call of 5 s must cover two holds and several reads of 4 MiB.
