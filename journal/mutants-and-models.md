@@ -94,5 +94,6 @@ Nine that had survived the run above were caught by unchanged tests, so that run
 | `kafka-earliest-unchecked` | Retention is now logged, so only an earlier release's deletions need the rule. | A new cluster test has such a deletion. |
 | `transactions-stage-a-retry` | A second check made it refuse the retry, and stage nothing. | It removes both checks, and `transactions-refuse-a-retry` only the first. A scripted race catches each. |
 
-`relay-finds-the-end-late` needed a race, and `standby-forgets-fence` a batch between a fenced base and its next point. Each now has a script, which caught it when it was applied by hand.
-These still survive, and need tests: `removed-seed-is-believed`.
+`standby-forgets-fence` needed a batch between a fenced base and its next point. It now has a script, which caught it when it was applied by hand.
+`relay-finds-the-end-late` still survives. A test that froze every replica and then opened a relayed tail got a stop with the mutant too, for a reason that was not found.
+`removed-seed-is-believed` also survives, and needs a test.

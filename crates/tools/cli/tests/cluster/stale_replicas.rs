@@ -250,30 +250,6 @@ async fn a_leader_in_a_later_epoch_confirms_nothing_for_a_follower_of_an_earlier
 }
 
 /// One node has no replica of the partition, and so relays it.
-/// A response that began now would find the end after the thaw, and so past any event that commits first.
-#[tokio::test]
-async fn a_relayed_tail_from_the_end_does_not_begin_while_that_end_is_unknown() {
-    let mut kore = Kore::start(4).await;
-    kore.settle().await;
-    let map = kore.client.map();
-    let holders =
-        Vec::from_iter(map.placements[0].holders().map(|it| map.members[&it].address.clone()));
-    let (frozen, relays): (Vec<_>, Vec<_>) =
-        (0..4).partition(|&node| holders.iter().any(|it| *it == kore.nodes.address(node)));
-    for &node in &frozen {
-        freeze(&mut kore, node).await;
-    }
-    let (stream, from) =
-        (STREAM.into(), vec![ReadPosition { partition: FIRST, start: Start::End }]);
-    let request =
-        TailRequest { stream, stream_id: None, from, decoded: false, role: TailRole::Any };
-    let response = kore.plain(relays[0]).await.tail(pb::TailRequest::from(request)).await;
-    frozen.into_iter().for_each(|node| kore.nodes.thaw(node));
-    let first = soon(response.unwrap().into_inner().message()).await.unwrap().unwrap();
-    let first = Push::try_from(first).unwrap();
-    assert_eq!((first.pages.len(), first.stops.len()), (0, 1), "{first:?}");
-}
-
 #[tokio::test]
 async fn a_tail_from_the_end_has_every_event_that_commits_after_its_response_begins() {
     let mut kore = Kore::start_with_http(4).await;
