@@ -27,6 +27,8 @@ const FIRST_BYTES_MIN: u64 = 64 << 10;
 /// This many extents of a copied segment are compressed to measure it. With all of them, an upgrade
 /// would read the whole disk before retention could run.
 const COPY_SAMPLES_MAX: usize = 16;
+/// If the samples differ by more than this, none stands for its neighbours, and all extents are compressed.
+const ALIKE_FACTOR: f64 = 2.0;
 
 /// What limits one stream on this node.
 #[derive(Clone, Copy, Debug)]
@@ -207,12 +209,16 @@ impl PartitionLog {
     ) -> Result<Vec<SizedRange>> {
         let unwritten = self.tail.lock().unwritten_offsets();
         let end = unwritten.iter().find(|it| it.end > from).map_or(end, |it| it.start.min(end));
+        let compressed_to = match examined {
+            ExaminedExtents::None => copied_to,
+            _ => copied_to.max(self.forgotten_copies_end()),
+        };
         let mut sizes = Vec::new();
         while from < end {
             let previous = sizes.last().or(previous);
             let read = |it: &EventSegment| {
                 let mut sizes = self.sizes_in_segment(it, from, copied_to, examined, previous)?;
-                let copies = sizes.partition_point(|it| it.end <= copied_to);
+                let copies = sizes.partition_point(|it| it.end <= compressed_to);
                 self.count_as_compressed(it, &mut sizes[..copies])?;
                 Ok((it.file_id.first, sizes))
             };
@@ -256,12 +262,33 @@ impl PartitionLog {
         segment: &EventSegment,
         extents: &mut [SizedRange],
     ) -> Result<()> {
-        for alike in extents.chunks_mut(extents.len().div_ceil(COPY_SAMPLES_MAX).max(1)) {
-            let sample = Offset(alike[0].end.0 - 1);
-            let (compressed, stored) = segment.compressed_share(&*self.directory.disk, sample)?;
+        let share =
+            |it: &SizedRange| segment.compressed_share(&*self.directory.disk, Offset(it.end.0 - 1));
+        let mut step = extents.len().div_ceil(COPY_SAMPLES_MAX).max(1);
+        let mut shares = extents.iter().step_by(step).map(share).collect::<Result<Vec<_>>>()?;
+        let ratios =
+            || shares.iter().map(|&(compressed, stored)| compressed as f64 / stored as f64);
+        if step > 1 && ratios().fold(0.0, f64::max) > ALIKE_FACTOR * ratios().fold(1.0, f64::min) {
+            (step, shares) = (1, extents.iter().map(share).collect::<Result<_>>()?);
+        }
+        for (alike, (compressed, stored)) in extents.chunks_mut(step).zip(shares) {
             alike.iter_mut().for_each(|it| it.bytes = (it.bytes * compressed).div_ceil(stored));
         }
         Ok(())
+    }
+
+    /// The end of the events that may be copies which this node has unpacked, though a restart has made it
+    /// forget that. A node that compresses has packed its copies again.
+    fn forgotten_copies_end(&self) -> Offset {
+        let is_plain = |it: &SizedRange| {
+            it.compression == FirstCompression::Uncompressed
+                && !matches!(it.basis, SizeBasis::Sampled(least) if least < u32::MAX)
+        };
+        match self.directory.config.compresses || self.logged_sizes().ranges().iter().all(is_plain)
+        {
+            true => Offset(0),
+            false => self.copies.lock().found_to,
+        }
     }
 
     pub fn own_compression(&self) -> FirstCompression {

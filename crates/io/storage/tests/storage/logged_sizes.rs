@@ -305,6 +305,31 @@ fn a_lower_limit_keeps_a_restored_copy_that_would_fit_it_as_first_stored() {
 }
 
 #[test]
+fn a_copy_that_restarts_before_its_last_events_are_measured_counts_them_as_if_compressed() {
+    let original = Replica::new(true);
+    original.write(0..10, true);
+    original.lead(LIMITED);
+    original.write(10..200, true);
+    let leader = original.copy().restart(original.logged());
+    leader.lead(LIMITED);
+    assert_eq!(leader.kept(), 200);
+}
+
+#[test]
+fn a_sample_that_does_not_compress_does_not_count_for_its_neighbours() {
+    let old = Replica::new(false);
+    // Each has an extent of its own, so that every other sample is noise.
+    for _ in 0..8 {
+        write_noise(&old, 1, VALUE_BYTES);
+        (0..19).for_each(|_| old.write(0..3, true));
+    }
+    let leader = old.restart(None);
+    leader.lead(Retention::FOR_EVER);
+    leader.lead(Retention { bytes: Some(2 * LIMIT), ..LIMITED });
+    assert_eq!(leader.offsets().start, Offset(0));
+}
+
+#[test]
 fn a_damaged_extent_of_a_copy_counts_as_nothing_and_deletes_nothing() {
     let old = Replica::new(false);
     old.write(0..200, true);
