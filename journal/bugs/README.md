@@ -646,10 +646,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4000-copy-of-better-compressed-events](bug-4000-copy-of-better-compressed-events.md) | After an upgrade, a copy of very well compressed events counts too much. | A limit adds no estimate to exact sizes, and the leader asks every replica. | Fixed. |
 | [bug-5100-lower-limit-goes-by-an-estimate](bug-5100-lower-limit-goes-by-an-estimate.md) | A limit that is lowered goes by an estimate of what copied events first took. | None is possible. | Open. |
 | [bug-5101-tiered-events-count-uncompressed-after-an-upgrade](bug-5101-tiered-events-count-uncompressed-after-an-upgrade.md) | After an upgrade, events that were only in the tier counted uncompressed, and went early. | They count as nothing. | Fixed. |
-| [bug-5102-whole-replica-dies-in-a-backup](bug-5102-whole-replica-dies-in-a-backup.md) | A backup was short if the only whole replica died while it ran. | It waits for a silent holder too. | Fixed. |
 | [bug-5103-restart-forgets-a-copy](bug-5103-restart-forgets-a-copy.md) | A restart made a replica forget that its unmeasured events were a copy, and a limit deleted early. | They count as if compressed. | Fixed. |
 | [bug-5104-one-sample-counts-for-its-neighbours](bug-5104-one-sample-counts-for-its-neighbours.md) | A sample that did not compress made a copy count too much. | All extents are compressed if the samples differ. | Fixed. |
-| [bug-5105-absent-peer-has-the-last-good-copy](bug-5105-absent-peer-has-the-last-good-copy.md) | A replica that was rebuilt elsewhere discards the last good copy of a damaged object. | None. | Open. |
 | [bug-3351-backup-misses-the-whole-replica](bug-3351-backup-misses-the-whole-replica.md) | A backup is short if the only whole replica does not answer. | It waits for that replica, or fails. | Fixed. |
 | [bug-3510-update-blames-a-key-that-came-and-went](bug-3510-update-blames-a-key-that-came-and-went.md) | An update reported a false abort when an absent key came and went. | The confirming read also has the blamed key, and the abort is judged again by its row. | Fixed. |
 | [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Fixed. |

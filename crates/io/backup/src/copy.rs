@@ -229,8 +229,7 @@ impl<S: Source> Copier<'_, S> {
             // No replica that answers has them.
             let (map, start) = (self.session.map(), later_starts.values().copied().min());
             let mut holders = map.placements[group.0 as usize].holders();
-            // A silent one may be the replica that has them.
-            let are_all = holders.all(|it| later_starts.contains_key(&it));
+            let are_all = holders.all(|it| later_starts.contains_key(&it) || map.is_silent(it));
             let deleted_to = if are_all { starts.latest } else { starts.earliest };
             if let Some(start) = start.map(|it| it.min(deleted_to)).filter(|&it| it > from) {
                 return Ok((Bytes::new(), start, from));

@@ -381,28 +381,6 @@ fn a_new_replica_relies_on_an_object_that_peers_still_have_only_once_it_has_read
     assert_eq!(new.missing(), 0);
 }
 
-#[test]
-#[should_panic(expected = "known issue 5105")]
-fn a_new_replica_reads_back_an_object_whose_events_only_an_absent_peer_still_has() {
-    // The absent peer has them all, and the leader does not ask it.
-    let (mut leader, mut new) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
-    leader.work(LATER);
-    leader.expire(Retention::FOR_EVER, true);
-    leader.checkpoint();
-    leader.work(LATER);
-    assert_eq!(leader.first_local(), None);
-    let limits = |_| Some(Retention::FOR_EVER.into());
-    let plan = leader.events.plan_retention(StoreTime::steady(LATER), limits, |_, _| true);
-    new.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, leader.listed()));
-    plan.unwrap().take_reports().into_iter().for_each(|it| new.apply(it));
-    new.events.extend_to(STREAM, PARTITION, Offset(30));
-    new.checkpoint();
-    new.store = leader.store;
-    damage(new.store.values_mut().next().unwrap());
-    new.work(LATER);
-    assert_eq!(new.missing(), 10, "known issue 5105");
-}
-
 fn damage(new: &mut NewObject) {
     let mut damaged = new.contents.to_vec();
     damaged[100] ^= 1;

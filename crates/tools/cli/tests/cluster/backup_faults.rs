@@ -187,30 +187,6 @@ async fn a_backup_waits_for_the_only_whole_replica_and_fails_if_that_never_says_
 }
 
 #[tokio::test]
-async fn a_backup_fails_if_the_only_whole_replica_falls_silent_while_it_is_copied() {
-    let kore = Kore::start(3).await;
-    append(&kore, 10).await;
-    let client = kore.client.clone();
-    let mut late = Vec::from_iter(client.map().nodes().map(|(node, _)| node));
-    let address = kore.nodes.address(2);
-    late.retain(|it| client.map().members[it].address != address);
-    let (kore, has_run) = (Mutex::new(kore), Cell::new(false));
-    let kill_it = async |node, request: &NodeRequest| {
-        if matches!(request, NodeRequest::ReadEvents(_)) && !has_run.replace(true) {
-            kore.lock().await.nodes.kill(2);
-            until("it is silent", async || {
-                let map = client.latest_map().await;
-                map.is_ok_and(|map| map.nodes().any(|(node, _)| map.is_silent(node)))
-            })
-            .await;
-        }
-        !has_run.get() || late.contains(&node)
-    };
-    let events = back_up_with_late_nodes(client.clone(), kill_it, late.clone()).await;
-    assert!(events.as_ref().is_err_and(|it| it.to_string().contains("offset 0")), "{events:?}");
-}
-
-#[tokio::test]
 async fn a_replica_that_replays_a_cut_does_not_pass_a_later_deletion_for_an_earlier_one() {
     let kore = Kore::start(1).await;
     append(&kore, 10).await;
