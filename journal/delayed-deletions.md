@@ -27,7 +27,7 @@ The leap's flag became an enum whose first two values are the old `false` and `t
 Both came from machines that lose power over half a second apart. The last two have then agreed without the first, so they *dispute* whatever it
 has measured since it booted. That is right, because it might have run through a pause of theirs.
 
-- **An expiry moved by 0.25 s.** A dispute moved every key. A story of staggered power cuts showed it within 300 seeds. A dispute now delays, unless a node knows that it was paused.
+- **An expiry moved by 0.25 s.** A dispute moved every key. A story of staggered power cuts showed it within 300 seeds. A dispute now delays, unless a node knows that it was paused. [Bug 5201](bugs/bug-5201-one-reboot-moves-a-timer.md) extended that to clocks with no NTP.
 - **An event outlived its retention.** If the first machine believed the stop before the others, they disputed the stop too. It was then in two sums, so the
   stopwatch by which events age went back by its length. The story fails without the fix. That the one failure on real processes had this cause is only argued.
 

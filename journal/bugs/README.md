@@ -561,6 +561,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4053-recovery-is-stuck](bug-4053-recovery-is-stuck.md) | A recovery waited minutes for a checkpoint on a slow disk. | A checkpoint for which the whole group waits is written eight slices at a time. | Fixed. |
 | [bug-4054-replica-stays-restoring](bug-4054-replica-stays-restoring.md) | A sender kept an ever longer file for a transfer that could not catch up. | A peer that is too far from the end gets a new file, even if it asks to keep the old. | Fixed. |
 | [bug-5200-migration-loses-a-retention](bug-5200-migration-loses-a-retention.md) | The recipe for a migration lost a topic's inherited retention. | It first sets that on the topic itself. | Fixed. |
+| [bug-5201-one-reboot-moves-a-timer](bug-5201-one-reboot-moves-a-timer.md) | One machine's reboot between two cuts moved a timer. | A dispute alone delays deletions, with no NTP too. | Fixed. |
 | [bug-4055-request-stuck-after-a-switch](bug-4055-request-stuck-after-a-switch.md) | A request stayed refused after a simulated switch. | The run waits for the control group before it cancels. | Fixed in the simulator. |
 | [bug-4056-backup-does-not-go-on](bug-4056-backup-does-not-go-on.md) | A simulated base outlasted the time for it. | The run allows for its own rate limit and lost reads. | Fixed in the simulator. |
 | [bug-3070-key-ends-early-after-brief-power-cuts](bug-3070-key-ends-early-after-brief-power-cuts.md) | A key ended early after a brief power cut of all machines. | A log's age counts from the earlier bound of its time. | Fixed. |

@@ -113,15 +113,14 @@ impl Timekeeper {
         let measured = self.measured(log_time, starts, checkers, node, now);
         let logged = log_time.latest.moved(-self.leaps.set_ms);
         let is_disputed = was_away(starts, node) && date.earliest - measured > PAUSE_MIN;
-        let is_unchallenged = !is_disputed
-            && leaps.disputed == self.leaps.disputed
-            && self.stop.or(node.stop).is_none();
+        let is_in_doubt = self.stop.or(node.stop).is_some();
+        let is_unchallenged = !is_disputed && leaps.disputed == self.leaps.disputed && !is_in_doubt;
         let are_likely = |it: Starts| {
             let woken = || checkers.have_woken(it.unconfirmed_since().min(logged), node);
-            // A date is early only if the whole quorum that checked it was paused. Machines that stop
-            // and boot in turn dispute a leap too, so a dispute alone shows no pause.
+            // A date is early only if the whole quorum that checked it was paused. A machine that
+            // boots without its last majority disputes a leap too, so a dispute alone shows no pause.
             is_unchallenged && !woken().all(|it| it)
-                || node.ours.was_synchronised && !woken().any(|it| it)
+                || (node.ours.was_synchronised || !is_in_doubt) && !woken().any(|it| it)
         };
         // A clock that ran throughout has ended the doubt, so the dates of that lack the stop.
         let is_stop_measured = self.stop.is_some()

@@ -443,3 +443,33 @@ fn pause_a_majority(world: &mut World) -> Judgement<[HostId; 2]> {
     paused.into_iter().for_each(|host| world.cluster.resume_machine(host, 30 * SECOND));
     Ok(paused)
 }
+
+/// The rebooted node hears only the node that its last majority lacked, and disputes the time that it missed.
+#[test]
+fn a_reboot_of_one_machine_between_two_cuts_moves_no_expiry() -> Judgement {
+    let [a, b, c] = [0, 1, 2].map(HostId);
+    let expiry = |world: &mut World| -> Judgement<_> {
+        match world.call(Request::Get(Key::new(TABLE, "key")), CALL_TIMEOUT)? {
+            Response::Row(Some(row)) => Ok(row.expires),
+            other => panic!("the key got {other:?}"),
+        }
+    };
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(3 * SECOND)?;
+    world.cluster.isolate(b);
+    world.run_for(3 * SECOND)?;
+    put(&mut world, "key", MINUTE)?;
+    let before = expiry(&mut world)?;
+    world.cluster.cut_power(a);
+    world.cluster.network.heal();
+    world.cluster.isolate(c);
+    world.run_for(2 * SECOND)?;
+    world.cluster.start(a);
+    world.run_for(6 * SECOND)?;
+    world.cluster.kill(c);
+    world.cluster.start(c);
+    world.cluster.network.heal();
+    world.run_for(10 * SECOND)?;
+    assert_eq!(expiry(&mut world)?, before);
+    Ok(())
+}
