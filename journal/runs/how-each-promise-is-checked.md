@@ -1,7 +1,7 @@
 # How each promise is checked
 
-**Of [the 250 promises](../promise-list.md), 72 are checked, 172 in part, and 6 not at all.** [The recorded check](../../crates/testing/promises/README.md)
-covers 160, and named tests 84. The mapping is model-labelled and was made by reading. Nothing was run for it but a script that found each test's name.
+**Of [the 250 promises](../promise-list.md), 72 are checked, 175 in part, and 3 not at all.** [The recorded check](../../crates/testing/promises/README.md)
+covers 160, and named tests 84. The mapping is model-labelled and was made by reading. Apart from the rows that say *by hand*, nothing was run for it but a script that found each test's name.
 
 - A *rule* is one of `verdict.go`. A *borrowed* rule was written for another promise, and counts in a run that has the feature. An *episode* is a fault
   under which all rules must hold. These rows follow the check's own tables, and its rules' code was not read again. One run has only some episodes and features.
@@ -181,7 +181,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 167 | in part | `a_group_with_no_members_starts_an_added_partition_at_its_first_event`, `a_tail_of_a_whole_stream_follows_its_new_partitions` |  |
 | 168 | in part | rule `passed-sequence` |  |
 | 169 | in part | rule `internal-topic` |  |
-| 170 | not checked | No test runs MirrorMaker. |  |
+| 170 | in part | By hand, with MirrorMaker through faults, which found [bug 5200](../bugs/bug-5200-migration-loses-a-retention.md). No test runs it. |  |
 | 171 | in part | borrowed `invented`, `delivery-differs`, `kafka-delivery-differs` |  |
 | 172 | in part | borrowed `invented`, `delivery-differs`, `kafka-delivery-differs` |  |
 | 173 | in part | `a_lower_limit_in_bytes_frees_a_large_segment_with_no_new_event_whenever_the_power_fails`, `events_that_are_measured_a_few_at_a_time_count_exactly_what_they_take` |  |
@@ -194,7 +194,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 180 | in part | borrowed `lost`, `gap`, `replicas-differ`, `delivery-differs` and more |  |
 | 181 | in part | rule `tier-stops-writes`; episode `tier-away` |  |
 | 182 | in part | `no_event_is_lost_by_an_upload_to_the_bare_mount_point_of_the_tier` |  |
-| 183 | not checked | No test of either threshold was found. |  |
+| 183 | in part | By hand, on real processes. No test of either threshold was found. |  |
 | 184 | in part | borrowed `backup-lacks`, `backup-fails` |  |
 | 185 | in part | `a_copy_of_a_running_cluster_deletes_none_of_its_objects` | 2210 |
 | 186 | in part | `a_survivor_has_no_gap_where_an_unlisted_object_has_its_events` (expected to fail) |  |
@@ -244,7 +244,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 230 | in part | `a_client_sends_nothing_to_another_cluster_at_its_nodes_address`, TypeScript's "a token is never sent without TLS" | 2110 |
 | 231 | checked | `directories_open_whole`, `backup_is_restored_whole` |  |
 | 232 | checked | `a_node_marks_its_directory_before_it_writes_and_only_once_the_old_nodes_have_stopped`, `the_version_rises_by_itself_before_any_other_change` |  |
-| 233 | not checked | No test that was found runs an old release or library. |  |
+| 233 | in part | By hand, on real processes. No test that was found runs an old release or library. |  |
 | 234 | checked | `streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore`, `a_backup_with_no_record_of_its_leaps_ages_its_events_from_the_restore` | 4000 |
 | 235 | in part | `a_log_keeps_to_its_size_through_a_long_transfer`, `reused_checkpoint_files_give_their_room_back_and_outlast_a_power_cut` | 2050 |
 | 236 | in part | `under_overload_a_short_queue_sheds_some_reads_and_no_batch` |  |

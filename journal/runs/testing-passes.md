@@ -19,6 +19,11 @@ Each bug was shown on real processes, with a control that passed. Each has [an e
 | `9b819568` | Look-ups by time after reboots, which followed that lead | 0 | 1 | 0 | 0 |
 | `9b819568` | Clients and connectors. It was brief. | 0 | 1 | 0 | 1 |
 | `9b819568` | The operator's tools. It was brief. | 0 | 0 | 0 | 0 |
+| `ed822585` | The core, and the recorded check. Its loss was in the manual's recipe for MirrorMaker. It also showed the simulator's bug 4051 on real processes. | 1 | 0 | 0 | 0 |
+| `ed822585` | Clients and connectors, with Connect's sinks, and Streams while nodes came and went | 0 | 0 | 0 | 1 |
+| `ed822585` | The operator's tools: upgrades, backups and the tier | 5 | 0 | 0 | 0 |
+| `2228823e` | The latest fixes of the core, Kafka and the libraries. Two of those fixes were undone for it. | 1 | 1 | 0 | 1 |
+| `2228823e` | The latest fixes of retention, standbys and full disks. It also found that a node panics on data of an unreleased commit. | 1 | 0 | 0 | 1 |
 
 Others attacked each group of fixes, and found these in them or beside them.
 

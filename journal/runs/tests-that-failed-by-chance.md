@@ -1,15 +1,15 @@
 # Tests that failed by chance
 
-**Most of these tests had races of their own, and some showed the product's. No limit was raised, and no test is tried twice.**
+**Most of these tests had races of their own, and some showed the product's. None of them had a limit raised, and none is tried twice.**
 
 CI refused `bc2a56dc` for one cluster test, which had passed on that commit before. The cluster tests were then run over and over, mostly on a busy machine. Each failure is below.
 
 | test | cause | now |
 |---|---|---|
-| `the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up` | It hung reads by putting named pipes in place of the objects. A new leader that listed the store afterwards rightly took the objects for lost, and read none. | The store itself hangs on reads of objects, and answers the rest. Two more tests share that. |
-| `every_node_tells_a_retry_from_another_batch_after_a_table_is_dropped` | A request was `interrupted` by a change of leader. Probably that was the handover after the first election, for which most tests did not wait. The log does not show it. | Every test's cluster begins with each group led by its first replica. |
+| `the_status_shows_reads_of_the_tier_that_fail_after_their_readers_have_given_up` | It hung reads by putting named pipes in place of the objects. A new leader that listed the store afterwards rightly took the objects for lost, and read none. | The store itself hangs on reads of objects, and answers the rest. Two more tests share that. No test now hangs a read of a tier that is a directory. |
+| `every_node_tells_a_retry_from_another_batch_after_a_table_is_dropped` | A request was `interrupted` by a change of leader. Probably that was the handover after the first election, for which most tests did not wait. The log does not show it. | Every test's cluster begins with each group led by its first replica. So those tests no longer meet that handover. |
 | `emptied_seeds_found_no_second_cluster_after_a_reboot` | Probably the test's first `kore cluster init` still ran when the seeds were emptied. | The test ends it first. |
 | `a_commit_that_waits_on_a_closed_connection_does_not_undo_a_later_one` | A child that another test was starting held the socket open. The search also found a real race. | The test shuts the socket down, and the race is fixed. Both are among [the bugs](../bugs/README.md), as 5151 and 5150. |
-| `nodes_keep_within_their_memory_and_writes_resume_after_deletes` | [Bug 5000](../bugs/bug-5000-reused-segments-pass-the-log-size.md). | Fixed. |
+| `nodes_keep_within_their_memory_and_writes_resume_after_deletes` | [Bug 5000](../bugs/bug-5000-reused-segments-pass-the-log-size.md), and then [bug 5002](../bugs/bug-5002-mark-pins-a-small-log.md). | Fixed. |
 | `waste_never_takes_the_room_for_its_rewrite_in_a_directory_of_many_files` | Probably [bug 5001](../bugs/bug-5001-ballast-lags-a-burst.md). | Fixed. |
 | One of `directories_open_whole_years_later` | Its port was taken. Scripts that ignore the tests' reservations ran on the machine, with ports in that range. | Unchanged. |

@@ -59,6 +59,10 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// map does not name may be about to send it a newer one.
 const MAP_WAIT: Duration = Duration::from_secs(5);
 
+/// A mark is renewed early once this fraction of the log's budget follows it, and this many bytes.
+const MARK_AGE_MAX: f64 = 0.125;
+const MARK_BYTES_MIN: u64 = 2 << 20;
+
 /// The worker that runs the control group, node heartbeats and cluster time. A node has one.
 pub(crate) struct SystemWorker {
     node: NodeId,
@@ -396,7 +400,7 @@ impl SystemWorker {
         let has_no_room =
             cx.state.limits.is_disk_full && (self.marks == 1 || cx.state.clock.is_none());
         if (self.unsynced_mark.is_none() || has_no_room)
-            && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
+            && (self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD) || self.mark_pins_log(cx))
         {
             match self.unsynced_mark {
                 None => self.write_mark(&Arc::clone(map.as_ref().unwrap_or(&cx.state.map)), cx),
@@ -591,6 +595,12 @@ impl SystemWorker {
         if self.trust.announce(self.neighbours.has_newer_map(cx), cx.state.config.shards) {
             announce(LocalMessage::TrustDisk, cx);
         }
+    }
+
+    /// Whether a burst has left the last mark so far behind that the next cannot wait for its period.
+    fn mark_pins_log(&self, cx: &Context) -> bool {
+        let is_old = |at| cx.wal_age(at) > MARK_AGE_MAX && cx.state.wal.age(at) > MARK_BYTES_MIN;
+        self.unsynced_mark.is_none() && self.mark_at.is_some_and(is_old)
     }
 
     /// Lets the driver trim the WAL up to the oldest record that this worker needs.
