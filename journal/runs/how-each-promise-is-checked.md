@@ -1,6 +1,6 @@
 # How each promise is checked
 
-**Of [the 250 promises](../promise-list.md), 72 are checked, 175 in part, and 3 not at all.** [The recorded check](../../crates/testing/promises/README.md)
+**Of [the 250 promises](../promise-list.md), 72 are checked, 176 in part, and 2 not at all.** [The recorded check](../../crates/testing/promises/README.md)
 covers 160, and named tests 84. The mapping is model-labelled and was made by reading. Apart from the rows that say *by hand*, nothing was run for it but a script that found each test's name.
 
 - A *rule* is one of `verdict.go`. A *borrowed* rule was written for another promise, and counts in a run that has the feature. An *episode* is a fault
@@ -120,7 +120,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 106 | checked | `mistakes_and_other_web_pages_are_refused_and_change_nothing`, `the_console_shows_hostile_keys_events_and_names_as_plain_text` |  |
 | 107 | checked | `every_console_block_prints_what_it_shows`, `every_block_in_the_docs_is_tested_or_says_that_it_is_not` |  |
 | 108 | in part | borrowed `lost`, `torn`, `cycle`, `stale-read` |  |
-| 109 | not checked | No test that was found changes `--raft-groups` at a restart. |  |
+| 109 | in part | By hand, on real processes. No test that was found changes `--raft-groups` at a restart. |  |
 | 110 | in part | borrowed `backup-torn`, `backup-lacks`, `restored-ids` | 2510 |
 | 111 | in part | `a_backup_that_was_taken_in_a_doubt_is_restored_to_other_raft_groups` (expected to fail) |  |
 | 112 | in part | episode `partial-cut` | 3403 |
