@@ -1,6 +1,6 @@
 # A node that missed a removal believes the removed seed
 
-**Open. If no other seed answers, a removed node's key can stop a node that was down during the removal.**
+**Open. A removed node's key can stop a node that was down during the removal.**
 
 - **Found by:** a review of the limits that the manual admitted.
 - **How it showed:** the seed said that the starting node's own key was revoked, and the node stopped.
@@ -10,4 +10,4 @@
 - **What to do:** take removed nodes out of `--seeds`, or start the node once another member runs.
 - **Test:** `a_node_that_missed_a_removal_and_starts_alone_is_not_stopped_by_that_seed`, which is expected to fail.
 
-With the other nodes left running, the same test's node stopped too, in two runs of two. Their maps should have shown it the removal. The cause is not known.
+With the other nodes left running, the same test's node stopped too, in two runs of two. By reading, it starts on its old map, dials the removed peer, and believes that one's answer in `peer/dial.rs` before a newer map arrives. A fix is left to try there: distrust the keys that the seeds' maps revoke.
