@@ -109,7 +109,7 @@ impl<S: Source> Copier<'_, S> {
         loop {
             let bytes = self.session.options.object_bytes;
             let read = ReadEvents { stream, partition, first_term, from, end, bytes };
-            let (contents, start, next) = self.read_events(read, starts).await?;
+            let (contents, start, next) = self.read_events(read, &starts).await?;
             for batch in batches(&contents) {
                 clean_to = clean_to.min(batch.clean_to());
                 if batch.compacted.is_some_and(|it| it.is_purged) {
@@ -209,7 +209,7 @@ impl<S: Source> Copier<'_, S> {
     async fn read_events(
         &self,
         read: ReadEvents,
-        starts: StartsAtCut,
+        starts: &StartsAtCut,
     ) -> Result<(Bytes, Offset, Offset), Error> {
         let ReadEvents { stream, partition, from, end, .. } = read;
         let (mut deadline, group) = (None, self.session.map().layout().group_of(partition));
@@ -226,11 +226,11 @@ impl<S: Source> Copier<'_, S> {
                     later_starts.insert(node, start);
                 }
             }
-            // No replica that answers has them.
+            // No replica that answers has them. Any other may, however long it has been silent.
             let (map, start) = (self.session.map(), later_starts.values().copied().min());
-            let mut holders = map.placements[group.0 as usize].holders();
-            let are_all = holders.all(|it| later_starts.contains_key(&it) || map.is_silent(it));
-            let deleted_to = if are_all { starts.latest } else { starts.earliest };
+            let mut unheard = starts.of_nodes(map.placements[group.0 as usize].holders());
+            unheard.retain(|node, _| !later_starts.contains_key(node));
+            let deleted_to = unheard.values().copied().fold(starts.latest, Offset::min);
             if let Some(start) = start.map(|it| it.min(deleted_to)).filter(|&it| it > from) {
                 return Ok((Bytes::new(), start, from));
             }
@@ -239,7 +239,9 @@ impl<S: Source> Copier<'_, S> {
             };
             let mut why =
                 format!("no replica of partition {partition} has offset {from} of {name}");
-            if start.is_some() {
+            if let Some((node, _)) = unheard.iter().find(|it| *it.1 <= from) {
+                why += &format!(". It may be on node {node}, which does not answer");
+            } else if start.is_some() {
                 why += ". It was deleted after the cut, by replicas that had restarted";
             }
             // One lost request can take longer than a short stall timeout.

@@ -45,12 +45,27 @@ pub struct Cut {
 
 /// Where a stream partition's replicas started at the cut. They can differ, because earlier releases
 /// logged no start offset, and may have deleted too much on one replica.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct StartsAtCut {
     /// The backup has no earlier event.
     pub earliest: Offset,
     /// It must have every event from here on, and the earlier ones that any replica has.
     pub latest: Offset,
+    /// The earliest start that each node has reported.
+    by_node: BTreeMap<NodeId, Offset>,
+}
+
+impl StartsAtCut {
+    /// The offset from which each node may have had events at the cut. That is any of `holders`, and any
+    /// that has reported a start, though it may since have been replaced.
+    pub fn of_nodes(&self, holders: impl Iterator<Item = NodeId>) -> BTreeMap<NodeId, Offset> {
+        holders.map(|node| (node, self.earliest)).chain(self.by_node.clone()).collect()
+    }
+
+    fn note(&mut self, node: NodeId, start: Offset) {
+        self.earliest = self.earliest.min(start);
+        self.by_node.entry(node).and_modify(|it| *it = start.min(*it)).or_insert(start);
+    }
 }
 
 /// The result of one try: why it failed, if the next may succeed.
@@ -58,7 +73,7 @@ type Try<T> = Result<Result<T, String>, Error>;
 
 impl Cut {
     pub fn starts(&self, log: EventLogId) -> StartsAtCut {
-        self.starts.get(&log).copied().unwrap_or_default()
+        self.starts.get(&log).cloned().unwrap_or_default()
     }
 
     /// Only the answers for `awaited` groups can excuse a deletion. Any other may be from a replica that
@@ -68,31 +83,32 @@ impl Cut {
         held: &BTreeMap<NodeId, HeldEvents>,
         awaited: &BTreeSet<RaftGroupId>,
     ) {
-        for &(stream, partition, start) in held.values().flat_map(|it| &it.starts) {
+        let starts = held.iter().flat_map(|(&node, it)| it.starts.iter().map(move |it| (node, it)));
+        for (node, &(stream, partition, start)) in starts {
             let log = EventLogId { stream, partition };
             if awaited.contains(&self.map.layout().group_of(partition)) {
-                let known = self
-                    .starts
-                    .entry(log)
-                    .or_insert(StartsAtCut { earliest: start, latest: start });
+                let first = StartsAtCut { earliest: start, ..StartsAtCut::default() };
+                let known = self.starts.entry(log).or_insert(first);
                 known.latest = known.latest.max(start);
             }
-            self.starts.entry(log).and_modify(|it| it.earliest = it.earliest.min(start));
+            self.starts.entry(log).and_modify(|it| it.note(node, start));
         }
     }
 
     /// Counts the replicas that have not applied the cut too, though not for events whose deletion has been
     /// logged. Returns the stream partitions that still start past their logged start offsets.
     fn note_current_starts(&mut self, held: &BTreeMap<NodeId, HeldEvents>) -> Vec<EventLogId> {
-        let mut bounds = BTreeMap::new();
-        for current in held.values().flat_map(|it| &it.current_starts) {
-            let CurrentStart { stream, partition, logged, local } = *current;
-            let known = bounds.entry(EventLogId { stream, partition }).or_insert((logged, local));
-            *known = (known.0.max(logged), known.1.min(local));
+        let mut bounds: BTreeMap<_, (Offset, Vec<_>)> = BTreeMap::new();
+        for (&node, held) in held {
+            for &CurrentStart { stream, partition, logged, local } in &held.current_starts {
+                let known = bounds.entry(EventLogId { stream, partition }).or_default();
+                known.0 = known.0.max(logged);
+                known.1.push((node, local));
+            }
         }
-        let unlogged = |(log, (logged, local)): (_, (Offset, Offset))| {
+        let unlogged = |(log, (logged, locals)): (_, (Offset, Vec<(NodeId, Offset)>))| {
             let starts = self.starts.get_mut(&log)?;
-            starts.earliest = starts.earliest.min(local.max(logged));
+            locals.into_iter().for_each(|(node, local)| starts.note(node, local.max(logged)));
             (starts.earliest > logged).then_some(log)
         };
         bounds.into_iter().filter_map(unlogged).collect()

@@ -187,6 +187,29 @@ async fn a_backup_waits_for_the_only_whole_replica_and_fails_if_that_never_says_
 }
 
 #[tokio::test]
+async fn a_backup_fails_if_the_only_whole_replica_falls_silent_once_it_has_said_its_start() {
+    let kore = Kore::start(3).await;
+    append(&kore, 10).await;
+    let (client, address) = (kore.client.clone(), kore.nodes.address(2));
+    let (whole, late): (Vec<_>, Vec<_>) =
+        client.map().members.keys().partition(|it| client.map().members[it].address == address);
+    let (kore, whole, has_run) = (Mutex::new(kore), whole[0], Cell::new(false));
+    let admit = async |node, request: &NodeRequest| {
+        if matches!(request, NodeRequest::ReadEvents(_)) && !has_run.replace(true) {
+            kore.lock().await.nodes.kill(2);
+            until("it is silent", async || {
+                client.latest_map().await.is_ok_and(|map| map.is_silent(whole))
+            })
+            .await;
+        }
+        node != whole || !has_run.get()
+    };
+    let events = back_up_with_late_nodes(client.clone(), admit, late).await;
+    let error = events.unwrap_err().to_string();
+    assert!(error.contains(&format!("node {whole}, which does not answer")), "{error}");
+}
+
+#[tokio::test]
 async fn a_replica_that_replays_a_cut_does_not_pass_a_later_deletion_for_an_earlier_one() {
     let kore = Kore::start(1).await;
     append(&kore, 10).await;
