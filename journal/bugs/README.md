@@ -651,6 +651,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5104-one-sample-counts-for-its-neighbours](bug-5104-one-sample-counts-for-its-neighbours.md) | A sample that did not compress made a copy count too much. | All extents are compressed if the samples differ. | Fixed. |
 | [bug-3351-backup-misses-the-whole-replica](bug-3351-backup-misses-the-whole-replica.md) | A backup is short if the only whole replica does not answer. | It waits for that replica, or fails. | Fixed. |
 | [bug-5350-whole-replica-dies-during-a-backup](bug-5350-whole-replica-dies-during-a-backup.md) | A backup was short if the only whole replica died while it was copied. | Only a replica's own answer shows that it lacks events. | Fixed. |
+| [bug-5351-silent-node-discards-the-last-copy](bug-5351-silent-node-discards-the-last-copy.md) | A returning node discarded the last good copy of a damaged object's events. | No eviction is logged while a replica is silent. | Fixed. |
 | [bug-3510-update-blames-a-key-that-came-and-went](bug-3510-update-blames-a-key-that-came-and-went.md) | An update reported a false abort when an absent key came and went. | The confirming read also has the blamed key, and the abort is judged again by its row. | Fixed. |
 | [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Fixed. |
 | [bug-3512-lost-snapshot-stops-a-processor](bug-3512-lost-snapshot-stops-a-processor.md) | A handler's lost snapshot stopped its processor. | It is an outage, so the events are tried again. | Fixed. |

@@ -84,6 +84,11 @@ fn store_time(node: &Node) -> StoreTime {
     StoreTime { date, age: age.unwrap_or_default(), instant: clock::now().instant }
 }
 
+fn has_silent_replica(map: &ClusterMap, partition: PartitionId) -> bool {
+    let placement = map.placement(map.group_of(partition));
+    placement.is_some_and(|it| it.holders().any(|node| map.is_silent(node)))
+}
+
 pub fn apply_retention(node: &Node) {
     let mut settings = Rc::<Settings>::default();
     let mut waiting: Option<(RetentionPlan, Rc<Settings>, kore_model::Instant)> = None;
@@ -102,6 +107,8 @@ pub fn apply_retention(node: &Node) {
         let leads = |partition, term| node.term_led(partition) == Ok(term);
         let plan = node.events.plan_retention(store_time(node), |id| settings.limits(id), leads);
         is_disk_full_or_halt(plan.map(|mut plan| {
+            let map = node.view.map();
+            node.events.hold_back_evictions(&mut plan, |it| has_silent_replica(&map, it));
             node.propose_for_tier(plan.take_reports());
             if waiting.is_none() && !plan.is_empty() {
                 waiting = Some((plan, settings.clone(), clock::instant()));

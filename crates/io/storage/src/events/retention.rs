@@ -116,6 +116,21 @@ impl EventStore {
         Ok(plan)
     }
 
+    /// Drops the plan's [`TierChange::Evict`] for each partition that `has_absent_replica`. That replica's
+    /// disk keeps its events, so one that takes its place must read their objects back. A log's first one
+    /// stays, because no object is read back without it.
+    pub fn hold_back_evictions(
+        &self,
+        plan: &mut RetentionPlan,
+        has_absent_replica: impl Fn(PartitionId) -> bool,
+    ) {
+        plan.reports.retain(|(_, TierCommand { log, change })| {
+            !(matches!(change, TierChange::Evict(_))
+                && has_absent_replica(log.partition)
+                && self.with_objects(log.stream, log.partition, |list| list.evicted_to.is_some()))
+        });
+    }
+
     /// Sizes segments by `retention`, and deletes the files below the start offsets. It moves none of
     /// those, so it suits a store that only follows a log.
     pub fn follow_retention(

@@ -597,6 +597,55 @@ async fn an_object_that_is_damaged_while_the_disks_have_its_events_is_made_again
 }
 
 #[tokio::test]
+async fn a_replica_is_not_replaced_by_a_damaged_object_whose_events_only_its_silent_node_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut usual = options(dir.path().to_str().unwrap(), None);
+    usual.flags.push("--replace-after=3s".into());
+    let flags = usual.flags.clone();
+    let patient = flags.iter().map(|it| it.replace("tier-after=1s", "tier-after=1h")).collect();
+    let mut kore = Kore::start_with(Options { flags: patient, ..usual }).await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let records = kore.replay(0).await;
+    until("the full objects are listed", async || total(&kore, |it| it.objects).await >= 9).await;
+    // Node 2 must have the first object's events in a file.
+    restart_all(&mut kore).await;
+    assert!(has_segments(&kore.nodes, 2));
+    kore.nodes.kill(2);
+    until("it is silent", async || {
+        let map = kore.client.latest_map().await;
+        map.is_ok_and(|map| map.nodes().any(|(node, _)| map.is_silent(node)))
+    })
+    .await;
+
+    kore.nodes.kill_all();
+    kore.nodes.options_mut().flags = flags;
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    until("the others have evicted them", async || {
+        (0..2).all(|node| !has_segments(&kore.nodes, node))
+    })
+    .await;
+    // The leader must get the chance to log that eviction, and nothing shows that it has declined.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let object = objects(dir.path()).remove(0);
+    let intact = fs::read(&object).unwrap();
+    fs::write(&object, [&intact[..5000], b"?", &intact[5001..]].concat()).unwrap();
+    // That empties their caches, from which the new replica could copy the events.
+    kore.nodes.kill_all();
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    let new = kore.nodes.add().unwrap();
+    until("the new replica has found the damage", async || {
+        let status = kore.client.node_status(kore.nodes.address(new)).await;
+        let failure = status.ok().and_then(|it| it.tier?.failure);
+        failure.is_some_and(|it| it.contains(object.file_name().unwrap().to_str().unwrap()))
+    })
+    .await;
+
+    kore.nodes.restart(2).unwrap();
+    until("it is whole again", async || fs::read(&object).unwrap() == intact).await;
+    assert!(kore.replay(0).await == records);
+}
+
+#[tokio::test]
 async fn a_trim_leaves_the_objects_of_the_groups_other_partitions() {
     let (mut kore, shared, records) = start_with_history().await;
     let group_of = |it| kore.client.map().group_of(PartitionId(it));
