@@ -697,3 +697,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5000-reused-segments-pass-the-log-size](bug-5000-reused-segments-pass-the-log-size.md) | Segments that were kept for reuse took a small log past its size. | They are deleted a margin earlier. | Fixed. |
 | [bug-5001-ballast-lags-a-burst](bug-5001-ballast-lags-a-burst.md) | The room for a rewrite lagged behind a burst of writes. | The size is reported before early checkpoints. | Fixed. |
 | [bug-5002-mark-pins-a-small-log](bug-5002-mark-pins-a-small-log.md) | The node's last mark kept a small log from being trimmed in a burst. | It is renewed early. | Fixed. |
+| [bug-5003-slow-deletes-free-too-little](bug-5003-slow-deletes-free-too-little.md) | Slow deletes freed only enough memory to end a shortage. | Rows are moved for a minute more. | Fixed. |

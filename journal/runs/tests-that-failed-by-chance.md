@@ -13,3 +13,4 @@ CI refused `bc2a56dc` for one cluster test, which had passed on that commit befo
 | `nodes_keep_within_their_memory_and_writes_resume_after_deletes` | [Bug 5000](../bugs/bug-5000-reused-segments-pass-the-log-size.md), and then [bug 5002](../bugs/bug-5002-mark-pins-a-small-log.md). | Fixed. |
 | `waste_never_takes_the_room_for_its_rewrite_in_a_directory_of_many_files` | Probably [bug 5001](../bugs/bug-5001-ballast-lags-a-burst.md). | Fixed. |
 | One of `directories_open_whole_years_later` | Its port was taken. Scripts that ignore the tests' reservations ran on the machine, with ports in that range. | Unchanged. |
+| `scattered_deletes_of_medium_rows_give_memory_back` | [Bug 5003](../bugs/bug-5003-slow-deletes-free-too-little.md). | Fixed. |

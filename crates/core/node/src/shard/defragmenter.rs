@@ -1,8 +1,8 @@
 //! Decides when a shard [defragments](kore_partition::DefragmentStep) its rows, and paces that.
 //!
-//! While the node has no memory to spare, the shard counts the gaps between its rows once a second.
-//! It moves rows if the gaps have grown. The outcome depends on addresses, so this takes no part of a
-//! shared budget, draws no random number, and has no effect.
+//! While the node has no memory to spare, and for a minute more, the shard counts the gaps between its
+//! rows once a second. It moves rows if the gaps have grown. The outcome depends on addresses, so this
+//! takes no part of a shared budget, draws no random number, and has no effect.
 
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ const BYTES_PER_SECOND: f64 = 200e6;
 /// A step makes up for at most this much time, which is the tick of an idle node.
 const STEP_SPAN_MAX: Duration = Duration::from_millis(100);
 const COUNT_PAUSE: Duration = Duration::from_secs(1);
+/// The first deletes end a shortage. The rest must free memory too, or the node stays at the brink.
+const AFTER_SHORTAGE: Duration = Duration::from_secs(60);
 /// Rows are moved once there is one byte of new gaps for this many of theirs.
 const ROW_BYTES_PER_GAP_BYTE: usize = 32;
 
@@ -33,6 +35,7 @@ pub(super) struct Defragmenter {
     lasting_gaps: usize,
     last_step: Instant,
     rests_until: Instant,
+    counts_until: Instant,
 }
 
 impl Defragmenter {
@@ -40,7 +43,10 @@ impl Defragmenter {
         let now = cx.now.instant;
         let span = STEP_SPAN_MAX.min(now - std::mem::replace(&mut self.last_step, now));
         let is_under_way = self.cursor.is_some() || self.gaps_before.is_some();
-        if !is_under_way && (cx.has_spare_memory() || now < self.rests_until) {
+        if !cx.has_spare_memory() {
+            self.counts_until = now + AFTER_SHORTAGE;
+        }
+        if !is_under_way && !(self.rests_until..self.counts_until).contains(&now) {
             return;
         }
         let bytes = (span.as_secs_f64() * BYTES_PER_SECOND) as usize;

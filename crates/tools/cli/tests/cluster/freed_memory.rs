@@ -19,7 +19,7 @@ async fn percent_used(kore: &Kore) -> u64 {
     memory.used * 100 / memory.limit
 }
 
-async fn scattered_deletes_give_memory_back(value_bytes: usize) {
+async fn scattered_deletes_give_memory_back(value_bytes: usize, is_paced: bool) {
     let (kore, per_batch) = (start("200MiB").await, (500_000 / value_bytes).min(2000));
     let mut rows = Vec::new();
     loop {
@@ -35,6 +35,9 @@ async fn scattered_deletes_give_memory_back(value_bytes: usize) {
     for doomed in rows[..rows.len() * 3 / 5].chunks(per_batch) {
         let deletes = doomed.iter().map(key).fold(Batch::new(), Batch::delete);
         committed(kore.client.commit_outcome(deletes).await);
+        if is_paced && percent_used(&kore).await >= 80 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
     }
     until("the memory is back", async || percent_used(&kore).await < 78).await;
     let put = async || kore.client.commit_outcome(Batch::new().put(key("again"), "x")).await;
@@ -43,17 +46,23 @@ async fn scattered_deletes_give_memory_back(value_bytes: usize) {
 
 #[tokio::test]
 async fn scattered_deletes_of_small_rows_give_memory_back() {
-    scattered_deletes_give_memory_back(100).await
+    scattered_deletes_give_memory_back(100, false).await
 }
 
 #[tokio::test]
 async fn scattered_deletes_of_medium_rows_give_memory_back() {
-    scattered_deletes_give_memory_back(1000).await
+    scattered_deletes_give_memory_back(1000, false).await
 }
 
 #[tokio::test]
 async fn scattered_deletes_of_large_rows_give_memory_back() {
-    scattered_deletes_give_memory_back(5000).await
+    scattered_deletes_give_memory_back(5000, false).await
+}
+
+/// The shortage ends after a few of the deletes.
+#[tokio::test]
+async fn slow_scattered_deletes_give_memory_back() {
+    scattered_deletes_give_memory_back(1000, true).await
 }
 
 /// The index of all the keys would take more memory than the rows.
