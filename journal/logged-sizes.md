@@ -28,7 +28,7 @@ Only the last was built. The reasons are argued.
 - **Copies that were never measured are scaled down** until they fit the limit and the quota that held when they were first seen. That covers an earlier release's data and backups, and the
   last events before a cut or a move. It keeps the proportions, so a lower limit still frees its share.
 - **A limit adds no estimate to an exact size.** The size of such a copy may be too great by any factor, so each kind must fill the limit alone. After an upgrade, the leader
-  [settles the estimates](bugs/bug-4000-copy-of-better-compressed-events.md) by what every replica takes.
+  [settles the estimates](bugs/bug-4000-copy-of-better-compressed-events.md) by what every replica takes, unless [none seems to have the originals](bugs/bug-5500-no-replica-has-the-originals.md).
 - **A range whose bundles were not all examined has [a bound from the densest](bugs/bug-3301-compacted-later-with-an-unsampled-producer.md),** in case its stream is compacted later.
 - **A compacted stream loses an event by size only if two measures agree:** the logged sizes, and the live keys by a count that began after the stream was found over that limit.
   The count's result is not logged. An older one could be from before a mass deletion. A count [only reads](bugs/bug-1050-limit-freed-no-full-disk.md).

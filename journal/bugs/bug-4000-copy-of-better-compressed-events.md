@@ -8,7 +8,7 @@
 - **Cause.** A copy does not show what its events first took, and the leader treated its estimate as exact.
 - **Fix.** Each logged range says whether it is an estimate. A limit compares the sum of the estimates and the sum of the exact sizes with itself, each alone. The estimates were scaled to fit it,
   so those events go only when later ones fill the limit, or when it is lowered. That also holds for a restored backup of an earlier release, and for events that were copied before they were measured.
-  After an upgrade, the leader then asks every other replica what those events take there. It logs the least from each offset on, which is what the earlier release went by on its best replica. Those sizes are exact.
+  After an upgrade, the leader then asks every other replica what those events take there. It logs the least from each offset on, which is what the earlier release went by on its best replica. Those sizes are exact, unless [no replica has the originals](bug-5500-no-replica-has-the-originals.md).
 - **What else was tried.** Compressing the copy harder was rejected without a trial, since a sample bounds nothing. The first rule alone would have doubled the disk of every limited stream after every upgrade.
 - **Cost.** While a size is an estimate, a stream can keep up to twice its limit. After an upgrade that lasts until every replica has answered. After a restore of an earlier release's backup, it lasts until those events go.
   What is kept only in doubt counts towards no quota. A range takes one more byte in the log, and nodes have one more request. [Bug 5100](bug-5100-lower-limit-goes-by-an-estimate.md) is left.

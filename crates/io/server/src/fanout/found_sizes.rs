@@ -9,7 +9,9 @@ use kore_backup::protocol::{NodeRequest, NodeResponse, SIZE_QUESTIONS_MAX, decod
 use kore_control::ClusterMap;
 use kore_model::NodeId;
 use kore_storage::{SizeAnswer, SizeQuestion};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
 use super::Fanout;
 
@@ -52,7 +54,11 @@ impl Fanout {
                 answers.iter_mut().zip(of_peer).for_each(|(all, it)| all.push(it));
             }
             for (question, answers) in questions.iter().zip(answers) {
-                self.node.events.settle_sizes(question, &answers);
+                let (node, question) = (self.node.clone(), question.clone());
+                let settle = move || node.events.settle_sizes(&question, &answers);
+                if let Err(error) = spawn_blocking(settle).await.ok()? {
+                    warn!(%error, "cannot read the sizes of an earlier release's events");
+                }
             }
         }
         Some(())

@@ -7,6 +7,8 @@
 //! - From any offset on, the settled sizes add up to no more than those events take on any replica. So a
 //!   limit keeps all that it kept on any of them.
 //! - They are settled only once every other replica has answered.
+//! - They stay estimates if a replica may have unpacked bundles, unless another has all the events and
+//!   shows no sign of that.
 
 use std::ops::Range;
 
@@ -16,7 +18,12 @@ use super::EventStore;
 use super::hold::overlaps_any;
 use super::logs::log_id;
 use super::partition_log::PartitionLog;
+use super::segment::EventSegment;
 use crate::Result;
+
+/// A replica looks for unpacked bundles in this many extents of a log. With all of them, it would read its
+/// whole disk for an answer.
+const SAMPLES_MAX: usize = 16;
 
 /// Asks what the events of each range take on another replica.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -26,9 +33,13 @@ pub struct SizeQuestion {
     found: Vec<SizedRange>,
 }
 
-/// What each range of a [`SizeQuestion`] takes on one replica, unless that lacks some of it.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct SizeAnswer(Vec<Option<u64>>);
+/// One replica's answer to a [`SizeQuestion`].
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct SizeAnswer {
+    /// What each range takes there, unless the replica lacks some of it.
+    bytes: Vec<Option<u64>>,
+    may_have_unpacked: bool,
+}
 
 impl SizeQuestion {
     fn offsets(&self) -> impl Iterator<Item = Range<Offset>> {
@@ -36,18 +47,28 @@ impl SizeQuestion {
         ends.scan(self.start, |start, end| Some(std::mem::replace(start, end)..end))
     }
 
+    /// Whether the answer shows all that these events first took.
+    fn is_shown_whole_by(&self, answer: &SizeAnswer) -> bool {
+        let has = |nth: usize| answer.bytes.get(nth).is_some_and(Option::is_some);
+        !answer.may_have_unpacked
+            && self.found.iter().enumerate().all(|(nth, it)| it.bytes == 0 || has(nth))
+    }
+
+    /// The `answers` include the leader's own.
     fn settled_by(&self, answers: &[SizeAnswer]) -> EventSizes {
+        let is_in_doubt = answers.iter().any(|it| it.may_have_unpacked)
+            && !answers.iter().any(|it| self.is_shown_whole_by(it));
         let (mut ranges, mut sums) = (self.found.clone(), vec![0u64; answers.len()]);
         let (mut own_sum, mut settled_sum) = (0, 0);
         for (nth, range) in ranges.iter_mut().enumerate().rev() {
             own_sum += range.bytes;
             for (sum, answer) in sums.iter_mut().zip(answers) {
-                let bytes = answer.0.get(nth).copied().flatten();
+                let bytes = answer.bytes.get(nth).copied().flatten();
                 *sum = sum.saturating_add(bytes.unwrap_or(range.bytes));
             }
             let least = sums.iter().copied().fold(own_sum, u64::min);
             range.bytes = least - std::mem::replace(&mut settled_sum, least);
-            range.basis = SizeBasis::SAMPLED;
+            range.basis = if is_in_doubt { SizeBasis::Copied } else { SizeBasis::SAMPLED };
         }
         ranges.into_iter().collect()
     }
@@ -89,7 +110,23 @@ impl PartitionLog {
             sizes.get_mut(nth).into_iter().flatten().for_each(|it| *it += extent.bytes);
             first = extent.end;
         }
-        Ok(SizeAnswer(sizes))
+        Ok(SizeAnswer { bytes: sizes, may_have_unpacked: self.may_have_unpacked(&extents, end)? })
+    }
+
+    /// Goes by a sample of the `extents` that end by `end`.
+    fn may_have_unpacked(&self, extents: &[SizedRange], end: Offset) -> Result<bool> {
+        let stored = Vec::from_iter(extents.iter().filter(|it| it.bytes > 0 && it.end <= end));
+        for extent in stored.iter().step_by(stored.len().div_ceil(SAMPLES_MAX).max(1)) {
+            let last = Offset(extent.end.0 - 1);
+            let read = |it: &EventSegment| {
+                Ok(it.offsets().contains(&last)
+                    && it.may_have_unpacked(&*self.directory.disk, last)?)
+            };
+            if self.read_segment(|it| it.at_or_after(last), read)? == Some(true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -102,14 +139,17 @@ impl EventStore {
 
     pub fn answer_size_question(&self, question: &SizeQuestion) -> Result<SizeAnswer> {
         let log = self.logs.get(log_id(question.log.stream, question.log.partition));
-        log.map_or(Ok(SizeAnswer(Vec::new())), |it| it.size_answer(question))
+        log.map_or(Ok(SizeAnswer::default()), |it| it.size_answer(question))
     }
 
     /// Has the next plan of retention log the settled sizes. Every other replica must have answered.
-    pub fn settle_sizes(&self, question: &SizeQuestion, answers: &[SizeAnswer]) {
+    /// It reads files, for this replica's own answer.
+    pub fn settle_sizes(&self, question: &SizeQuestion, answers: &[SizeAnswer]) -> Result<()> {
         if let Some(log) = self.logs.get(log_id(question.log.stream, question.log.partition)) {
-            log.copies.lock().settled = Some(question.settled_by(answers));
+            let answers = [answers, &[log.size_answer(question)?]].concat();
+            log.copies.lock().settled = Some(question.settled_by(&answers));
             self.directory.streams.note_change(question.log.stream);
         }
+        Ok(())
     }
 }

@@ -20,7 +20,7 @@ use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::packing::{Packer, compression_of, unpack, unpacked_headers};
+use super::packing::{Packer, compression_of, may_be_unpacked_bundle, unpack, unpacked_headers};
 use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
@@ -541,6 +541,12 @@ impl EventSegment {
         let wanted = batches.iter().filter(|(_, it)| from < it.end());
         let all = wanted.map(|(at, it)| compression_of(&bytes.slice(*at..at + it.len), it));
         Ok(all.fold(FirstCompression::Uncompressed, Ord::min))
+    }
+
+    /// Whether any record batch in the extent with `offset` [may have been a bundle](may_be_unpacked_bundle).
+    pub fn may_have_unpacked(&self, disk: &dyn Disk, offset: Offset) -> Result<bool> {
+        let (bytes, batches) = self.load(disk, |index| index.covering(offset, 0))?;
+        Ok(batches.iter().any(|(at, it)| may_be_unpacked_bundle(bytes.slice(*at..at + it.len), it)))
     }
 
     /// What the extent with `offset` would take if it were compressed, and what it takes.

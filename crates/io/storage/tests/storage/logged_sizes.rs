@@ -116,7 +116,7 @@ impl Replica {
         (0..2).for_each(|_| self.lead(limit));
         let [question] = &self.store.take_size_questions()[..] else { panic!("it asks once") };
         let answers = peers.iter().map(|it| it.store.answer_size_question(question).unwrap());
-        self.store.settle_sizes(question, &Vec::from_iter(answers));
+        self.store.settle_sizes(question, &Vec::from_iter(answers)).unwrap();
         self.lead(limit);
         assert!(self.logged().unwrap().sizes.found().is_empty());
     }
@@ -260,6 +260,42 @@ fn once_the_replicas_have_answered_a_copy_keeps_what_the_original_would_and_no_m
     assert!(starts[0] == Offset(0) && starts[1] > Offset(0), "{starts:?}");
     assert_eq!(starts_under(&copy, &[&copy, &original]), starts);
     assert_eq!(starts_under(&original, &[&copy, &lacking, &Replica::new(true)]), starts);
+}
+
+#[test]
+fn a_copy_keeps_what_the_original_would_though_no_replica_that_answers_has_the_original() {
+    let (original, limit) = half_full_of_bundles();
+    let [copy, empty] = [original.copy(), Replica::new(true)];
+    for peers in [&[][..], &[&copy, &copy], &[&copy, &empty]] {
+        let leader = copy.restart(None);
+        leader.ask(peers, limit);
+        leader.write(0..2500, true);
+        leader.lead(limit);
+        assert_eq!(leader.offsets().start, Offset(0));
+        leader.write(0..6000, true);
+        leader.lead(limit);
+        assert!(leader.offsets().start >= original.offsets().end, "the limit still applies");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 5501")]
+fn a_copy_keeps_what_the_original_would_though_its_bundles_are_in_no_sample() {
+    let original = Replica::new(true);
+    // A replica samples one in 16 of its extents, and the bundles lie between the first two samples.
+    write_noise(&original, 2, 5000);
+    write_well_compressed_bundles(&original);
+    write_noise(&original, 400, 5000);
+    let limit = Retention { bytes: Some(2 * original.store.stream_sizes()[&STREAM]), ..LIMITED };
+    let start_under = |old: &Replica| {
+        let leader = old.restart(None);
+        leader.ask(&[], limit);
+        leader.write(0..2500, true);
+        leader.lead(limit);
+        leader.offsets().start
+    };
+    assert_eq!(start_under(&original), Offset(0));
+    assert_eq!(start_under(&original.copy()), Offset(0), "known issue 5501");
 }
 
 #[test]
