@@ -2,7 +2,7 @@
 
 **Fixed. Outside a doubt, a dispute moves no expiry unless a node of the quorum has found that it was paused. That was so only with synchronised clocks.**
 
-**Who found it.** A sweep of fresh seeds: 97012694 with `--mixed`, on `7dbdc1e9`. It has not been shown on real processes.
+**Who found it.** A sweep of fresh seeds: 97012694 with `--mixed`, on `7dbdc1e9`. An independent test then showed it on real processes, where every key moved by 2.6 s.
 
 **How it showed.** A timer fired with an expiry 1.5 s later than its row had. The clocks had no NTP, and no machine had been paused.
 
@@ -12,5 +12,6 @@ The other one then restarted, so no replica had measured the log's age, and the 
 **Fix.** Such a leap [delays deletions](../delayed-deletions.md) instead, as it does with synchronised clocks. No key ends earlier than before.
 
 **Cost.** With no NTP, a majority may be paused, take a put, and reboot before it finds the pause. That key now shows too early an expiry, and an export copies the date. It is still not deleted early.
+The same test showed that in three runs of three. The fix was kept, because the old bug needs only a cut and reboots, and a paused majority already gave [such exports](bug-1112-export-copies-an-early-expiry.md).
 
 **Test.** `a_reboot_of_one_machine_between_two_cuts_moves_no_expiry`.
