@@ -627,7 +627,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3251-zombie-looks-like-a-pool](bug-3251-zombie-looks-like-a-pool.md) | A zombie that looks like the owner's pool pays twice. | None. Its requests are a pool's too. | Open. |
 | [bug-4600-zombie-sends-an-empty-partition](bug-4600-zombie-sends-an-empty-partition.md) | A zombie that also sent its position in an empty partition paid twice. | Offset 0 is never progress. | Fixed. |
 | [bug-4601-zombie-after-a-named-owner](bug-4601-zombie-after-a-named-owner.md) | A zombie paid twice after its partition came back from an owner that named its member. | A commit records the member that it named. | Fixed. |
-| [bug-4602-zombie-sends-an-uncommitted-position](bug-4602-zombie-sends-an-uncommitted-position.md) | A zombie pays twice if it also sends an idle position that no transaction has committed. | Only if the group had that offset before. Otherwise its requests are a pool's too. | Open. |
+| [bug-4602-zombie-sends-an-uncommitted-position](bug-4602-zombie-sends-an-uncommitted-position.md) | A zombie pays twice if it also sends an idle position that no transaction has committed. | None. Its offsets are a new owner's too. | Open. |
+| [bug-5450-reconnected-producer-taken-for-a-zombie](bug-5450-reconnected-producer-taken-for-a-zombie.md) | An attempt at bug 4602 refused a sound producer after an auto-commit and a rebalance. | The attempt is undone. | Fixed. |
 | [bug-5150-offset-change-waits-past-its-client](bug-5150-offset-change-waits-past-its-client.md) | A change of offsets that waited inside a node undid a later commit. | The node looks for a closed connection again, just before the change. | Fixed. |
 | [bug-5151-dropped-socket-stays-open](bug-5151-dropped-socket-stays-open.md) | The test of a commit on a closed connection did not always close it. | It shuts the socket down. | Fixed. |
 | [bug-5152-successor-with-unmoved-positions](bug-5152-successor-with-unmoved-positions.md) | After a crash, a producer's records are refused if none of its positions has moved. | None. Its requests are a zombie's too. | Open. |

@@ -72,8 +72,6 @@ pub(crate) struct UnnamedOffset {
     is_suspect: bool,
     /// Whether this client has committed the partition for some member.
     has_committed: bool,
-    /// The group's offset, if it was committed before the present owner got the partition.
-    owner_began_at: Option<Offset>,
     pub found: Reached,
 }
 
@@ -141,24 +139,14 @@ impl UnnamedOffset {
         !has_moved && self.reached_by_others().is_none()
     }
 
-    /// Whether the owner began at this offset, and no transaction has committed the partition.
-    fn is_unread_at(&self, offset: Option<Offset>) -> bool {
-        self.found.by_any.is_none() && offset == self.owner_began_at
-    }
-
-    /// The member for which the partition's last transaction worked, if there was one.
-    fn last_member(&self) -> Option<Option<MemberHash>> {
-        self.found.last.map(|it| it.member).or(self.found.named.map(Some))
-    }
-
     fn reached_by_suspects(&self) -> Option<Offset> {
         self.found.last.filter(|it| it.member == self.writer.member).and(self.found.by_suspects)
     }
 
     /// The offset up to which another member may have published the results of the same events.
     fn reached_by_others(&self) -> Option<Offset> {
-        let was_away =
-            self.has_committed && self.last_member().is_some_and(|it| it != self.writer.member);
+        let last_member = self.found.last.map(|it| it.member).or(self.found.named.map(Some));
+        let was_away = self.has_committed && last_member.is_some_and(|it| it != self.writer.member);
         if self.found.last.is_some_and(|it| self.writer.works_with(&it)) {
             None
         } else if self.is_suspect || was_away {
@@ -203,14 +191,10 @@ impl Transaction {
                 if it.member == member { it.kept_client } else { it.instance == instance }
             });
             let committed = rows.offset.as_ref().and_then(|it| valid_offset(&it.value));
-            // Both rows are on the group's partition, so their versions give their order.
-            let is_inherited = (rows.offset.as_ref().zip(rows.owner.as_ref()))
-                .is_some_and(|(offset, owner)| offset.version < owner.version);
             UnnamedOffset {
                 writer: OffsetWriter { producer, instance, member, earlier_member, kept_client },
                 is_suspect,
                 has_committed: worked_for.is_some(),
-                owner_began_at: committed.filter(|_| is_inherited),
                 found: Reached::decode(reached, committed),
             }
         };
@@ -234,20 +218,8 @@ impl Transaction {
         offsets: impl Iterator<Item = (Option<Offset>, Option<UnnamedOffset>)>,
     ) -> bool {
         // Some programs send their position in every partition, whether it has moved or not.
-        let moved = offsets.filter(|(offset, it)| !it.is_some_and(|it| it.is_idle_at(*offset)));
-        let moved = Vec::from_iter(moved);
-        // An auto-commit just before a rebalance also looks like the owner's start. So that counts as idle
-        // only if an offset has been reached under the present owner, and not just by its predecessor.
-        let follows_owner = moved.iter().any(|(offset, it)| {
-            it.is_some_and(|it| {
-                it.reached_by_others() == *offset && it.last_member() == Some(it.writer.member)
-            })
-        });
-        let each = moved
-            .into_iter()
-            .filter(|(offset, it)| {
-                !(follows_owner && it.is_some_and(|it| it.is_unread_at(*offset)))
-            })
+        let each = offsets
+            .filter(|(offset, it)| !it.is_some_and(|it| it.is_idle_at(*offset)))
             .map(|(offset, it)| Some(offset?.cmp(&it?.reached_by_others()?)));
         let each = BTreeSet::from_iter(each);
         each.contains(&Some(Less)) || (each == [Some(Equal)].into() && !self.partitions.is_empty())

@@ -364,54 +364,20 @@ fn assign_other(host: &Host, to: &str) {
     put_other(host, TransactionTable::GroupOwners, GroupTable::owner(to, Generation(2)));
 }
 
+/// The owner's rows are written again at each rebalance, so it looks as if the member began at 7.
 #[test]
-fn a_zombie_is_refused_though_it_also_sends_the_position_at_which_another_owner_began() {
-    for is_named in [false, true] {
-        let host = Host::new();
-        commit_other(&host, 7);
-        hand_over(&host, Some(Departure::Removed), "new");
-        assign_other(&host, "third");
-        let [zombie, owner] = ["a", "b"].map(|id| Producer::new(&host, id));
-        if is_named { pay_as("new", &owner, "a", 1) } else { pay(&owner, 0, "a", 1) }.unwrap();
-        send_other_position(&zombie, 7).unwrap();
-        assert_eq!((pay(&zombie, 0, "a", 1), &*letters(&host)), (REFUSED, "a"));
-    }
-}
-
-#[test]
-fn a_pool_that_sends_all_its_positions_commits_past_the_one_at_which_its_member_began() {
-    for auto_commits in [false, true] {
-        let host = Host::new();
-        commit_other(&host, 7);
-        hand_over(&host, Some(Departure::Removed), "new");
-        assign_other(&host, "new");
-        let [first, second] = ["a", "b"].map(|id| Producer::new(&host, id));
-        pay(&first, 0, "a", 1).unwrap();
-        if auto_commits {
-            commit_other(&host, 8);
-        }
-        send_other_position(&second, 8).unwrap();
-        assert_eq!((pay(&second, 0, "b", 1), &*letters(&host)), (Ok(()), "ab"));
-    }
-}
-
-/// The owner's row is written again at each rebalance, so it looks as if the member began at 8.
-#[test]
-fn an_owner_that_sends_all_its_positions_commits_after_an_auto_commit_and_a_rebalance() {
-    for is_pool in [false, true] {
-        let host = Host::new();
-        let pay_with = |id, position: Option<u64>, letter| {
-            let by = Producer::new(&host, id);
-            position.map_or(Ok(()), |it| send_other_position(&by, it))?;
-            pay(&by, 0, letter, 1)
-        };
-        hand_over(&host, Some(Departure::Removed), if is_pool { "new" } else { "old" });
-        pay_with("a", is_pool.then_some(7), "a").unwrap();
-        hand_over(&host, Some(Departure::Removed), "new");
-        commit_other(&host, 8);
-        assign_other(&host, "new");
-        assert_eq!((pay_with("b", Some(8), "b"), &*letters(&host)), (Ok(()), "ab"));
-    }
+fn a_producer_that_has_reconnected_commits_its_members_auto_committed_events_after_a_rebalance() {
+    let host = Host::new();
+    hand_over(&host, None, "owner");
+    assign_other(&host, "owner");
+    pay(&Producer::new(&host, "a"), 0, "a", 1).unwrap();
+    let reconnected = Producer::new(&host, "a");
+    commit_other(&host, 7);
+    // Another member has joined and left, and both partitions stay where they were.
+    hand_over(&host, Some(Departure::Left), "owner");
+    assign_other(&host, "owner");
+    send_other_position(&reconnected, 7).unwrap();
+    assert_eq!((pay(&reconnected, 0, "b", 1), &*letters(&host)), (Ok(()), "ab"));
 }
 
 #[test]
