@@ -665,7 +665,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3516-late-join-stops-a-removed-member](bug-3516-late-join-stops-a-removed-member.md) | A dead process's late join stopped a sound static member. | A member is told that it was replaced only once its successor has sent a heartbeat after joining. | Fixed. |
 | [bug-3550-another-tasks-calls-block-a-bad-event](bug-3550-another-tasks-calls-block-a-bad-event.md) | Another task's failing calls keep a bad event from its dead letter. | Counting only the handler's own calls made dead letters of sound events. | Open. |
 | [bug-3551-java-derived-future-pays-twice](bug-3551-java-derived-future-pays-twice.md) | Java ran a retry again after a derived future had timed out. | A chosen ID keeps its first send until `get` or `join` on the commit's own future has given the outcome. | Fixed. |
-| [bug-3552-second-client-hides-an-outage](bug-3552-second-client-hides-an-outage.md) | A handler's timeout on a second client hides an outage. | A handler's own calls count on every client. | Open for a call outside the handler's context. |
+| [bug-3552-second-client-hides-an-outage](bug-3552-second-client-hides-an-outage.md) | A handler's timeout on a second client hides an outage. | None. | Open. |
+| [bug-5451-cancelled-call-blocks-a-bad-event](bug-5451-cancelled-call-blocks-a-bad-event.md) | An attempt at bug 3552 took a handler's cancelled call for an outage, so a bad event blocked its partition. | The attempt is undone. | Fixed. |
 | [bug-3553-update-reports-a-false-size](bug-3553-update-reports-a-false-size.md) | An update reports a false `reads_too_large`. | That abort is judged again too, by a read of any size. | Fixed. |
 | [bug-3554-go-update-omits-an-empty-value](bug-3554-go-update-omits-an-empty-value.md) | Go's update left an empty value out of its abort. | It gives an empty slice, as a commit does. | Fixed. |
 | [bug-3300-scrub-starts-again-with-each-term](bug-3300-scrub-starts-again-with-each-term.md) | Leaders that changed daily never read an object back. | The first read is due by the date. | Fixed. |

@@ -8,7 +8,7 @@
 
 **Cause.** The watch of bug 3511 covers the whole client, and takes a retryable refusal for no answer. So every failure of the handler is excused, even if it never calls Kore.
 
-**Fix.** One was tried in Python, and not kept. It counted only the calls in the handler's context, which [bug 3552](bug-3552-second-client-hides-an-outage.md) tells from the others. This bug's test then passed. But an outage made a dead letter of a sound event in two programs that work today:
+**Fix.** One was tried in Python, and not kept. It counted only the calls in the handler's context, which the attempt at [bug 3552](bug-3552-second-client-hides-an-outage.md) told from the others. This bug's test then passed. But an outage made a dead letter of a sound event in two programs that work today:
 
 - The blocking client's handler gave a lookup to a pool of threads, to wait for it under a timeout. That is the conformance case *a handler's own timeout hides no outage*.
 - A handler gave a lookup to a worker task, through a queue.

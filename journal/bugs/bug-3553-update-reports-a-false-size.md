@@ -14,6 +14,6 @@ If the confirming read passes 4 MiB, the library reads the keys four at a time. 
 
 An earlier attempt compared the reads with 64 KiB alone, and still reported the abort if they passed 4 MiB.
 
-**Cost.** If a key was absent, a true `reads_too_large` comes only once those values have been read. If they pass 4 MiB, and one of over 1 KiB changes during every such read, the update ends as `unavailable`.
+**Cost.** If a key was absent, a true `reads_too_large` comes only once those values have been read. In Python, one over 300 values of 1 MiB now takes 344 MB and 1.9 s, against 41 MB and 0.03 s. If the values pass 4 MiB, and one of over 1 KiB changes during every such read, the update ends as `unavailable`.
 
 **Test.** The conformance case *an update confirms the size of its reads*, which tries both sides of both limits, and Python's `test_update.py`.

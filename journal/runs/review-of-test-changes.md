@@ -105,7 +105,7 @@ One limit was raised, three tests cover less, and one known issue was closed wit
 | The test of a brief power cut sends its lease to the leader (`07e1fd4f`). | The same seeds, times and assertions. |
 | The test of an earlier release's events writes noise (`9dd59867`, `c60478cb`). | As strict. Its old events would now count compressed, and fit the limit. A new test has those. |
 | A backup must fail if the only whole replica never answers (`a5dc8784`). | The expected failure had asked for success. The new test allows no short backup either, and needs success after eight lost requests. The entry records the cost. |
-| The expected failures of 3301, 3350, 3553 and 4000 are plain tests. | The same demands, or more. That of 3552 is now the narrower case that is left. |
+| The expected failures of 3301, 3350, 3553 and 4000 are plain tests. | The same demands, or more. That of 3552 was narrowed, and is as it was now that its fix is undone. |
 | `1e7b0be6`, `68583c2a`, and the rest of `55395728` and `c60478cb`. | They add tests, share code or print more. No assertion was weakened. |
 | Seven mutants name another test. For five, it is a unit or scripted test in place of a cluster test or a sweep. | No test lost anything. But only the test that a mutant now names is known to catch it. |
 

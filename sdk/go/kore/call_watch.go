@@ -17,9 +17,8 @@ const (
 	contextHadEnded = "the context had ended before the call"
 )
 
-// callWatch tells a processor whether Kore left a call unanswered while its handler ran. It covers the
-// calls under the handler's context on any client, and all the calls that the processor's client starts
-// meanwhile, because the handler may wait for one that has another context.
+// callWatch tells a processor whether Kore left a call unanswered while its handler ran. It covers all
+// the calls that the client starts meanwhile, from any goroutine.
 //
 // A handler that puts its own timeout on a call may fail with an error that says nothing of Kore. An
 // unfinished call alone shows no outage, because a handler may always fail in the middle of one. So such
@@ -28,9 +27,6 @@ type callWatch struct {
 	unanswered atomic.Int64
 	isClosed   atomic.Bool
 }
-
-// ownWatch is the key of a handler's callWatch in its context.
-type ownWatch struct{}
 
 // callWatches has a client's open watches. A change replaces the slice, so that calls take no lock.
 type callWatches struct {
@@ -43,7 +39,7 @@ func (s *callWatches) list() []*callWatch {
 	return open
 }
 
-func (s *callWatches) during(ctx context.Context, w *callWatch, work func(context.Context)) {
+func (s *callWatches) during(w *callWatch, work func()) {
 	s.mu.Lock()
 	s.open.Store(append(slices.Clip(s.list()), w))
 	s.mu.Unlock()
@@ -53,15 +49,12 @@ func (s *callWatches) during(ctx context.Context, w *callWatch, work func(contex
 		defer s.mu.Unlock()
 		s.open.Store(slices.DeleteFunc(slices.Clone(s.list()), func(it *callWatch) bool { return it == w }))
 	}()
-	work(context.WithValue(ctx, ownWatch{}, w))
+	work()
 }
 
 // runWatched shows the call to the watches that are open when it starts.
 func (c *call) runWatched() (result, error) {
 	watches := c.client.watches.list()
-	if own, ok := c.ctx.Value(ownWatch{}).(*callWatch); ok && !own.isClosed.Load() && c.ctx.Err() == nil && !slices.Contains(watches, own) {
-		watches = append(slices.Clip(watches), own)
-	}
 	if len(watches) == 0 || c.hold > 0 || c.client.isClosed.Load() {
 		return c.run()
 	}

@@ -51,7 +51,7 @@ func (p *processor) handle(ctx context.Context, records []Record) (batch *Batch,
 		}
 		if err == nil {
 			// The handler gets a copy, so that its changes reach no offset, retry or dead letter.
-			p.consumer.client.watches.during(ctx, &watch, func(ctx context.Context) { batch, err = p.handler(ctx, cloneRecords(records)) })
+			p.consumer.client.watches.during(&watch, func() { batch, err = p.handler(ctx, cloneRecords(records)) })
 		}
 		// A panic must skip this.
 		p.endCall(ctx)

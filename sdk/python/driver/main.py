@@ -6,7 +6,6 @@ import sys
 import threading
 from asyncio import CancelledError
 from contextlib import suppress
-from contextvars import copy_context
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -140,8 +139,6 @@ class Driver:
         return {}
 
     async def process(self, it: Json) -> None:
-        second = await result(self.mode.client.connect()) if it["has_second_client"] else None
-
         async def handler(records: list[kore.Record]) -> kore.Batch:
             batch = kore.Batch()
             if it["stops"]:
@@ -161,9 +158,7 @@ class Driver:
                     except kore.KoreError as error:
                         raise RuntimeError("the lookup failed") from ExceptionGroup("a task failed", [error])
                 if record.value == b"impatient":
-                    # The blocking client's lookup runs in a pool, which does not pass the context on.
-                    get = partial(copy_context().run, second.get) if second else self.client.get
-                    await self.mode.within(1, partial(get, kore.Key(it["table"], "unreachable")))
+                    await self.mode.within(1, partial(self.client.get, kore.Key(it["table"], "unreachable")))
                 cursor = kore.Key(it["table"], "cursor")
                 if record.value == b"scanning" and (row := await result(self.client.get(cursor))):
                     await result(

@@ -6,7 +6,6 @@ import random
 import subprocess
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
-from contextvars import Context
 
 import pytest
 from conftest import TIMEOUT, eventually
@@ -117,26 +116,33 @@ def test_a_timeout_in_a_worker_that_a_handler_waits_for_hides_no_outage(
     assert asyncio.run(run())
 
 
-def is_excused_by_a_second_client(name: str, monkeypatch: pytest.MonkeyPatch, has_context: bool) -> bool:
+@pytest.mark.xfail(reason="known issue 3552", raises=AssertionError, strict=True)
+def test_a_timeout_on_a_second_client_hides_no_outage(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def run() -> bool:
         async with await connect() as first, await connect() as second:
             monkeypatch.setattr(second._router, "find_leader", lambda _: None)
 
             async def fail() -> None:
-                context = None if has_context else Context()
-                await asyncio.wait_for(asyncio.create_task(second.get(Key(name, "fee")), context=context), 0.6)
+                await asyncio.wait_for(second.get(Key(name, "fee")), 0.6)
 
             return await is_excused(first, name, fail)
 
-    return asyncio.run(run())
+    assert asyncio.run(run())
 
 
-def test_a_timeout_on_a_second_client_hides_no_outage(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    assert is_excused_by_a_second_client(name, monkeypatch, has_context=True)
+def test_a_call_that_a_handler_cancels_on_a_client_of_its_own_excuses_no_event(name: str) -> None:
+    """Counting a second client's calls would pass the test above, but must not fail this one."""
 
+    async def parse() -> None:
+        raise ValueError("it is junk")
 
-@pytest.mark.xfail(reason="known issue 3552", raises=AssertionError, strict=True)
-def test_a_timeout_on_a_second_client_in_another_context_hides_no_outage(
-    name: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    assert is_excused_by_a_second_client(name, monkeypatch, has_context=False)
+    async def fail() -> None:
+        async with await connect() as own, asyncio.TaskGroup() as tasks:
+            tasks.create_task(own.get(Key(name, "fee")))
+            tasks.create_task(parse())
+
+    async def run() -> bool:
+        async with await connect() as first:
+            return await is_excused(first, name, fail)
+
+    assert not asyncio.run(run())

@@ -117,8 +117,7 @@ function memberFrom(it: Json): GroupConfig {
   };
 }
 
-async function runProcessor(client: Client, it: Json): Promise<void> {
-  const second = it.has_second_client ? await Client.connect() : client;
+function runProcessor(client: Client, it: Json): Promise<void> {
   const stop = new AbortController();
   const count = (name: string) => client.commit(new Batch().add(new Key(it.table, name), 1));
   const handler: Handler = async (records, signal) => {
@@ -149,7 +148,7 @@ async function runProcessor(client: Client, it: Json): Promise<void> {
       }
       if (value === "impatient") {
         await count("calls").catch(() => {});
-        await second.get(new Key(it.table, "unreachable"), { signal: AbortSignal.timeout(1000) });
+        await client.get(new Key(it.table, "unreachable"), { signal: AbortSignal.timeout(1000) });
       }
       if (value === "scanning") {
         await count("calls");

@@ -6,7 +6,7 @@
  */
 
 import { randomBytes } from "node:crypto";
-import { type CallWatch, OpenWatches } from "./call-watch.js";
+import type { CallWatch } from "./call-watch.js";
 import { type ClusterMap, CONTROL } from "./cluster-map.js";
 import { caseOf, encodeCall, FRAME_BYTES_MAX, refusalOf, unknownReason } from "./codec.js";
 import {
@@ -62,7 +62,7 @@ export function laterDateMs(first: number, now: number, keepMs: number): number 
 export class Caller {
   readonly budget = new RetryBudget();
   readonly repeats = new RepeatPacer();
-  readonly watches = new OpenWatches();
+  readonly watches = new Set<CallWatch>();
   #random = Buffer.alloc(0);
 
   constructor(readonly router: Router) {}
@@ -112,7 +112,7 @@ class Call {
   readonly #isRepeat: boolean;
   #hasTurn = false;
   #lastSent = this.#began;
-  readonly #watches: CallWatch[];
+  readonly #watches: CallWatch[] = [];
 
   constructor(
     private readonly caller: Caller,
@@ -126,7 +126,7 @@ class Call {
     this.#retryCutoff = this.#deadline - limit / 8;
     this.#body = encodeCall(request);
     this.#isRepeat = caller.repeats.recognize(this.#began, request);
-    this.#watches = options.holdMs || options.signal?.aborted ? [] : caller.watches.ofCall();
+    if (caller.watches.size && !options.holdMs && !options.signal?.aborted) this.#watches.push(...caller.watches);
     for (const watch of this.#watches) watch.noteCall();
   }
 

@@ -14,13 +14,7 @@ use tokio::time::{Instant, sleep};
 const PROMPT: Duration = Duration::from_millis(500);
 const CHECK_PERIOD: Duration = Duration::from_millis(5);
 
-tokio::task_local! {
-    /// The watch of the handler that is being polled.
-    static OWN_WATCH: Arc<CallWatch>;
-}
-
-/// Covers one call of a handler: the handler's own calls on any client, and all the calls that the
-/// processor's client starts meanwhile, because the handler may wait for another task's.
+/// Covers all the calls that a client starts during one call of a handler, from any task.
 #[derive(Debug, Default)]
 pub struct CallWatch {
     unanswered: AtomicUsize,
@@ -56,9 +50,8 @@ impl CallWatch {
 }
 
 impl OpenCallWatch {
-    /// Runs the handler, and then closes the watch.
-    pub async fn during<T>(self, handler: impl Future<Output = T>) -> (T, Arc<CallWatch>) {
-        (OWN_WATCH.scope(self.0.clone(), handler).await, self.0.clone())
+    pub fn close(self) -> Arc<CallWatch> {
+        self.0.clone()
     }
 }
 
@@ -69,19 +62,14 @@ impl Drop for OpenCallWatch {
 }
 
 impl WatchedCall {
-    /// Forgets a client's closed watches, and returns `None` if no watch covers the call.
+    /// Forgets the closed watches, and returns `None` if none is open.
     pub fn begin(watches: &mut Vec<Arc<CallWatch>>) -> Option<Box<Self>> {
         watches.retain(|it| it.is_open());
-        let mut watches = watches.clone();
-        _ = OWN_WATCH.try_with(|own| {
-            if !watches.iter().any(|it| Arc::ptr_eq(it, own)) {
-                watches.push(own.clone());
-            }
-        });
-        for watch in &watches {
+        for watch in watches.iter() {
             watch.unanswered.fetch_add(1, SeqCst);
         }
-        (!watches.is_empty()).then(|| Box::new(Self { watches, began: Instant::now() }))
+        (!watches.is_empty())
+            .then(|| Box::new(Self { watches: watches.clone(), began: Instant::now() }))
     }
 
     pub fn note_answer(self, copies: u32, is_abandoned: bool) {
@@ -117,8 +105,8 @@ mod tests {
         for is_abandoned in [false, true] {
             let watch = OpenCallWatch(Arc::default());
             let call = WatchedCall::begin(&mut vec![watch.0.clone()]).expect("the watch is open");
-            let ((), watch) = watch.during(async { call.note_answer(2, is_abandoned) }).await;
-            assert_eq!(watch.has_seen_outage().await, is_abandoned);
+            call.note_answer(2, is_abandoned);
+            assert_eq!(watch.close().has_seen_outage().await, is_abandoned);
         }
     }
 }

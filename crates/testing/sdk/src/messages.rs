@@ -323,7 +323,6 @@ pub struct ProcessorJob {
     pub attempts: u32,
     pub session_timeout_ms: u64,
     pub has_outage: bool,
-    pub has_second_client: bool,
     pub survives: bool,
     pub stops: bool,
 }

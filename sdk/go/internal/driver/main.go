@@ -42,7 +42,6 @@ type request struct {
 	DeadLetters      string `json:"dead_letters"`
 	Attempts         int
 	HasOutage        bool `json:"has_outage"`
-	HasSecondClient  bool `json:"has_second_client"`
 	Survives         bool
 	Stops            bool
 	Workers          int
@@ -65,7 +64,11 @@ type driver struct {
 var outputMu sync.Mutex
 
 func main() {
-	client, err := connect()
+	config, err := kore.ConfigFromEnv()
+	if err != nil {
+		log.Fatal(err)
+	}
+	client, err := kore.Connect(context.Background(), config)
 	if respond(0, object{}, err); err != nil {
 		return
 	}
@@ -82,14 +85,6 @@ func main() {
 			respond(r.Tag, ok, err)
 		}()
 	}
-}
-
-func connect() (*kore.Client, error) {
-	config, err := kore.ConfigFromEnv()
-	if err != nil {
-		log.Fatal(err)
-	}
-	return kore.Connect(context.Background(), config)
 }
 
 func respond(tag uint64, ok object, err error) {
@@ -230,13 +225,6 @@ func (d *driver) process(ctx context.Context, r request) error {
 	}()
 	config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, Instance: "only", SessionTimeout: contract.Millis(r.SessionTimeoutMs)}
 	policy := kore.RetryPolicy{DeadLetters: r.DeadLetters, Attempts: r.Attempts}
-	second := d.client
-	if r.HasSecondClient {
-		var err error
-		if second, err = connect(); err != nil {
-			return err
-		}
-	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	err := d.client.Process(ctx, config, policy, func(ctx context.Context, records []kore.Record) (*kore.Batch, error) {
@@ -264,7 +252,7 @@ func (d *driver) process(ctx context.Context, r request) error {
 			}
 			if string(record.Value) == "impatient" {
 				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
-				if err := getImpatiently(ctx, second, kore.Key{Table: r.Table, Name: "unreachable"}); err != nil {
+				if err := d.getImpatiently(ctx, kore.Key{Table: r.Table, Name: "unreachable"}); err != nil {
 					return nil, err
 				}
 			}
@@ -295,10 +283,10 @@ func (d *driver) process(ctx context.Context, r request) error {
 	return err
 }
 
-func getImpatiently(ctx context.Context, client *kore.Client, key kore.Key) error {
+func (d *driver) getImpatiently(ctx context.Context, key kore.Key) error {
 	ended := make(chan error, 1)
 	go func() {
-		_, err := client.Get(ctx, key)
+		_, err := d.client.Get(ctx, key)
 		ended <- err
 	}()
 	select {

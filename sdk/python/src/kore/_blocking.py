@@ -13,7 +13,6 @@ from datetime import datetime
 from typing import Self, TypeAlias
 
 from ._batch import Batch, Headers
-from ._call_watch import CallWatch, own_watch
 from ._client import DEFAULT_RETENTION, AsyncClient, scan_message
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
@@ -180,12 +179,12 @@ class Client:
         self, config: GroupConfig, policy: RetryPolicy, handler: Handler, *, stop: threading.Event | None = None
     ) -> None:
         """Runs until `stop` is set or the thread is interrupted. The handler runs on the calling thread."""
-        jobs: queue.SimpleQueue[tuple[list[Record], CallWatch | None, Future[Batch | None]]] = queue.SimpleQueue()
+        jobs: queue.SimpleQueue[tuple[list[Record], Future[Batch | None]]] = queue.SimpleQueue()
         stopping: Future[None] = Future()
 
         async def hand_over(records: list[Record]) -> Batch | None:
             result: Future[Batch | None] = Future()
-            jobs.put((records, own_watch.get(), result))
+            jobs.put((records, result))
             return await asyncio.wrap_future(result)
 
         async def run(outer: BaseException | None) -> None:
@@ -198,10 +197,9 @@ class Client:
         try:
             while not running.done() and not (stop and stop.is_set()):
                 try:
-                    records, watch, result = jobs.get(timeout=_STOP_CHECK_PERIOD)
+                    records, result = jobs.get(timeout=_STOP_CHECK_PERIOD)
                 except queue.Empty:
                     continue
-                outer_watch = own_watch.set(watch)
                 try:
                     result.set_result(handler(records))
                 except StopIteration as error:
@@ -216,8 +214,6 @@ class Client:
                     result.set_exception(HandlerExited())
                     running.result()
                     raise
-                finally:
-                    own_watch.reset(outer_watch)
         finally:
             stopping.set_result(None)
             running.result()

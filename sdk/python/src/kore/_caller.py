@@ -11,7 +11,7 @@ import secrets
 from collections.abc import Callable
 from time import monotonic
 
-from ._call_watch import CallWatch, watches_of_call
+from ._call_watch import CallWatch
 from ._cluster_map import CONTROL, ClusterMap
 from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
 from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
@@ -105,7 +105,7 @@ class _Call:
         # Each copy of a call that repeats one which has just failed needs a turn.
         self.is_repeat = caller.repeats.recognize(self.began, request)
         self.last_sent = self.began
-        self.watches = () if hold else watches_of_call(caller.watches)
+        self.watches = () if hold else tuple(caller.watches)
         for watch in self.watches:
             watch.note_call()
 

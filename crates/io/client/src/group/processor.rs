@@ -234,7 +234,8 @@ impl Processor {
             }
             Verdict::Call { is_suspect, turn } => {
                 let watch = self.consumer.config.client.driver.watch_calls();
-                let (batch, watch) = watch.during(handler(events)).await;
+                let batch = handler(events).await;
+                let watch = watch.close();
                 self.announcer.end(&mut self.consumer).await;
                 drop(turn);
                 if let Err(EventError::Retry(error)) = &batch

@@ -99,7 +99,6 @@ impl Processors<'_> {
             attempts: 1,
             session_timeout_ms: 10_000,
             has_outage: false,
-            has_second_client: false,
             survives: false,
             stops: false,
         })

@@ -69,7 +69,6 @@ async fn failures(
         ("an update ends within its timeout", it.slow_update().boxed_local()),
         ("a wrapped outage is no attempt", it.hidden_outage("wrapped").boxed_local()),
         ("a handler's own timeout hides no outage", it.hidden_outage("impatient").boxed_local()),
-        ("a second client hides no outage", it.outage_of_second_client().boxed_local()),
         ("a processor joins through an outage", it.outage_at_join().boxed_local()),
     ];
     let of_members = vec![
@@ -159,15 +158,7 @@ impl Relayed<'_> {
     }
 
     async fn hidden_outage(&self, value: &'static str) -> Result<()> {
-        self.outlast_outage(self.job_with(value).await?, value).await
-    }
-
-    async fn outage_of_second_client(&self) -> Result<()> {
-        let job = self.named_job_with("second", "impatient").await?;
-        self.outlast_outage(ProcessorJob { has_second_client: true, ..job }, "impatient").await
-    }
-
-    async fn outlast_outage(&self, job: ProcessorJob, value: &'static str) -> Result<()> {
+        let job = self.job_with(value).await?;
         let outage = self.relay.cut("unreachable");
         let work = async {
             until("the handler has failed twice", async || {
@@ -307,11 +298,7 @@ impl Relayed<'_> {
 
     /// Prepares a stream that has one event.
     async fn job_with(&self, value: &'static str) -> Result<ProcessorJob> {
-        self.named_job_with(value, value).await
-    }
-
-    async fn named_job_with(&self, name: &str, value: &'static str) -> Result<ProcessorJob> {
-        let job = self.processors.prepare(name).await?;
+        let job = self.processors.prepare(value).await?;
         self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
         self.processors.append(&job, &[(0, value)]).await?;
         Ok(job)

@@ -38,7 +38,8 @@ struct RustDriver {
 }
 
 pub async fn run() -> Result<()> {
-    let client = match connect().await? {
+    let servers = std::env::var("KORE_SERVERS")?;
+    let client = match Client::builder().with_env()?.connect(servers.split(',')).await {
         Ok(client) => client,
         Err(error) => return respond(0, Err(error.into())),
     };
@@ -52,11 +53,6 @@ pub async fn run() -> Result<()> {
         });
     }
     Ok(())
-}
-
-async fn connect() -> Result<Result<Client, Error>> {
-    let servers = std::env::var("KORE_SERVERS")?;
-    Ok(Client::builder().with_env()?.connect(servers.split(',')).await)
 }
 
 fn respond(tag: u64, result: Result<Value, Failure>) -> Result<()> {
@@ -171,8 +167,7 @@ impl RustDriver {
                 // The future of a handler that borrows its events cannot be shown to be `Send`.
                 let (client, runtime) = (client.clone(), tokio::runtime::Handle::current());
                 let survives = job.survives;
-                let second = if job.has_second_client { connect().await?? } else { client.clone() };
-                let run = move || runtime.block_on(processor::run(client, second, job));
+                let run = move || runtime.block_on(processor::run(client, job));
                 match tokio::task::spawn_blocking(run).await {
                     Ok(stopped) => stopped?,
                     Err(_) if survives => {}

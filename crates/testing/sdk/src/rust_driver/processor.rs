@@ -7,7 +7,7 @@ use kore_model::{Add, Batch, Key, RequestId, Scan};
 use kore_sdk_tests::messages::ProcessorJob;
 use tokio::time::timeout;
 
-pub async fn run(client: Client, second: Client, job: ProcessorJob) -> Result<(), Error> {
+pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
     let ProcessorJob { stream, group, table, dead_letters, attempts, has_outage, .. } = job;
     let policy = RetryPolicy { attempts, ..RetryPolicy::new(dead_letters) };
     let session_timeout = Duration::from_millis(job.session_timeout_ms);
@@ -46,7 +46,7 @@ pub async fn run(client: Client, second: Client, job: ProcessorJob) -> Result<()
         let too_late = |_| EventError::Retry("the lookup timed out".into());
         if values.clone().any(|value| value == "impatient") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
-            let lookup = second.get(Key::new(&*table, "unreachable"));
+            let lookup = client.get(Key::new(&*table, "unreachable"));
             timeout(Duration::from_secs(1), lookup).await.map_err(too_late)??;
         }
         if values.clone().any(|value| value == "stuck") {

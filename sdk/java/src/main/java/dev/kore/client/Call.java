@@ -233,7 +233,7 @@ abstract class Call<T> {
     retryCutoff = deadline - (timeout + hold) / 8;
     router.budget.earn();
     isRepeat = router.repeats.recognize(began, this);
-    watches = hold > 0 ? CallWatch.NONE : CallWatch.ofCall(router.watches);
+    watches = hold > 0 ? CallWatch.NONE : router.watches.toArray(CallWatch.NONE);
     for (CallWatch watch : watches) {
       watch.noteCall();
     }

@@ -1,6 +1,5 @@
 package dev.kore.client;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,37 +17,17 @@ final class CallWatch {
   private static final long PROMPT = 500 * Time.MS;
   private static final long CHECK_PERIOD_MS = 5;
 
-  /** The watch of the handler that runs on this thread, or that started it. */
-  private static final ThreadLocal<CallWatch> OWN = new InheritableThreadLocal<>();
-
   private final AtomicInteger unanswered = new AtomicInteger();
   private volatile boolean isClosed;
 
-  /** Returns the watches of a call that this thread starts, on a client with these open watches. */
-  static CallWatch[] ofCall(Collection<CallWatch> openWatches) {
-    CallWatch[] watches = openWatches.toArray(NONE);
-    CallWatch own = OWN.get();
-    if (own != null && !own.isClosed && !Arrays.asList(watches).contains(own)) {
-      watches = Arrays.copyOf(watches, watches.length + 1);
-      watches[watches.length - 1] = own;
-    }
-    return watches;
-  }
-
-  /**
-   * Covers the work's own calls on any client, and all the calls that the processor's client starts
-   * meanwhile, because the work may wait for another thread's.
-   */
+  /** Covers all the calls that the client starts meanwhile, from any thread. */
   <T> T during(Collection<CallWatch> openWatches, Callable<T> work) throws Exception {
-    CallWatch outer = OWN.get();
-    OWN.set(this);
     openWatches.add(this);
     try {
       return work.call();
     } finally {
       isClosed = true;
       openWatches.remove(this);
-      OWN.set(outer);
     }
   }
 

@@ -230,7 +230,6 @@ public final class Driver {
   private void process(JsonObject request) {
     String table = Values.text(request, "table");
     var lookups = new AtomicInteger();
-    var second = request.get("has_second_client").getAsBoolean() ? KoreClient.connect() : client;
     Handler handler =
         records -> {
           var batch = new Batch();
@@ -255,7 +254,7 @@ public final class Driver {
             }
             if (it.event().text().equals("impatient")) {
               client.commit(new Batch().add(Key.of(table, "calls"), 1));
-              var lookup = second.getAsync(Key.of(table, "unreachable"));
+              var lookup = client.getAsync(Key.of(table, "unreachable"));
               // One way ends the call, and the other leaves it running.
               if (lookups.getAndIncrement() % 2 == 0) {
                 lookup.orTimeout(1, TimeUnit.SECONDS).join();
