@@ -24,6 +24,7 @@ Each bug was shown on real processes, with a control that passed. Each has [an e
 | `ed822585` | The operator's tools: upgrades, backups and the tier | 5 | 0 | 0 | 0 |
 | `2228823e` | The latest fixes of the core, Kafka and the libraries. Two of those fixes were undone for it. | 1 | 1 | 0 | 1 |
 | `2228823e` | The latest fixes of retention, standbys and full disks. It also found that a node panics on data of an unreleased commit. | 1 | 0 | 0 | 1 |
+| `2eba33c5` | The latest fixes of time, the log and backups. Its wrong answer widens bug 1112. | 1 | 1 | 0 | 0 |
 
 Others attacked each group of fixes, and found these in them or beside them.
 

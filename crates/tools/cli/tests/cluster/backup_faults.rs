@@ -21,16 +21,18 @@ const LATE_START: Offset = Offset(6);
 
 /// Sends the requests for which `admit` returns true. Any other is lost, and its timeout passes at
 /// once.
-struct FaultySource<F> {
+struct FaultySource<F, L> {
     client: Client,
     admit: F,
-    /// These answer as if they had deleted the events before [`LATE_START`].
-    late_nodes: Vec<NodeId>,
+    /// Whether a node answers as if it had deleted the events before [`LATE_START`].
+    is_late: L,
     began: std::time::Instant,
     skipped: Cell<Duration>,
 }
 
-impl<F: AsyncFn(NodeId, &NodeRequest) -> bool> Source for FaultySource<F> {
+impl<F: AsyncFn(NodeId, &NodeRequest) -> bool, L: Fn(NodeId) -> bool> Source
+    for FaultySource<F, L>
+{
     async fn ask(
         &self,
         map: &ClusterMap,
@@ -46,7 +48,7 @@ impl<F: AsyncFn(NodeId, &NodeRequest) -> bool> Source for FaultySource<F> {
             async { self.client.backup_connection(map, node).await?.call(encode(&request)).await };
         let mut response = decode(&call.await.map_err(|_| SourceError::Unreachable)?).unwrap();
         match (&request, &mut response) {
-            _ if !self.late_nodes.contains(&node) => {}
+            _ if !(self.is_late)(node) => {}
             (_, NodeResponse::Held(held)) => {
                 held.starts.iter_mut().for_each(|it| it.2 = LATE_START);
                 held.current_starts.iter_mut().for_each(|it| it.local = LATE_START);
@@ -86,16 +88,16 @@ async fn back_up(
     client: Client,
     admit: impl AsyncFn(NodeId, &NodeRequest) -> bool,
 ) -> Result<u64, Error> {
-    back_up_with_late_nodes(client, admit, Vec::new()).await
+    back_up_with_late_nodes(client, admit, |_| false).await
 }
 
 async fn back_up_with_late_nodes(
     client: Client,
     admit: impl AsyncFn(NodeId, &NodeRequest) -> bool,
-    late_nodes: Vec<NodeId>,
+    is_late: impl Fn(NodeId) -> bool,
 ) -> Result<u64, Error> {
     let (map, began, skipped) = (client.map(), std::time::Instant::now(), Cell::default());
-    let source = FaultySource { client, admit, late_nodes, began, skipped };
+    let source = FaultySource { client, admit, is_late, began, skipped };
     let directory = tempfile::tempdir().unwrap();
     let store =
         kore_objects::open(directory.path().to_str().unwrap(), IfMissing::Create, Duration::ZERO);
@@ -153,10 +155,14 @@ async fn a_backup_has_the_events_that_an_earlier_release_deleted_on_only_one_rep
     let kore = Kore::start(3).await;
     append(&kore, 10).await;
     let all = Vec::from_iter(kore.client.map().nodes().map(|(node, _)| node));
-    let events = async |late| {
-        back_up_with_late_nodes(kore.client.clone(), async |_, _: &NodeRequest| true, late)
-            .await
-            .unwrap()
+    let events = async |late: Vec<NodeId>| {
+        back_up_with_late_nodes(
+            kore.client.clone(),
+            async |_, _: &NodeRequest| true,
+            |it| late.contains(&it),
+        )
+        .await
+        .unwrap()
     };
     for &node in &all {
         assert_eq!(events(vec![node]).await, 10, "node {node} starts late");
@@ -177,7 +183,7 @@ async fn a_backup_waits_for_the_only_whole_replica_and_fails_if_that_never_says_
                 || !matches!(request, NodeRequest::HoldEvents(_))
                 || asked.replace(asked.get() + 1) >= lost
         };
-        back_up_with_late_nodes(kore.client.clone(), admit, late.into()).await
+        back_up_with_late_nodes(kore.client.clone(), admit, |it| late.contains(&it)).await
     };
     assert_eq!(events_after(8, &late).await.unwrap(), 10);
     let error = events_after(u64::MAX, &late).await.unwrap_err().to_string();
@@ -204,9 +210,25 @@ async fn a_backup_fails_if_the_only_whole_replica_falls_silent_once_it_has_said_
         }
         node != whole || !has_run.get()
     };
-    let events = back_up_with_late_nodes(client.clone(), admit, late).await;
+    let events = back_up_with_late_nodes(client.clone(), admit, |it| late.contains(&it)).await;
     let error = events.unwrap_err().to_string();
     assert!(error.contains(&format!("node {whole}, which does not answer")), "{error}");
+}
+
+/// A node whose disk is replaced keeps its ID, and gets the events that its peers have.
+#[tokio::test]
+#[should_panic(expected = "known issue 5352")]
+async fn a_backup_fails_if_the_only_whole_replica_is_rebuilt_once_it_has_said_its_start() {
+    let kore = Kore::start(3).await;
+    append(&kore, 10).await;
+    let is_rebuilt = Cell::new(false);
+    let admit = async |_, request: &NodeRequest| {
+        is_rebuilt.set(is_rebuilt.get() || matches!(request, NodeRequest::ReadEvents(_)));
+        true
+    };
+    let is_late = |node| node != NodeId(3) || is_rebuilt.get();
+    let events = back_up_with_late_nodes(kore.client.clone(), admit, is_late).await;
+    assert!(events.is_err(), "known issue 5352: the backup has {events:?} of 10 events");
 }
 
 #[tokio::test]
