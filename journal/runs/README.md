@@ -40,5 +40,5 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [testing-passes](testing-passes.md) | What has each pass of independent testing found? | New bugs, every time so far. |
 | [against-kafka](against-kafka.md) | Is Kafka safer in the cases that Kore cannot fix? | No. |
 | [timing-of-the-limits](timing-of-the-limits.md) | What does keeping within the limits cost the main job? | No CPU that showed, and perhaps some of the tail. |
-| [timing-of-the-fixes](timing-of-the-fixes.md) | What do the fixes since 0.2.0 cost the main job? | About 1% of CPU. Latency and throughput could not be told apart. |
+| [timing-of-the-fixes](timing-of-the-fixes.md) | What do the fixes since 0.2.0 cost the main job? | At most about 1% of CPU. Latency and throughput could not be told apart. |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Why did CI refuse a commit that had passed it? | Several tests had races. Each is listed with its cause. |

@@ -25,6 +25,7 @@ Each bug was shown on real processes, with a control that passed. Each has [an e
 | `2228823e` | The latest fixes of the core, Kafka and the libraries. Two of those fixes were undone for it. | 1 | 1 | 0 | 1 |
 | `2228823e` | The latest fixes of retention, standbys and full disks. It also found that a node panics on data of an unreleased commit. | 1 | 0 | 0 | 1 |
 | `2eba33c5` | The latest fixes of time, the log and backups. Its wrong answer widens bug 1112. | 1 | 1 | 0 | 0 |
+| `bac35c5d` | The last fixes of retention and memory. It was brief. | 0 | 0 | 0 | 1 |
 
 Others attacked each group of fixes, and found these in them or beside them.
 

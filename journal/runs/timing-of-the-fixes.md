@@ -1,9 +1,9 @@
 # What the fixes since `5e9d2a8b` cost
 
-**These runs cannot tell the two commits' latency or throughput apart. At 60,000 updates a second, the fixes took about 1% more CPU, by the medians.**
+**These runs cannot tell the two commits' latency or throughput apart. At 60,000 updates a second, their medians of CPU were within about 1%.**
 
 `5e9d2a8b` (before) and `9b819568` (after) ran alternately on a 32-core AMD EPYC VM that ran nothing else, with three nodes and the generator together.
-Its fsync took 0.18 to 0.24 ms. Every run is listed, and each was verified. Later fixes were not timed. The runs measured 30 s, where the job's default is 60.
+Its fsync took 0.18 to 0.24 ms. Every run is listed, and each was verified. The runs measured 30 s, where the job's default is 60.
 
 ```sh
 kore bench orders --local 3 --rate 60000 --duration 30s
@@ -29,7 +29,20 @@ Times are in ms. CPU is that of all nodes for one update, in µs. *Stolen* is ho
 
 At 60,000, the median p99 was 28 ms before and 36 after. In overload, the median rate was 111,700 before and 110,700 after. Both pairs of ranges overlap.
 
-Neither commit kept the p99 within 20 ms at 60,000, so this machine's capacity is lower, and was not searched for.
+`d2689e47`, which has the later fixes, was timed against `5e9d2a8b` in the same way on the same kind of VM, at 60,000 only. None of its updates failed.
+
+| run | commit | stolen | committed | p50 | p99 | consumers' p99 | CPU | the largest node, MB |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `5e9d2a8b` | 11 | 60,014 | 6.3 | 15.5 | 26 | 277 | 3,198 |
+| 2 | `d2689e47` | 3 | 59,993 | 5.4 | 15.8 | 26 | 294 | 3,173 |
+| 3 | `5e9d2a8b` | 29 | 59,962 | 7.3 | 20.7 | 31 | 260 | 3,211 |
+| 4 | `d2689e47` | 71 | 59,950 | 9.6 | 36.3 | 45 | 240 | 3,170 |
+| 5 | `5e9d2a8b` | 1 | 59,988 | 5.3 | 17.7 | 28 | 292 | 3,178 |
+| 6 | `d2689e47` | 1 | 60,036 | 6.4 | 19.7 | 30 | 276 | 3,203 |
+
+The medians were 277 and 276 µs of CPU, and a p99 of 17.7 and 19.7 ms. The ranges overlap. The slowest update took up to 42 ms before, and over 120 ms in two runs after, for a reason that was not sought.
+
+Each commit kept the p99 within 20 ms in two of these three runs, and in none of the first. So this machine's capacity is about 60,000 or less, and was not searched for.
 Release 0.1.0 had a capacity of 90,000 on an Intel VM. It did not run on this one, so the two figures cannot be compared.
 
 ## Release 0.1.0

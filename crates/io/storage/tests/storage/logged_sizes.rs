@@ -299,6 +299,30 @@ fn a_copy_keeps_what_the_original_would_though_its_bundles_are_in_no_sample() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 5503")]
+fn a_full_stream_keeps_to_its_limit_after_an_upgrade_though_its_producer_did_not_compress() {
+    let start_after = |created| {
+        let old = Replica::new(true);
+        for offset in 0..50 {
+            let mut noise = vec![0; 20_000];
+            ChaCha8Rng::seed_from_u64(offset).fill_bytes(&mut noise);
+            let events = [Event { created, ..Event::new("key", noise) }];
+            old.store.append(STREAM, FIRST, Offset(offset), Timestamp(0), &events).unwrap();
+        }
+        old.store.sync(STREAM, FIRST).unwrap();
+        let limit = Retention { bytes: Some(old.store.stream_sizes()[&STREAM]), ..LIMITED };
+        let leader = old.restart(None);
+        leader.ask(&[&old, &old], limit);
+        write_noise(&leader, 35, 20_000);
+        leader.lead(limit);
+        leader.offsets().start
+    };
+    assert!(start_after(None) > Offset(0));
+    // Kafka's events have a time of creation.
+    assert!(start_after(Some(Timestamp(1))) > Offset(0), "known issue 5503");
+}
+
+#[test]
 fn a_restored_copy_keeps_what_its_producer_compressed_best_until_later_events_fill_the_limit() {
     let (original, limit) = half_full_of_bundles();
     let restored_to = original.offsets().end;
