@@ -32,7 +32,7 @@ Whole runs on 32 cores, with the tools installed. Other builds and tests shared 
 | `4e530a48`, before a rebase | 60 to 220 | 609 s | A link in a comment, a test that raced a removed node's exit, and a timeout. |
 | `f68db9e3` | about 50 | 507 s | `drain` waited for a map that the load kept changing. |
 | `a8656ad0` | 30 to 60 | 500 s | A test of a full disk [raced the product](ballast.md#what-was-tried-against-it). |
-| `92b33f6a` | about 35 | 436 s | A test read a line from a node's earlier start. And retention once missed an event after a reboot, which 24 more runs did not repeat. That is [open](../README.md#known-issues). |
+| `92b33f6a` | about 35 | 436 s | A test read a line from a node's earlier start. And retention once missed an event after a reboot, which 24 more runs did not repeat. That is [open](../docs/known-issues.md). |
 
 At `a8656ad0`, the build took 157 s, the libraries 300, the cluster tests 247, the longest part of the fault suite 223, and the simulator 72.
 

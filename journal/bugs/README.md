@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The open ones are the
-[known issues](../../README.md#known-issues). Numbers are not consecutive, and related bugs are listed together.
+[known issues](../../docs/known-issues.md). Numbers are not consecutive, and related bugs are listed together.
 
 | entry | what happened | fix | status |
 |---|---|---|---|

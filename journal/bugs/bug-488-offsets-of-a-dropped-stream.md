@@ -14,4 +14,4 @@ so the outcome of their requests is unknown. Clients retry in both cases. Entrie
 **Test.** `a_leader_with_an_old_map_gives_no_group_its_offset_in_a_dropped_stream` and `a_leader_with_an_old_map_acknowledges_no_offset_in_a_dropped_stream`, in `sim/tests/sim/names.rs`, fail without the fix.
 
 **Cost.** A commit of offsets that races with its stream's drop can make the coordinator load that partition's groups again, as after a failover. So does each commit for a stream whose
-drop has been lost from the map, which is [known issue 500](../../README.md#known-issues).
+drop has been lost from the map, which is [known issue 500](../../docs/known-issues.md).

@@ -1,7 +1,7 @@
 # A check of every promise
 
 **Independent checkers held the fixes against the 107 promises that the brief and the documents made at `b0ff177b`. Then, 66
-were broken. Now 70 held, 34 are broken by [known issues](../../README.md#known-issues), and 3 were narrowed by a fix.**
+were broken. Now 70 held, 34 are broken by [known issues](../../docs/known-issues.md), and 3 were narrowed by a fix.**
 
 The checkers wrote none of the code that they checked, but for the fixes of bugs 302 and 470, and their programs share no code with its tests. Those are not in this repository. "Held" means only that nothing was found.
 The checks found four new bugs. [300](../bugs/bug-300-failed-connection-kept.md), [301](../bugs/bug-301-status-without-the-right.md), [302](../bugs/bug-302-connection-evicts-itself.md) and [470](../bugs/bug-470-events-aged-by-a-stop.md) are fixed.

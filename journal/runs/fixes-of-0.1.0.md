@@ -9,7 +9,7 @@
 
 1. Wait until `kore cluster status` is healthy, and take a backup. Start or remove any dead node, because each node waits
    for all its peers at its first start.
-2. Let Kafka's producers flush, and stop them ([known issue 311](../../README.md#known-issues)).
+2. Let Kafka's producers flush, and stop them ([known issue 311](../../docs/known-issues.md)).
 3. Give every node `--join-only`. A member whose only seed is itself no longer starts without it. The files in `deploy/` for
    systemd and Kubernetes have it.
 4. In containers, keep `/dev/shm` across restarts, or name a tmpfs that lasts with `--runtime-dir`: see [containers](../../docs/containers.md).

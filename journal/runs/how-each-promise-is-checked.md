@@ -8,7 +8,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 - Named tests were opened, but not all of their helpers. Of the libraries' *suite* and of Kafka's, only the cases' names and descriptions were read.
 - *In part* means that what the row names was not seen to assert every clause, such as a time, a limit, or each library. Other tests may assert more.
   None were sought for a promise that the recorded check covers.
-- The last column has [the known issues](../../README.md#known-issues) that break the promise, or come nearest to it, judged from their rows.
+- The last column has [the known issues](../../docs/known-issues.md) that break the promise, or come nearest to it, judged from their rows.
 
 | promise | extent | by | known issues |
 |--:|---|---|---|

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use super::Tree;
 
-const PAGE: &str = "README.md";
+const PAGE: &str = "docs/known-issues.md";
 const MARK: &str = "#[should_panic(expected = \"known issue ";
 const PYTHON_MARK: &str = "@pytest.mark.xfail(reason=\"known issue ";
 
@@ -45,7 +45,7 @@ mod tests {
         let tree = Tree::of(&[(PAGE, page), ("crates/a/tests/b.rs", &tests)]);
         let expected = [
             "known issue 1 has no test that is expected to fail",
-            "known issue 3 has no row in README.md",
+            "known issue 3 has no row in docs/known-issues.md",
         ];
         assert_eq!(violations(&tree), expected);
     }
