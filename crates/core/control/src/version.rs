@@ -52,7 +52,7 @@ impl ClusterVersion {
     /// Nodes record in the tier's store where their disks run.
     pub const TIER_PLACES: Self = Self(7);
     /// The version that this build writes.
-    pub const LATEST: Self = Self(7);
+    pub const LATEST: Self = Self(8);
 
     /// Migrates a catalog of this version, in an upgrade or a restore.
     pub fn migrate(self, catalog: &mut Catalog, to: Self) {
