@@ -703,5 +703,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5001-ballast-lags-a-burst](bug-5001-ballast-lags-a-burst.md) | The room for a rewrite lagged behind a burst of writes. | The size is reported before early checkpoints. | Fixed. |
 | [bug-5002-mark-pins-a-small-log](bug-5002-mark-pins-a-small-log.md) | The node's last mark kept a small log from being trimmed in a burst. | It is renewed early. | Fixed. |
 | [bug-5003-slow-deletes-free-too-little](bug-5003-slow-deletes-free-too-little.md) | Slow deletes freed only enough memory to end a shortage. | Rows are moved for a minute more. | Fixed. |
-| [bug-5352-whole-replica-rebuilt-during-a-backup](bug-5352-whole-replica-rebuilt-during-a-backup.md) | A backup is short if the only whole replica is rebuilt while it is copied. | None. | Open. |
+| [bug-5352-whole-replica-rebuilt-during-a-backup](bug-5352-whole-replica-rebuilt-during-a-backup.md) | A backup is short if the only whole replica is rebuilt while it is copied. | A backup skips nothing past the earliest start at the cut. | Fixed. |
 | [bug-5503-upgraded-stream-fills-the-disk](bug-5503-upgraded-stream-fills-the-disk.md) | After an upgrade, a Kafka stream can fill the disks. | None. | Open. |

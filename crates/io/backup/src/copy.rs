@@ -5,7 +5,7 @@
 //! would have a purged tombstone's key without it (`journal/compaction.md`).
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use kore_model::{
 };
 use kore_records::RecordBatch;
 
-use crate::cut::{Cut, StartsAtCut};
+use crate::cut::Cut;
 use crate::manifest::{FileBackup, StreamBackup};
 use crate::protocol::{NodeRequest, NodeResponse, ReadEvents, ReadFile, join_blocks};
 use crate::session::{READ_TIMEOUT, RETRY_PAUSE, STEP_TIMEOUT, Session};
@@ -86,21 +86,21 @@ impl<S: Source> Copier<'_, S> {
         }
     }
 
-    /// Extends `copy` to its `end`, and drops from it what had been deleted at the cut. It fails if the
-    /// replicas lack anything else.
+    /// Extends `copy` to its `end`, and drops from it what is before `start`, the stream partition's
+    /// start at the cut. It fails if the replicas lack any later event, whatever they say of their starts.
     pub async fn copy_events(
         &self,
         group: RaftGroupId,
         first_term: u64,
-        starts: StartsAtCut,
+        start: Offset,
         mut copy: StreamBackup,
     ) -> Result<StreamBackup, Error> {
         let (log @ EventLogId { stream, partition }, end) = (copy.log(group), copy.end);
         let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
+        let start = start.min(end);
         // A replica may still have deleted events on its disk.
-        if from < starts.earliest.min(end) {
-            from = starts.earliest.min(end);
-            (copy.start, copy.objects) = (from, Vec::new());
+        if from < start {
+            (from, copy.start, copy.objects) = (start, start, Vec::new());
         }
         add(&self.events, from.0);
         // We do not know how clean the base's events are, and so assume the worst.
@@ -109,7 +109,7 @@ impl<S: Source> Copier<'_, S> {
         loop {
             let bytes = self.session.options.object_bytes;
             let read = ReadEvents { stream, partition, first_term, from, end, bytes };
-            let (contents, start, next) = self.read_events(read, &starts).await?;
+            let (contents, next) = self.read_events(read).await?;
             for batch in batches(&contents) {
                 clean_to = clean_to.min(batch.clean_to());
                 if batch.compacted.is_some_and(|it| it.is_purged) {
@@ -123,9 +123,9 @@ impl<S: Source> Copier<'_, S> {
                         "a stream is compacted faster than it is copied".into(),
                     ));
                 }
-                self.events.set(self.events.get() - from.0);
-                copy = StreamBackup::new(log, end);
-                (from, clean_to, purged_to) = (Offset(0), end, Offset(0));
+                self.events.set(self.events.get() - (from.0 - start.0));
+                copy = StreamBackup { start, ..StreamBackup::new(log, end) };
+                (from, clean_to, purged_to) = (start, end, Offset(0));
                 continue;
             }
             if next > from {
@@ -137,16 +137,12 @@ impl<S: Source> Copier<'_, S> {
                 copy.last_batch = last_batch(&contents);
                 copy.objects.push((self.put(group, contents).await?, next));
             }
-            let start = start.min(end);
             let expired = copy.objects.partition_point(|&(_, end)| end <= start);
             copy.start = copy.objects.drain(..expired).next_back().map_or(copy.start, |it| it.1);
-            if copy.objects.is_empty() {
-                copy.start = copy.start.max(start);
-            }
-            add(&self.events, next.max(start).0 - from.0);
-            from = next.max(start);
+            add(&self.events, next.0 - from.0);
+            from = next;
             if from == end {
-                return Ok(StreamBackup { start_at_cut: starts.earliest.min(end), ..copy });
+                return Ok(StreamBackup { start_at_cut: start, ..copy });
             }
         }
     }
@@ -205,45 +201,33 @@ impl<S: Source> Copier<'_, S> {
         Ok(None)
     }
 
-    /// Returns record batches, the offset before which the copy needs nothing, and their end.
-    async fn read_events(
-        &self,
-        read: ReadEvents,
-        starts: &StartsAtCut,
-    ) -> Result<(Bytes, Offset, Offset), Error> {
+    /// Returns record batches from `read.from` on, and their end.
+    async fn read_events(&self, read: ReadEvents) -> Result<(Bytes, Offset), Error> {
         let ReadEvents { stream, partition, from, end, .. } = read;
         let (mut deadline, group) = (None, self.session.map().layout().group_of(partition));
         loop {
-            let mut later_starts = BTreeMap::new();
+            let mut have_deleted = BTreeSet::new();
             for node in self.session.replicas(group) {
-                if let NodeResponse::Events { contents, start, next } =
+                if let NodeResponse::Events { contents, next, .. } =
                     self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
                     && are_whole_batches(&contents, from, next)
                 {
                     if next > from || from >= end {
-                        return Ok((contents, start.min(starts.earliest).min(from), next));
+                        return Ok((contents, next));
                     }
-                    later_starts.insert(node, start);
+                    have_deleted.insert(node);
                 }
             }
-            // No replica that answers has them. Any other may, however long it has been silent.
-            let (map, start) = (self.session.map(), later_starts.values().copied().min());
-            let mut unheard = starts.of_nodes(map.placements[group.0 as usize].holders());
-            unheard.retain(|node, _| !later_starts.contains_key(node));
-            let deleted_to = unheard.values().copied().fold(starts.latest, Offset::min);
-            if let Some(start) = start.map(|it| it.min(deleted_to)).filter(|&it| it > from) {
-                return Ok((Bytes::new(), start, from));
-            }
+            let map = self.session.map();
             let Some((name, _)) = map.catalog.streams.iter().find(|(_, it)| it.id == stream) else {
                 return Err(Error::Stalled("a stream was dropped before it was copied".into()));
             };
             let mut why =
                 format!("no replica of partition {partition} has offset {from} of {name}");
-            if let Some((node, _)) = unheard.iter().find(|it| *it.1 <= from) {
-                why += &format!(". It may be on node {node}, which does not answer");
-            } else if start.is_some() {
-                why += ". It was deleted after the cut, by replicas that had restarted";
-            }
+            why += &match map.placements[group.0 as usize].holders().find(|it| !have_deleted.contains(it)) {
+                Some(node) => format!(". It may be on node {node}, which does not answer"),
+                None => ". Each replica that had it at the cut has since deleted it, or lost its disk. Take the backup again".into(),
+            };
             // One lost request can take longer than a short stall timeout.
             let deadline = *deadline.get_or_insert_with(|| self.session.deadline());
             self.session.pause(deadline, why).await?;

@@ -212,9 +212,8 @@ impl<S: Source> Copier<'_, S> {
         }
         let of = wanted.iter().map(|&(.., Offset(end))| end).sum();
         let copy = async |(id, first_term, log, end)| {
-            let reused =
-                self.reusable_events(id, first_term, log, cut.starts(log).earliest..end).await?;
-            self.copy_events(id, first_term, cut.starts(log), reused).await.map(|copy| (id, copy))
+            let reused = self.reusable_events(id, first_term, log, cut.start(log)..end).await?;
+            self.copy_events(id, first_term, cut.start(log), reused).await.map(|copy| (id, copy))
         };
         let copies =
             stream::iter(wanted).map(copy).buffer_unordered(self.session.options.concurrency);

@@ -45,35 +45,22 @@ pub struct Cut {
 
 /// Where a stream partition's replicas started at the cut. They can differ, because earlier releases
 /// logged no start offset, and may have deleted too much on one replica.
-#[derive(Clone, Debug, Default)]
-pub struct StartsAtCut {
-    /// The backup has no earlier event.
-    pub earliest: Offset,
-    /// It must have every event from here on, and the earlier ones that any replica has.
-    pub latest: Offset,
-    /// The earliest start that each node has reported.
-    by_node: BTreeMap<NodeId, Offset>,
-}
-
-impl StartsAtCut {
-    /// The offset from which each node may have had events at the cut. That is any of `holders`, and any
-    /// that has reported a start, though it may since have been replaced.
-    pub fn of_nodes(&self, holders: impl Iterator<Item = NodeId>) -> BTreeMap<NodeId, Offset> {
-        holders.map(|node| (node, self.earliest)).chain(self.by_node.clone()).collect()
-    }
-
-    fn note(&mut self, node: NodeId, start: Offset) {
-        self.earliest = self.earliest.min(start);
-        self.by_node.entry(node).and_modify(|it| *it = start.min(*it)).or_insert(start);
-    }
+#[derive(Clone, Copy, Debug)]
+struct StartsAtCut {
+    /// The backup must have every event from here on.
+    earliest: Offset,
+    /// The highest logged start offset that any node has reported. A replica that lags may still have
+    /// earlier events, and is about to delete them.
+    logged: Offset,
 }
 
 /// The result of one try: why it failed, if the next may succeed.
 type Try<T> = Result<Result<T, String>, Error>;
 
 impl Cut {
-    pub fn starts(&self, log: EventLogId) -> StartsAtCut {
-        self.starts.get(&log).cloned().unwrap_or_default()
+    /// The first offset of the stream partition that the backup must have.
+    pub fn start(&self, log: EventLogId) -> Offset {
+        self.starts.get(&log).map_or(Offset(0), |it| it.earliest)
     }
 
     /// Only the answers for `awaited` groups can excuse a deletion. Any other may be from a replica that
@@ -83,35 +70,31 @@ impl Cut {
         held: &BTreeMap<NodeId, HeldEvents>,
         awaited: &BTreeSet<RaftGroupId>,
     ) {
-        let starts = held.iter().flat_map(|(&node, it)| it.starts.iter().map(move |it| (node, it)));
-        for (node, &(stream, partition, start)) in starts {
+        for &(stream, partition, start) in held.values().flat_map(|it| &it.starts) {
             let log = EventLogId { stream, partition };
             if awaited.contains(&self.map.layout().group_of(partition)) {
-                let first = StartsAtCut { earliest: start, ..StartsAtCut::default() };
-                let known = self.starts.entry(log).or_insert(first);
-                known.latest = known.latest.max(start);
+                self.starts
+                    .entry(log)
+                    .or_insert(StartsAtCut { earliest: start, logged: Offset(0) });
             }
-            self.starts.entry(log).and_modify(|it| it.note(node, start));
+            self.starts.entry(log).and_modify(|it| it.earliest = it.earliest.min(start));
+        }
+        for current in held.values().flat_map(|it| &it.current_starts) {
+            let log = EventLogId { stream: current.stream, partition: current.partition };
+            self.starts.entry(log).and_modify(|it| it.logged = it.logged.max(current.logged));
         }
     }
 
     /// Counts the replicas that have not applied the cut too, though not for events whose deletion has been
     /// logged. Returns the stream partitions that still start past their logged start offsets.
     fn note_current_starts(&mut self, held: &BTreeMap<NodeId, HeldEvents>) -> Vec<EventLogId> {
-        let mut bounds: BTreeMap<_, (Offset, Vec<_>)> = BTreeMap::new();
-        for (&node, held) in held {
-            for &CurrentStart { stream, partition, logged, local } in &held.current_starts {
-                let known = bounds.entry(EventLogId { stream, partition }).or_default();
-                known.0 = known.0.max(logged);
-                known.1.push((node, local));
-            }
+        for &CurrentStart { stream, partition, local, .. } in
+            held.values().flat_map(|it| &it.current_starts)
+        {
+            let starts = self.starts.entry(EventLogId { stream, partition });
+            starts.and_modify(|it| it.earliest = it.earliest.min(local.max(it.logged)));
         }
-        let unlogged = |(log, (logged, locals)): (_, (Offset, Vec<(NodeId, Offset)>))| {
-            let starts = self.starts.get_mut(&log)?;
-            locals.into_iter().for_each(|(node, local)| starts.note(node, local.max(logged)));
-            (starts.earliest > logged).then_some(log)
-        };
-        bounds.into_iter().filter_map(unlogged).collect()
+        self.starts.iter().filter(|(_, it)| it.earliest > it.logged).map(|(&log, _)| log).collect()
     }
 
     pub fn describe(&self, group: RaftGroupId) -> CutRequest {
@@ -353,7 +336,7 @@ mod tests {
 
     use futures::executor::block_on;
     use kore_control::{ClusterId, ClusterMember, ClusterSettings, DiskId};
-    use kore_model::{Instant, LogIndex, Term};
+    use kore_model::{Instant, LogIndex, PartitionId, StreamId, Term};
 
     use super::*;
     use crate::protocol::{NodeRequest, NodeResponse};
@@ -394,15 +377,38 @@ mod tests {
         fn report(&self, _: Progress<'_>) {}
     }
 
-    #[test]
-    fn a_leader_that_missed_one_request_is_found_at_the_next_try() {
+    fn one_node() -> ClusterMap {
         let settings =
             ClusterSettings { partitions: 1, nodes: 1, raft_groups: None, ..Default::default() };
         let members = vec![ClusterMember::new(DiskId(1), "a:7420", "")];
-        let map = ClusterMap::bootstrap(ClusterId(1), settings, members);
+        ClusterMap::bootstrap(ClusterId(1), settings, members)
+    }
+
+    #[test]
+    fn a_leader_that_missed_one_request_is_found_at_the_next_try() {
         let (source, options) = (MissesOnce(Cell::new(false)), Options::new("backup"));
-        let session = Session::new(&source, map.into(), &options);
+        let session = Session::new(&source, one_node().into(), &options);
         let is_found = || block_on(session.find_leaders()).unwrap().is_ok();
         assert_eq!([is_found(), is_found()], [false, true]);
+    }
+
+    #[test]
+    fn a_replica_that_lags_does_not_make_a_backup_need_events_whose_deletion_is_logged() {
+        let log @ EventLogId { stream, partition } =
+            EventLogId { stream: StreamId(1), partition: PartitionId(0) };
+        let answer = |node, start, has_applied_cut: bool| {
+            let starts = Vec::from_iter(has_applied_cut.then_some((stream, partition, start)));
+            let current = CurrentStart { stream, partition, logged: start, local: start };
+            let (time, current_starts) = (TimeOrigin::default(), vec![current]);
+            BTreeMap::from([(NodeId(node), HeldEvents { starts, time, current_starts })])
+        };
+        let (id, taken, map, starts) = (CutId(1), Timestamp(0), one_node().into(), BTreeMap::new());
+        let mut cut = Cut { id, taken, ends: vec![], map, state_bytes: 0, time: None, starts };
+        cut.note_starts(&answer(1, Offset(6), true), &BTreeSet::from([RaftGroupId(0)]));
+        // Only the replica that lags answers the second time.
+        let lagging = answer(2, Offset(0), false);
+        cut.note_starts(&lagging, &BTreeSet::new());
+        assert_eq!(cut.note_current_starts(&lagging), []);
+        assert_eq!(cut.start(log), Offset(6));
     }
 }

@@ -217,7 +217,6 @@ async fn a_backup_fails_if_the_only_whole_replica_falls_silent_once_it_has_said_
 
 /// A node whose disk is replaced keeps its ID, and gets the events that its peers have.
 #[tokio::test]
-#[should_panic(expected = "known issue 5352")]
 async fn a_backup_fails_if_the_only_whole_replica_is_rebuilt_once_it_has_said_its_start() {
     let kore = Kore::start(3).await;
     append(&kore, 10).await;
@@ -228,7 +227,7 @@ async fn a_backup_fails_if_the_only_whole_replica_is_rebuilt_once_it_has_said_it
     };
     let is_late = |node| node != NodeId(3) || is_rebuilt.get();
     let events = back_up_with_late_nodes(kore.client.clone(), admit, is_late).await;
-    assert!(events.is_err(), "known issue 5352: the backup has {events:?} of 10 events");
+    assert!(events.is_err(), "the backup has {events:?} of 10 events");
 }
 
 #[tokio::test]
