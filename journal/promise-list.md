@@ -145,7 +145,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 
 97. A backup is the cluster at one instant after it began. It has everything acknowledged before, tears no batch, and has every batch that was acknowledged or seen before one that it has. Rows, events, committed offsets, request IDs, names and users are all as of the cut. *(README; backup, What a backup holds)*
 98. A restore, to any number of nodes, keeps 17 to 29 and 45. No version is given out again. The time since the cut ages no event and no ID, and ages keys once it is believed. No node starts from a restore that failed. *(backup, Restoring)*
-99. An incomplete or damaged backup, full or incremental, is shown as such and refused. The cluster serves throughout a backup, pausing writes for 1.6 s at most, and the backup goes on if a node fails. *(backup, Where it goes; What it costs)*
+99. A directory with no marker and no manifest is refused. An incomplete or damaged backup, full or incremental, is shown as such and refused. The cluster serves throughout a backup, pausing writes for 1.6 s at most, and the backup goes on if a node fails. *(backup, Where it goes; What it costs)*
 
 ## O. Security
 

@@ -7,4 +7,4 @@
 - **Cause.** The check passed over each mount point that did not exist.
 - **Fix.** It follows links in as much of each path as exists, and keeps the rest.
 - **Cost.** None.
-- **Test.** `only_a_directory_beneath_a_listed_volume_that_is_not_mounted_is_refused`.
+- **Test.** `a_backup_that_starts_on_a_bare_mount_point_is_refused`. [A marker](../backup-marker.md) has since replaced the check.

@@ -110,7 +110,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 96 | not checked | No test runs at that size. It was [measured](forty-machines-again.md). |  |
 | 97 | in part | rule `backup-torn`, `backup-lacks` |  |
 | 98 | in part | rule `backup-torn`, `restored-ids`, `restore-fails` |  |
-| 99 | in part | rule `backup-fails`; episode `backup` | 1454 |
+| 99 | in part | rule `backup-fails`; episode `backup` | |
 | 100 | in part | rule `no-token` |  |
 | 101 | in part | rule `rights` | 2111 |
 | 102 | in part | rule `private-ids` |  |

@@ -678,7 +678,14 @@ func (m *Nemesis) drainNode() {
 
 const backups = "/run/backups"
 
+// initBackups marks a directory for backups, which is harmless if it has been marked before.
+func (m *Nemesis) initBackups(directory string) {
+	output, ok := m.rig.cli(serveLimit, "backup", "init", directory)
+	m.h.expect("backup-fails", ok, "kore backup init: %s", output)
+}
+
 func (m *Nemesis) backUp() {
+	m.initBackups(backups)
 	backup := &Backup{Store: backups, Start: now()}
 	words := []string{"backup", "create", backups, "--json", "--rate=20MB", "--stall-timeout=30s"}
 	if len(m.h.Backups) > 0 {

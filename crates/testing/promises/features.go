@@ -136,6 +136,7 @@ func (m *Nemesis) beginFollowing() {
 	if !m.rig.has(withFollow) {
 		return
 	}
+	m.initBackups(followStore)
 	m.follow()
 	hasBase := until(healthLimit, func() bool { _, ok := m.rig.cli(serveLimit, "backup", "verify", followStore, "--at=latest"); return ok })
 	if !m.h.expect("follow-fails", hasBase, "there is no first base: %s", m.follower.said()) {

@@ -33,6 +33,8 @@ pub enum Error {
     TakenOver,
     #[error("that location has no continuous backup, or its first base is not complete yet")]
     NotFollowed,
+    #[error("that directory has no backup, and `kore backup init` has not marked it")]
+    Unmarked,
     #[error("the store no longer shows {0}: is its volume mounted?")]
     Vanished(String),
     #[error(

@@ -1,7 +1,8 @@
 //! The backups at one location. Each has a directory of its own, with its objects and its manifest.
 //!
 //! A directory whose volume is unmounted takes writes too, and hides them later. So a write counts only
-//! once an older object has been found, and after that the new one.
+//! once an older object has been found, and after that the new one. The oldest is the marker that an
+//! operator has put there. See `journal/backup-marker.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,6 +20,8 @@ use crate::{Error, Manifest, Object};
 const MANIFEST: &str = "manifest";
 /// An empty object that is written first, so that a backup which fails at once is still listed.
 const STARTED: &str = "started";
+/// An empty object at the root, by which an operator has said that backups belong here.
+const MARKER: &str = "kore-backups";
 
 /// An object store that holds backups.
 #[derive(Clone, Debug)]
@@ -26,15 +29,39 @@ pub struct Repository {
     store: Arc<dyn ObjectStore>,
     /// Is told of damage that a search has passed over.
     pub(crate) warn: fn(&Error),
+    needs_marker: bool,
 }
 
 impl Repository {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, warn: |_| {} }
+        Self { store, warn: |_| {}, needs_marker: false }
     }
 
     pub fn with_warnings(self, warn: fn(&Error)) -> Self {
         Self { warn, ..self }
+    }
+
+    /// For a directory, which may be a bare mount point: it takes no backup without the marker.
+    pub fn needing_marker(self) -> Self {
+        Self { needs_marker: true, ..self }
+    }
+
+    /// Records an operator's word that backups belong here.
+    pub async fn mark(&self) -> Result<(), Error> {
+        self.write(&MARKER.into(), Bytes::new()).await
+    }
+
+    /// Fails if it needs the marker and lacks it. Any manifest counts, since earlier releases wrote no marker.
+    pub(crate) async fn require_marker(&self) -> Result<(), Error> {
+        if !self.needs_marker || self.exists(&MARKER.into()).await? {
+            return Ok(());
+        }
+        for name in self.backup_directories().await? {
+            if self.has(&name, MANIFEST).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Unmarked)
     }
 
     /// The names of all backups, complete or not, in order.
@@ -76,6 +103,7 @@ impl Repository {
     }
 
     pub(crate) async fn begin(&self, name: &str) -> Result<(), Error> {
+        self.require_marker().await?;
         if self.has(name, STARTED).await? || self.has(name, MANIFEST).await? {
             return Err(Error::Exists(name.into()));
         }
@@ -86,6 +114,8 @@ impl Repository {
     pub(crate) async fn finish(&self, manifest: &Manifest) -> Result<(), Error> {
         let [started, path] = [STARTED, MANIFEST].map(|it| Path::from_iter([&*manifest.name, it]));
         self.confirm(&started).await?;
+        // The volume may have gone before the first write.
+        self.require_marker().await?;
         self.check_listing(manifest).await.map_err(|error| match error {
             Error::Damaged { .. } => Error::Vanished(format!("every object of {}", manifest.name)),
             other => other,

@@ -435,6 +435,7 @@ impl History {
 
 fn back_up(shell: &Shell, nodes: &Cluster, flags: &str) -> Result<String> {
     let location = nodes.dir().join(BACKUPS);
+    shell.init_backups(&location)?;
     let created = shell.run(&format!("backup create {} {flags}", location.display()))?;
     Ok(text(&created[0], "name")?.into())
 }

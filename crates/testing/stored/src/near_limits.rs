@@ -30,6 +30,7 @@ impl NearLimits {
         let (tier, backups) = (nodes.dir().join(TIER), nodes.dir().join(BACKUPS));
         let (shell, back_up) =
             (Shell::of(&mut nodes), format!("backup create {}", backups.display()));
+        shell.init_backups(&backups)?;
         for stream in STREAMS {
             // The tier takes no stream that was ever compacted.
             let flag = if stream == "tiered" { "" } else { "--compact" };

@@ -1,7 +1,7 @@
 //! Runs one release's `kore` command against a cluster.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -13,7 +13,8 @@ use serde_json::Value;
 
 /// For anything that should happen. Only a failure waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-/// Two of the command's exit codes.
+/// Some of the command's exit codes.
+const USAGE: i32 = 2;
 pub const ABORTED: i32 = 3;
 const UNKNOWN: i32 = 5;
 pub const NOT_ATTEMPTED: i32 = 4;
@@ -113,6 +114,13 @@ impl Shell {
     /// Insists on a command, and fails unless it succeeds.
     pub fn read(&self, line: &str) -> Result<Vec<Value>> {
         self.insist(line)?.success(line)
+    }
+
+    /// Readies a directory for backups. Releases before 0.3.0 neither have that command nor need it.
+    pub(crate) fn init_backups(&self, dir: &Path) -> Result<()> {
+        let line = format!("backup init {}", dir.display());
+        let printed = self.try_run(&line)?;
+        if printed.code == USAGE { Ok(()) } else { printed.success(&line).map(drop) }
     }
 
     pub fn accept_clocks(&self) -> Result<bool> {

@@ -24,6 +24,7 @@ impl StoredStandby {
         let (shell, dir) = (Shell::of(&mut nodes), nodes.dir().join(STANDBY));
         let backups = nodes.dir().join(BACKUPS).display().to_string();
         let last_cut = || shell.run(&format!("backup verify {backups} --at latest"));
+        shell.init_backups(backups.as_ref())?;
         let follower = shell.start(&format!("backup follow {backups} --every 1s"))?;
         until("there is a base", || Ok(last_cut().is_ok()))?;
         let flags = format!("--nodes {address} --into {address}={}", dir.display());

@@ -67,10 +67,12 @@ pub async fn follow(
     options: &Options,
     schedule: Schedule,
 ) -> Result<Infallible, Error> {
+    repository.require_marker().await?;
     // We must not take over another cluster's location. The last follower may store more until we have.
     newest_stored(source, &map, repository).await?;
     let claim = Claim(format!("{:016x}", source.random()).into());
     repository.write(&Claim::path(), claim.0.clone()).await?;
+    repository.require_marker().await?;
     let (mut base, last) = newest_stored(source, &map, repository).await?;
     let dated = last.as_ref().map(|it| it.taken).max(base.as_ref().map(|it| it.taken));
     let dates = CutDates::after(dated.unwrap_or_default()).into();

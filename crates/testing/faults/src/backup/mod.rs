@@ -101,6 +101,7 @@ impl Args {
             (cluster, faults)
         });
         let directory = self.out.join("store").display().to_string();
+        kore.run(&["backup", "init", &directory]).await?;
         let locations = [directory.clone(), s3.url("backups")];
         let points = (self.backups, StdRng::seed_from_u64(!seed));
         let standby = Cluster::prepare(self.options(&kore, "restored", 3))?;

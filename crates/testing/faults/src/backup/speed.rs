@@ -69,6 +69,7 @@ impl Args {
         let back_up_without_end = async {
             tokio::time::sleep(WARM_UP).await;
             loop {
+                kore.run(&["backup", "init", &scratch]).await?;
                 let taken = kore.run(&["backup", "create", &scratch, &servers]).await?;
                 print_speed("  under load", &taken);
                 std::fs::remove_dir_all(&scratch)?;
@@ -81,6 +82,7 @@ impl Args {
         print_latency("with backups", &during);
         _ = std::fs::remove_dir_all(&scratch);
 
+        kore.run(&["backup", "init", &store]).await?;
         let create = ["backup", "create", &store, &servers, "--rate=0"];
         let full = kore.run(&create).await?;
         print_speed("full", &full);

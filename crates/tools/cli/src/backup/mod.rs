@@ -5,7 +5,6 @@ mod export;
 mod follow;
 mod metrics;
 mod source;
-mod volume;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -39,6 +38,9 @@ const LIST_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
+    /// Mark a directory as the place for backups. Run it once, by hand, while its volume is mounted
+    #[command(after_help = "Example:\n  kore backup init /var/backups/kore")]
+    Init(Location),
     /// Back up a running cluster, as of one instant
     #[command(after_help = "\
 Examples:
@@ -109,6 +111,12 @@ pub struct Outages {
     pub stall_timeout: Duration,
 }
 
+/// The result of `init`.
+#[derive(Serialize)]
+struct Marked {
+    location: String,
+}
+
 /// One backup at a location.
 #[derive(Serialize)]
 struct Listed {
@@ -166,6 +174,11 @@ impl Verb {
     pub fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         let runtime = tokio::runtime::Runtime::new()?;
         match self {
+            Self::Init(location) => {
+                kernel::create_only_private_files();
+                runtime.block_on(location.open(IfMissing::Create, LIST_STALL_TIMEOUT)?.mark())?;
+                output.print(&Marked { location: location.location })?
+            }
             Self::Create(create) => output.print(&runtime.block_on(create.run(connection))?)?,
             Self::Follow(follow) => runtime.block_on(follow.run(connection))?,
             Self::Export(export) => export.run(&runtime)?,
@@ -210,12 +223,12 @@ fn warn_once(damage: &Error) {
 impl Copying {
     fn open(&self, connection: &Connection) -> Result<(Repository, Options), Failure> {
         let stall_timeout = self.outages.stall_timeout;
-        if let Some(dir) = kore_objects::directory(&self.location.location) {
-            volume::require_mounted(&dir)?;
-        }
         // The store's library offers no way to choose the modes of its files.
         kernel::create_only_private_files();
-        let repository = self.location.open(IfMissing::Create, stall_timeout)?;
+        let mut repository = self.location.open(IfMissing::Ignore, stall_timeout)?;
+        if kore_objects::directory(&self.location.location).is_some() {
+            repository = repository.needing_marker();
+        }
         let (bytes_per_second, is_secured) = (NonZero::new(self.rate.0), connection.uses_tls());
         let options = Options {
             is_secured,
@@ -424,6 +437,12 @@ impl fmt::Display for List {
     }
 }
 
+impl fmt::Display for Marked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} is ready for backups", self.location)
+    }
+}
+
 impl fmt::Display for Created {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { backup: Listed { name, bytes, new_bytes, .. }, seconds, pause_ms, .. } = self;
@@ -463,6 +482,10 @@ impl From<Error> for Failure {
             | Error::Damaged { .. } => {
                 (Kind::Failed, "`kore backup list` shows the other backups at that location.")
             }
+            Error::Unmarked => (
+                Kind::Failed,
+                "If its volume is not mounted, mount it. If the directory is new, run `kore backup init DIRECTORY` once.",
+            ),
             Error::Refused(_) => {
                 (Kind::NotAttempted, "A backup needs the right read:backup, or admin:cluster.")
             }

@@ -15,7 +15,7 @@ use kore_model::{
 use kore_s3::S3Server;
 use serde_json::Value;
 
-use crate::support::command::{Finished, command, finish};
+use crate::support::command::{Finished, backup_dir, command, finish, init_backups};
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
 pub fn payment(number: usize) -> Batch {
@@ -109,7 +109,7 @@ async fn an_incremental_backup_in_s3_restores_to_a_larger_cluster() {
 
 #[tokio::test]
 async fn two_restores_of_one_backup_give_out_different_versions() {
-    let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let (kore, store) = (Kore::start(1).await, backup_dir());
     let store = store.path().display().to_string();
     pay(&kore, 0..1).await;
     let backup = kore.run(&format!("backup create {store} --json")).json();
@@ -127,7 +127,7 @@ async fn two_restores_of_one_backup_give_out_different_versions() {
 
 #[tokio::test]
 async fn a_damaged_or_incomplete_backup_is_refused() {
-    let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let (kore, store) = (Kore::start(1).await, backup_dir());
     let location = store.path().display().to_string();
     let create = |flag| kore.run(&format!("backup create {location} {flag} --json")).json();
     pay(&kore, 0..50).await;
@@ -178,6 +178,7 @@ async fn a_backup_needs_admin_and_keeps_the_users() {
     let user =
         kore.run("user create reader --grant read:table:* --grant read:cluster --json").json();
     fs::write(&token, user["token"].as_str().unwrap()).unwrap();
+    init_backups(&location);
     let (create, login) = (format!("backup create {}", location.display()), token.display());
     kore.run(&format!("{create} --token-file {login}")).failed(4, &["admin:cluster"]);
     pay(&kore, 0..1).await;
@@ -199,8 +200,7 @@ async fn a_backup_needs_admin_and_keeps_the_users() {
 
 #[tokio::test]
 async fn a_restored_stream_starts_where_retention_left_it() {
-    let (kore, store) =
-        (Kore::start_uncompressed(Kore::options(1)).await, tempfile::tempdir().unwrap());
+    let (kore, store) = (Kore::start_uncompressed(Kore::options(1)).await, backup_dir());
     let (location, first) = (store.path().display().to_string(), StreamPartition(0));
     let retention = Retention { bytes: Some(200_000), ..Retention::default() };
     kore.client.create_stream("short", Some(1), retention).await.unwrap();
@@ -235,8 +235,10 @@ async fn a_restored_stream_starts_where_retention_left_it() {
 async fn a_compacted_stream_is_restored_as_it_was_at_the_cut() {
     let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
     let location = |name: &str| store.path().join(name).display().to_string();
-    let create =
-        |name, flag| kore.run(&format!("backup create {} {flag} --json", location(name))).json();
+    let create = |name, flag| {
+        init_backups(location(name));
+        kore.run(&format!("backup create {} {flag} --json", location(name))).json()
+    };
     let append = async |key: &'static str, value: Option<&'static str>| {
         let event = Event { value: value.map(Into::into), ..Event::new(key, "") };
         let append = Append { stream: STREAM.into(), partition: Some(StreamPartition(0)), event };
@@ -269,8 +271,7 @@ async fn a_compacted_stream_is_restored_as_it_was_at_the_cut() {
 
 #[tokio::test]
 async fn a_backup_has_the_events_that_are_deleted_while_it_runs() {
-    let (kore, store) =
-        (Kore::start_uncompressed(Kore::options(1)).await, tempfile::tempdir().unwrap());
+    let (kore, store) = (Kore::start_uncompressed(Kore::options(1)).await, backup_dir());
     let (location, first) = (store.path().display().to_string(), StreamPartition(0));
     // Segments are small, so that a deletion frees their files.
     let retention = Retention { bytes: Some(20 << 20), ..Retention::default() };

@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::backup::{self, pay, payment};
-use crate::support::command::{Finished, command, finish};
+use crate::support::command::{Finished, backup_dir, command, finish};
 use crate::support::{Kore, STREAM, TABLE, committed, key, until};
 
 /// A command that runs until it is dropped.
@@ -56,7 +56,7 @@ pub struct Store(pub TempDir);
 
 impl Store {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(backup_dir())
     }
 
     pub fn location(&self) -> &str {

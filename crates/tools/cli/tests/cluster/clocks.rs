@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::task::block_in_place;
 
 use crate::backup;
-use crate::support::command::{command, finish};
+use crate::support::command::{command, finish, init_backups};
 use crate::support::{Kore, STREAM, TABLE, committed, key, until};
 
 pub const HOUR: i64 = 3600;
@@ -230,6 +230,7 @@ async fn a_restored_cluster_goes_on_with_the_old_cluster_s_time() {
             until_all_are(&kore, ClockState::Following).await;
         }
         let location = clock.0.path().join("backups").display().to_string();
+        init_backups(&location);
         let created = kore.run(&format!("backup create {location} --json")).json();
         drop(kore);
 

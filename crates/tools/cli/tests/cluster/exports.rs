@@ -6,11 +6,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kore_model::Timestamp;
 
+use crate::support::command::backup_dir;
 use crate::support::{Kore, key};
 
 #[tokio::test]
 async fn an_export_whose_reader_leaves_fails_and_says_so() {
-    let (kore, backups) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let (kore, backups) = (Kore::start(1).await, backup_dir());
     let rows: String = (0..200).map(|it| format!("{it},{:>1000}\n", "paid")).collect();
     kore.feed("table import orders -", format!("key,value\n{rows}").as_bytes()).text();
     let backups = backups.path().display();

@@ -18,7 +18,7 @@ use kore_model::{
 use kore_wire::pb;
 
 use crate::stored_data::open_brief;
-use crate::support::command::{command, finish};
+use crate::support::command::{backup_dir, command, finish};
 use crate::support::{Kore, STREAM, committed, noise, soon, until};
 
 /// Node 0 leads it.
@@ -345,7 +345,7 @@ async fn a_new_replica_gets_the_events_that_one_peer_has_dropped_and_another_has
 #[tokio::test]
 async fn new_events_push_out_unmeasured_ones_only_once_every_replica_has_said_what_those_take() {
     let options = Options { partitions: 1, secure: true, ..Kore::options(3) };
-    let (mut kore, store) = (Kore::start_with(options).await, tempfile::tempdir().unwrap());
+    let (mut kore, store) = (Kore::start_with(options).await, backup_dir());
     // A backup has at least one replica write its events.
     let flush =
         |kore: &Kore| _ = kore.run(&format!("backup create {}", store.path().display())).text();
@@ -388,7 +388,7 @@ async fn new_events_push_out_unmeasured_ones_only_once_every_replica_has_said_wh
 
 #[tokio::test]
 async fn a_node_refuses_to_start_with_a_file_of_another_cluster() {
-    let (mut foreign, store) = (Vec::new(), tempfile::tempdir().unwrap());
+    let (mut foreign, store) = (Vec::new(), backup_dir());
     for is_ours in [false, true] {
         let mut kore = Kore::start(1).await;
         write(&kore, STREAM, 0..5).await;
@@ -439,7 +439,7 @@ async fn a_node_refuses_to_start_with_the_log_of_another_cluster() {
 
 #[tokio::test]
 async fn events_that_no_replica_has_are_named_and_can_be_passed() {
-    let (mut kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+    let (mut kore, store) = (Kore::start(1).await, backup_dir());
     write(&kore, STREAM, 0..5).await;
     // A backup has the partition write a checkpoint, so the log does not bring the events back.
     kore.run(&format!("backup create {}", store.path().display())).text();
@@ -469,8 +469,7 @@ async fn events_that_no_replica_has_are_named_and_can_be_passed() {
 #[tokio::test]
 #[should_panic(expected = "known issue 2212")]
 async fn clearing_a_gap_keeps_the_events_before_it() {
-    let (mut kore, store) =
-        (Kore::start_uncompressed(Kore::options(1)).await, tempfile::tempdir().unwrap());
+    let (mut kore, store) = (Kore::start_uncompressed(Kore::options(1)).await, backup_dir());
     let value = |offset: u64| format!("{offset:010}").repeat(30_000);
     for offset in 0..9 {
         kore.client.append(STREAM, kore.event_on(0, value(offset))).await.unwrap();
@@ -513,7 +512,7 @@ async fn a_gap_in_a_survivor_s_compacted_stream_is_in_the_status_and_can_be_pass
             Some((path, bytes.windows(value.len()).position(|it| it == value.as_bytes())?))
         })
     };
-    let store = tempfile::tempdir().unwrap();
+    let store = backup_dir();
     kore.run(&format!("backup create {}", store.path().display())).text();
     until("the event is in a file", async || find(&kore).is_some()).await;
     (1..3).for_each(|node| kore.nodes.wipe(node).unwrap());

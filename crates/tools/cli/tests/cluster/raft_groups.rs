@@ -12,7 +12,7 @@ use kore_model::{
 use kore_wire::{Call, CallOptions, CallResponse, pb};
 
 use crate::backup;
-use crate::support::command::{command, finish};
+use crate::support::command::{backup_dir, command, finish};
 use crate::support::{Kore, STREAM, TABLE, committed};
 
 const PARTITIONS: u32 = 7;
@@ -144,7 +144,7 @@ async fn the_status_says_when_a_cluster_has_more_nodes_than_raft_groups() {
 
 #[tokio::test]
 async fn restores_that_keep_split_and_merge_the_raft_groups_lose_nothing() {
-    let (kore, store) = (filled(1).await, tempfile::tempdir().unwrap());
+    let (kore, store) = (filled(1).await, backup_dir());
     let store = store.path().display().to_string();
     kore.run(&format!("stream trim {STREAM} --partition 4 --before 2 --yes")).text();
     let groups = ["ledger", "fraud", "mail", "audit", "tax"];

@@ -21,7 +21,7 @@ use crate::backup;
 use crate::clocks::{WallClock, until_all_are};
 use crate::dev::{self, Dev};
 use crate::kafka::wire::{Wire, text};
-use crate::support::command::{command, finish};
+use crate::support::command::{command, finish, init_backups};
 use crate::support::{BINARY, Kore, STREAM, TABLE, committed, key, until};
 
 const STOP: Duration = Duration::from_secs(20 * 60);
@@ -235,6 +235,7 @@ async fn the_time_since_a_backup_ages_its_keys_but_no_event_and_no_request_id() 
     let kore = machines.found().await;
     let (pay, location) =
         (payment(&kore), machines.dir.path().join("backups").display().to_string());
+    init_backups(&location);
     let created = kore.run(&format!("backup create {location} --json")).json();
     drop(kore);
 

@@ -62,13 +62,28 @@ async fn a_lost_sites_promotion_falls_back_from_a_newest_point_that_is_itself_da
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 1454")]
 async fn a_backup_that_starts_on_a_bare_mount_point_is_refused() {
     let (kore, root) = (Kore::start(1).await, TempDir::new().unwrap());
     let mount_point = root.path().join("backups");
-    let create = format!("backup create {}/kore", mount_point.display());
-    kore.run(&create).text();
+    let run = |verb| kore.run(&format!("backup {verb} {}/kore", mount_point.display()));
+    run("create").failed(1, &["kore backup init"]);
+    run("init").text();
+    run("create").text();
     fs::rename(&mount_point, root.path().join("volume")).unwrap();
     fs::create_dir(&mount_point).unwrap();
-    assert_ne!(kore.run(&create).code, 0, "known issue 1454: it wrote beneath the mount");
+    for verb in ["create", "create --incremental", "follow"] {
+        run(verb).failed(1, &["mount it", "kore backup init"]);
+    }
+    assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0, "it wrote beneath the mount");
+}
+
+#[tokio::test]
+async fn a_manifest_counts_as_the_marker_and_a_failed_backup_does_not() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let create = || kore.run(&format!("backup create {}", store.location()));
+    create().text();
+    fs::remove_file(store.0.path().join("kore-backups")).unwrap();
+    create().text();
+    manifests(&store).iter().for_each(|it| fs::remove_file(it).unwrap());
+    create().failed(1, &["kore backup init"]);
 }

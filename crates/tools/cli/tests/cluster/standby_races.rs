@@ -14,7 +14,7 @@ use crate::backup_follow::{Running, Store};
 use crate::clocks::WallClock;
 use crate::lost_site::{knows_of_standby, tell_of_standby};
 use crate::standby::{is_fenced, standby};
-use crate::support::command::{command, finish};
+use crate::support::command::{command, finish, init_backups};
 use crate::support::{Kore, soon, until};
 
 struct SlowWay {
@@ -27,6 +27,7 @@ impl SlowWay {
         let server = S3Server::start().unwrap();
         let dir = TempDir::with_prefix_in("east", server.bucket_directory()).unwrap();
         let url = server.url(dir.path().file_name().unwrap().to_str().unwrap());
+        init_backups(dir.path());
         (Self { server, url }, Store(dir))
     }
 

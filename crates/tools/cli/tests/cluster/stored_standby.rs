@@ -17,7 +17,9 @@ async fn take_over(promote: impl AsyncFnOnce(&mut Cluster, &Store)) -> Cluster {
     let options = || Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
     let (mut first, stored): (_, StoredStandby) =
         unpack_for(&archive("standby/5e9d2a8b"), options());
-    let (store, dir, address) = (Store::new(), first.dir().join(STANDBY), &stored.address);
+    // That release wrote no marker, so its manifests must do.
+    let store = Store(tempfile::tempdir().unwrap());
+    let (dir, address) = (first.dir().join(STANDBY), &stored.address);
     fs::rename(first.dir().join(BACKUPS), store.location()).unwrap();
     let flags = format!("--nodes {address} --into {address}={}", dir.display());
     let mut machine = Running::start(command(&format!("standby run {} {flags}", store.location())));

@@ -24,7 +24,7 @@ use tempfile::TempDir;
 use crate::backup;
 use crate::backup_faults::back_up_with_a_pause;
 use crate::kafka::wire::{self, Wire, text};
-use crate::support::command::{command, finish};
+use crate::support::command::{backup_dir, command, finish, init_backups};
 use crate::support::{Kore, STREAM, committed, soon, until};
 
 /// Node 0 leads it.
@@ -486,7 +486,7 @@ async fn a_backup_gets_its_tiered_events_through_a_trim_and_a_restart_of_every_n
 #[tokio::test]
 async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objects_alone() {
     let (kore, s3) = start().await;
-    let (url, backups) = (s3.url("tier"), tempfile::tempdir().unwrap());
+    let (url, backups) = (s3.url("tier"), backup_dir());
     let location = backups.path().to_str().unwrap();
     write(&kore, STREAM, 0..EVENTS).await;
     until_only_in_tier(&kore).await;
@@ -541,6 +541,7 @@ async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_co
     for _ in 0..18 {
         kore.client.append("lowered", Event::new("", "x".repeat(1_000_000))).await.unwrap();
     }
+    init_backups(&backups);
     kore.run(&format!("backup create {backups}")).text();
     fs::create_dir(&tier).unwrap();
     let mut cluster = Cluster::prepare(options(&tier, None)).unwrap();

@@ -7,13 +7,14 @@ use kore_model::{Offset, StreamPartition};
 use kore_s3::StoreCondition;
 
 use crate::history::segments;
+use crate::support::command::backup_dir;
 use crate::support::{STREAM, until};
 use crate::tier::{has_segments, start, total, write};
 
 #[tokio::test]
 #[should_panic(expected = "known issue 2211")]
 async fn a_survivor_has_no_gap_where_an_unlisted_object_has_its_events() {
-    let ((mut kore, s3), backups) = (start().await, tempfile::tempdir().unwrap());
+    let ((mut kore, s3), backups) = (start().await, backup_dir());
     until("all have the store", async || total(&kore, |it| it.is_usable.into()).await == 3).await;
     s3.set_condition(StoreCondition::Away);
     write(&kore, STREAM, 0..60).await;

@@ -14,7 +14,7 @@ use kore_model::{Batch, ClockState, Event, Key, Offset, limits};
 use super::wire::*;
 use crate::backup;
 use crate::clocks::{HOUR, WallClock, until_all_are};
-use crate::support::command::{command, finish};
+use crate::support::command::{backup_dir, command, finish};
 use crate::support::{Kore, STREAM, until};
 
 pub const GROUP: &str = "ledger";
@@ -460,7 +460,7 @@ async fn a_transaction_larger_than_any_batch_survives_the_loss_of_every_node() {
 async fn a_producer_that_outlives_a_restore_commits_nothing() {
     // The backup is taken in the middle of the transaction, or just before it.
     for is_open in [true, false] {
-        let (kore, store) = (Kore::start(1).await, tempfile::tempdir().unwrap());
+        let (kore, store) = (Kore::start(1).await, backup_dir());
         let (mut producer, location) = (Producer::new(&kore, true).await, store.path().display());
         if is_open {
             producer.send(0, &events(["kept"])).await.unwrap();

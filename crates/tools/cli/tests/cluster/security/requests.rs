@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use super::every_call::rpcs::{FIRST, Rpc, call, subscription, try_rpc, unary};
 use super::every_call::state;
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
-use crate::support::command::{Finished, command, finish};
+use crate::support::command::{Finished, command, finish, init_backups};
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
 #[tokio::test]
@@ -56,6 +56,7 @@ async fn a_reader_of_backups_cannot_make_a_node_take_a_checkpoint_for_damaged() 
         }
     };
     // A backup has each group write a checkpoint.
+    init_backups(kore.nodes.dir().join("backups"));
     kore.run(&format!("backup create {}", kore.nodes.dir().join("backups").display())).text();
     let mut cursor = None;
     until("there is a checkpoint", async || {

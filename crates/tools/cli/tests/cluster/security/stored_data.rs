@@ -9,7 +9,7 @@ use kore_local::{Cluster, Options};
 use kore_model::{Batch, Event};
 
 use crate::backup::{connect, edit_manifests, name, restore, start};
-use crate::support::command::{command, finish};
+use crate::support::command::{command, finish, init_backups};
 use crate::support::{BINARY, Kore, STREAM, committed, key};
 
 /// `path`, and all that is under it.
@@ -44,6 +44,7 @@ pub async fn with_a_card(secure: bool) -> Kore {
 async fn only_the_owner_can_read_data_logs_backups_and_restored_data() {
     let kore = with_a_card(true).await;
     let store = kore.nodes.dir().join("backups");
+    finish(&mut with_open_umask(command("backup init").arg(&store))).text();
     let create = kore.command(&format!("backup create {} --json", store.display()));
     let created = finish(&mut with_open_umask(&create)).json();
     let restored = Cluster::prepare(Kore::options(1)).unwrap();
@@ -108,6 +109,7 @@ async fn a_secured_node_that_restarts_without_its_certificates_does_not_serve() 
 async fn a_secured_backup_is_served_without_security_only_on_request() {
     let kore = with_a_card(true).await;
     let store = kore.nodes.dir().join("backups").display().to_string();
+    init_backups(&store);
     let created = kore.run(&format!("backup create {store} --json")).json();
     let mut cluster = Cluster::prepare(Kore::options(1)).unwrap();
     let advice = finish(&mut command(&restore(&store, name(&created), &cluster))).stderr;
@@ -120,6 +122,7 @@ async fn a_secured_backup_is_served_without_security_only_on_request() {
 async fn a_backup_that_does_not_say_whether_it_was_secured_is_taken_for_secured() {
     let kore = with_a_card(true).await;
     let store = kore.nodes.dir().join("backups");
+    init_backups(&store);
     let created = kore.run(&format!("backup create {} --json", store.display())).json();
     edit_manifests(&store, |it| _ = it.as_object_mut().unwrap().remove("secured").unwrap());
     let mut cluster = Cluster::prepare(Kore::options(1)).unwrap();
@@ -132,6 +135,7 @@ async fn restore_prints_the_flags_with_which_each_node_starts() {
     let kore = with_a_card(false).await;
     let (store, dir) = (kore.nodes.dir().join("backups"), kore.nodes.dir().join("new data"));
     let (store, dir) = (store.display(), dir.display());
+    init_backups(store.to_string());
     let created = kore.run(&format!("backup create {store} --json")).json();
     let (nodes, name) = ("--nodes kore-1.invalid:7420@east", name(&created));
     let line = format!("restore {store} {name} {nodes} --into 'kore-1.invalid:7420={dir}'");

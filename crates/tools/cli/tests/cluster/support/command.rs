@@ -28,6 +28,18 @@ pub fn finish(command: &mut Command) -> Finished {
     Finished { code, stdout: text(output.stdout), stderr: text(output.stderr) }
 }
 
+/// Marks a directory for backups, and makes it if need be.
+pub fn init_backups(dir: impl AsRef<std::ffi::OsStr>) {
+    finish(command("backup init").arg(dir)).text();
+}
+
+/// A new directory that takes backups.
+pub fn backup_dir() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    init_backups(dir.path());
+    dir
+}
+
 impl Kore {
     /// It is patient, unless `line` sets a timeout.
     pub fn command(&self, line: &str) -> Command {
