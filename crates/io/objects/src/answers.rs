@@ -4,6 +4,7 @@
 //!   cut short. Those become a 503, which is tried again.
 //! - So does a failed delete of a key that was not in the request, at which the library panics.
 //! - S3 reports an upload that has stalled with a 400, which the library would not repeat.
+//! - S3 asks for a conditional write again with a 409, which the library would take for "exists".
 //! - It fails a whole listing for one key that is no path to it, such as one with `//`. Kore writes
 //!   no such key, so those are left out.
 
@@ -63,8 +64,11 @@ impl RequestKind {
     /// Returns the status that the answer should have had, and takes the strays out of a listing.
     pub fn judge(&self, status: StatusCode, body: &mut String) -> StatusCode {
         if !status.is_success() {
-            let has_stalled = text_of(body, "Code").is_some_and(|it| it == "RequestTimeout");
-            return if has_stalled { StatusCode::REQUEST_TIMEOUT } else { status };
+            return match text_of(body, "Code").as_deref() {
+                Some("RequestTimeout") => StatusCode::REQUEST_TIMEOUT,
+                Some("ConditionalRequestConflict") => StatusCode::SERVICE_UNAVAILABLE,
+                _ => status,
+            };
         }
         if *self == Self::List {
             *body = without_strays(body, "Contents", "Key");

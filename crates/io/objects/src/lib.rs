@@ -70,6 +70,12 @@ pub enum OpenError {
     )]
     BadEndpoint,
     #[error(
+        "with virtual_hosted_style_request, the bucket's name is put before the endpoint's host, so that must be a DNS name which does not begin with it already"
+    )]
+    BadVirtualHost,
+    #[error("the AWS profile names the services {0}, but its config file has no [services {0}]")]
+    MissingServices(String),
+    #[error(
         "the AWS profile {0} has no keys. For one that uses SSO, a role or a process, set the variables that `aws configure export-credentials --format env` prints"
     )]
     ProfileWithoutKeys(String),
@@ -194,6 +200,8 @@ fn s3_settings(
     }
     let setting = |key| builder.get_config_value(&key);
     let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
+    let profile = AwsProfile::new(&variables);
+    let endpoint = if endpoint.is_some() { endpoint } else { profile.endpoint()? };
     let endpoint = endpoint.map(|it| Url::parse(&it).map_err(|_| OpenError::BadEndpoint));
     let endpoint = endpoint.transpose()?;
     // Every error of a request repeats the endpoint.
@@ -208,9 +216,34 @@ fn s3_settings(
         None => builder = builder.with_checksum_algorithm(Checksum::SHA256),
         Some(_) => return Err(OpenError::BadEndpoint),
     }
+    if let Some(endpoint) = endpoint {
+        let endpoint = endpoint_for(bucket, endpoint, &builder)?;
+        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+    }
     // The signature then covers each upload's SHA-256, so the server stores no damaged one.
     let builder = builder.with_bucket_name(bucket).with_unsigned_payload(false);
-    check_characters(with_profile(builder, AwsProfile::new(&variables))?)
+    check_characters(with_profile(builder, profile)?)
+}
+
+/// The library adds the bucket to an endpoint's path, but never to its host. Without the bucket there, a
+/// server would take the start of the prefix for it.
+fn endpoint_for(
+    bucket: &str,
+    mut endpoint: Url,
+    settings: &AmazonS3Builder,
+) -> Result<String, OpenError> {
+    if endpoint.query().is_some() || endpoint.fragment().is_some() {
+        return Err(OpenError::BadEndpoint);
+    }
+    let style = settings.get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
+    if style.is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&&*it.to_lowercase())) {
+        // A host that begins with the bucket's name may be the bucket's, or the server's.
+        let label = format!("{}.", bucket.to_lowercase());
+        let server = endpoint.domain().filter(|it| !it.starts_with(&label));
+        let host = label + server.ok_or(OpenError::BadVirtualHost)?;
+        endpoint.set_host(Some(&host)).map_err(|_| OpenError::BadVirtualHost)?;
+    }
+    Ok(endpoint.as_str().trim_end_matches('/').into())
 }
 
 /// The library panics if it cannot put a setting into a header or a URL.
@@ -342,6 +375,89 @@ mod tests {
                 .await
                 .unwrap();
         }
+    }
+
+    /// Where the library is told to send requests. Nothing is sent.
+    fn endpoint_of(url: &str, variables: &[(&str, &str)]) -> Result<Option<String>, OpenError> {
+        let variables = variables.iter().map(|&(name, value)| (name.into(), value.into()));
+        let settings = s3_settings(&Url::parse(url).unwrap(), variables)?;
+        let setting = |key| settings.get_config_value(&key);
+        Ok(setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint)))
+    }
+
+    #[test]
+    fn a_virtual_hosted_request_names_the_bucket_in_its_host() {
+        let of = |server: &str| {
+            let query = format!("endpoint={server}&virtual_hosted_style_request=true");
+            endpoint_of(&format!("s3://backups/east?{query}"), &[])
+        };
+        let named = Some("http://backups.s3.test:9000".into());
+        assert_eq!(of("http://s3.test:9000/").unwrap(), named);
+        let variables = [
+            ("AWS_ENDPOINT_URL", "http://s3.test:9000"),
+            ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "Yes"),
+        ];
+        assert_eq!(endpoint_of("s3://backups/east", &variables).unwrap(), named);
+        for server in ["http://127.0.0.1:9000", "http://[::1]", "https://backups.s3.test"] {
+            assert!(matches!(of(server), Err(OpenError::BadVirtualHost)), "{server}");
+        }
+    }
+
+    #[test]
+    fn a_profile_names_the_endpoint_unless_the_url_or_a_variable_does() {
+        let config = tempfile::NamedTempFile::new().unwrap();
+        let text = "\
+[default]
+endpoint_url = http://general.test
+[profile own]
+endpoint_url = http://general.test
+services = ours
+[services ours]
+s3 =
+  addressing_style = path
+  endpoint_url = http://s3.test
+sqs =
+  endpoint_url = http://sqs.test
+[profile amazon]
+sqs =
+  endpoint_url = http://sqs.test
+[profile ignoring]
+endpoint_url = http://general.test
+ignore_configured_endpoint_urls = true
+[profile broken]
+services = absent
+";
+        std::fs::write(&config, text).unwrap();
+        let of = |url, variable| {
+            let file = ("AWS_CONFIG_FILE", config.path().to_str().unwrap());
+            endpoint_of(url, &[file, ("AWS_ACCESS_KEY_ID", "dummy"), variable])
+        };
+        for (url, variable, host) in [
+            ("s3://b", ("AWS_PROFILE", "default"), Some("general")),
+            ("s3://b", ("AWS_PROFILE", "own"), Some("s3")),
+            ("s3://b", ("AWS_PROFILE", "amazon"), None),
+            ("s3://b", ("AWS_PROFILE", "ignoring"), None),
+            ("s3://b", ("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true"), None),
+            ("s3://b", ("AWS_ENDPOINT_URL", "http://variable.test"), Some("variable")),
+            ("s3://b?endpoint=http://url.test", ("AWS_PROFILE", "broken"), Some("url")),
+        ] {
+            let expected = host.map(|it| format!("http://{it}.test"));
+            assert_eq!(of(url, variable).unwrap(), expected, "{variable:?}");
+        }
+        let broken = of("s3://b", ("AWS_PROFILE", "broken"));
+        assert!(matches!(broken, Err(OpenError::MissingServices(_))));
+    }
+
+    #[tokio::test]
+    async fn a_conditional_write_is_repeated_after_a_conflict() {
+        let server = S3Server::start().unwrap();
+        let store = open_s3_at(&server.url("prefix"), server.variables()).unwrap();
+        let create = async || {
+            store.put_opts(&"a".into(), "bytes".into(), object_store::PutMode::Create.into()).await
+        };
+        server.answer_next(409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
+        create().await.unwrap();
+        assert!(matches!(create().await, Err(object_store::Error::AlreadyExists { .. })));
     }
 
     #[test]
