@@ -48,9 +48,11 @@ impl NearLimits {
         // Its checkpoints write every event to a segment.
         shell.run(&back_up)?;
         fs::remove_dir_all(&backups)?;
+        let logs_sizes = shell.run("cluster version")?[0]["cluster_version"].as_u64() > Some(6);
         for stream in STREAMS {
-            // Up to cluster version 6, a limit counted objects uncompressed.
             let bytes = match stream {
+                _ if logs_sizes => size_of(&shell, stream)?,
+                // Up to cluster version 6, a limit counted objects uncompressed.
                 "tiered" => EVENTS * (VALUE_BYTES as u64 + 100),
                 // It deleted only whole segments, so it also kept a stream that was a little over.
                 "on-disk" => size_of(&shell, stream)? * 3 / 4,
