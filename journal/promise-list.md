@@ -87,7 +87,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 
 57. A committed offset survives faults and is read linearizably, and a new member starts exactly there. It stays until its group is deleted or its stream dropped, and no member moves it back. *(guarantees, Groups; groups)*
 58. Members may be given an event again, but between them they miss none, and get what any reader gets. Groups are independent. An offset that retention has passed is an error. *(guarantees, Groups; groups)*
-59. A partition has one owner in a generation. Once a new owner has been told, the old one can neither move the offset nor commit a batch that would. That includes a replaced static member. *(guarantees, Groups; groups, Static members)*
+59. A partition has one owner in a generation. Once a new owner has been told, the old one can neither move the offset nor commit a batch that would. That includes a replaced static member, and excludes Kafka transactions that name no member in a group with `unnamed.offsets=accept`. *(guarantees, Groups; groups, Static members)*
 60. An offset in a batch commits with the rest of it or not at all, so each event is processed exactly once. *(README; guarantees, Groups; groups, Exactly once)*
 61. Each event has either its effects or its dead letter, exactly once. `kore stream replay` replays each letter exactly once, even if killed. *(groups, Retries and dead letters)*
 62. When faults end, each group's lag comes to exactly zero. A dead member is replaced after its session timeout (10 s), and one that does not release after its release timeout (30 s). Members keep their partitions through a failover. *(guarantees, Groups; groups, Rebalancing)*
@@ -232,7 +232,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 156. EndTxn may be retried at any node. Once it has succeeded, every end offset covers the records. While a large transaction is published in steps, a request for the end offset waits for the last. *(kafka-transactions, What a transaction guarantees)*
 157. Produce in a transaction reports a negative offset. Kafka Streams gets a lower bound instead, which is exact if no other producer writes the partition. *(kafka-transactions, Differences from Kafka)*
 158. A partition's new owner never waits for the old owner's transaction: TxnOffsetCommit gets `ILLEGAL_GENERATION`, or EndTxn aborts with `PRODUCER_FENCED`. Any other reader of a pending offset gets `UNSTABLE_OFFSET_COMMIT`. *(kafka-transactions, Differences from Kafka)*
-159. EndTxn aborts if one of its offsets was reset or deleted, or if a restore, `recover` or `trust-disk` touched it while it was open. Offsets for a group with native members get `UNKNOWN_MEMBER_ID`. *(kafka-transactions, Differences from Kafka)*
+159. EndTxn aborts if one of its offsets was reset or deleted, or if a restore, `recover` or `trust-disk` touched it while it was open. If the ID's own row may have lost writes, it gets `UNKNOWN_SERVER_ERROR`. Offsets that name no member get `UNKNOWN_MEMBER_ID` in a group that has had members, unless its setting accepts them and it has no native member. The transaction can then only abort. *(kafka-transactions, Differences from Kafka)*
 160. A node near its memory limit stages no more, and still commits and aborts. A dead producer's records are freed when its successor starts, or ten seconds after the timeout. An unused ID is forgotten after a week. *(kafka-transactions, Limits)*
 161. Each limit gives its documented error: a timeout of an hour; a 16th of the memory limit through one connection; 1 GiB for one partition; 4,096 partitions and offsets; an ID of 1,024 bytes. *(kafka-transactions, Limits)*
 

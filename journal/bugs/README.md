@@ -382,7 +382,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1217-held-delete-topics](bug-1217-held-delete-topics.md) | A cut-off node held a DeleteTopics, and dropped the topic that was made afterwards. | A change of a topic is decided within two seconds, while its client is connected, and is bound to the stream's ID or revision. | Fixed. |
 | [bug-1218-old-settings-described](bug-1218-old-settings-described.md) | A cut-off node described a topic's old settings. | DescribeConfigs fails unless the node has the latest map. | Fixed. |
 | [bug-1219-unnamed-zombie-rewinds](bug-1219-unnamed-zombie-rewinds.md) | A paused member that named itself in no offset paid twice, and moved the offset back. | An offset that names no member is refused if the partition's owner has reached it. | Fixed. |
-| [bug-1220-unnamed-zombie-ahead](bug-1220-unnamed-zombie-ahead.md) | A zombie that names no member, and is ahead of the new owner, publishes events twice. | Nothing tells it from the owner. | Open. |
+| [bug-1220-unnamed-zombie-ahead](bug-1220-unnamed-zombie-ahead.md) | A zombie that names no member, and is ahead of the new owner, publishes events twice. | Offsets that name no member are refused. | Fixed. |
 | [bug-1800-zone-of-a-time-dropped](bug-1800-zone-of-a-time-dropped.md) | A time's zone was dropped. | One parser honours a time's offset, for the command and for HTTP. | Fixed. |
 | [bug-1801-http-cancel-in-a-doubt](bug-1801-http-cancel-in-a-doubt.md) | HTTP's cancel called a committed batch aborted. | A node that is in doubt of the time treats every first send as too old, and otherwise goes by the later of its clocks. | Fixed. |
 | [bug-1802-search-by-key-misses-events](bug-1802-search-by-key-misses-events.md) | The search by key missed events. | The search reads every partition unless the map can name all those where the key was ever hashed. | Fixed. |
@@ -533,7 +533,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2307-committed-transaction-called-fenced](bug-2307-committed-transaction-called-fenced.md) | A retried commit was called fenced after a restore that had it. | A row that shows the commit of the request's own epoch answers the retry, whatever was lost since. | Fixed. |
 | [bug-2308-held-group-settings](bug-2308-held-group-settings.md) | A cut-off node held a change of a group's settings, and could undo a later one. | The change is decided within two seconds, while its client is connected. | Fixed. |
 | [bug-2310-late-copies-that-look-live](bug-2310-late-copies-that-look-live.md) | Some late copies of a request cannot be told from live ones. | None is possible. | Open. |
-| [bug-2311-commit-unknown-after-a-restore](bug-2311-commit-unknown-after-a-restore.md) | A retried commit is called fenced after a restore, if its client keeps its epoch. | None is possible. | Open. |
+| [bug-2311-commit-unknown-after-a-restore](bug-2311-commit-unknown-after-a-restore.md) | A retried commit is called fenced after a restore, if its client keeps its epoch. | The answer is "unknown". | Fixed. |
 | [bug-2312-late-heartbeat-releases](bug-2312-late-heartbeat-releases.md) | A late heartbeat of KIP-848 passed for a release. | A revocation has an epoch of its own. | Fixed. |
 | [bug-2313-metadata-without-the-control-group](bug-2313-metadata-without-the-control-group.md) | A node without the control group describes topics as they were. | None. | Open. |
 | [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | None. | Open. |
@@ -618,20 +618,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2350-zombie-inherits-a-shared-id](bug-2350-zombie-inherits-a-shared-id.md) | A zombie that took a shared transactional ID paid twice after its successor had restarted. | Only the client that committed an offset may go back from it. | Fixed. |
 | [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
 | [bug-2352-owner-taken-for-a-zombie](bug-2352-owner-taken-for-a-zombie.md) | An owner that named no member was refused, though the group's offset had passed its events. | Only a transaction overtakes another, and only if one may be a zombie's. | Fixed. |
-| [bug-3200-new-pool-taken-for-a-zombie](bug-3200-new-pool-taken-for-a-zombie.md) | After a crash, a pool's new producer that names no member can be taken for a zombie. | None. Its requests are a zombie's too. | Open. |
+| [bug-3200-new-pool-taken-for-a-zombie](bug-3200-new-pool-taken-for-a-zombie.md) | After a crash, a pool's new producer that names no member can be taken for a zombie. | Offsets that name no member are refused. | Fixed. |
 | [bug-3201-count-within-a-transaction](bug-3201-count-within-a-transaction.md) | A limit in bytes deleted live keys, because it counted half of a transaction. | No count ends within one. | Fixed. |
 | [bug-3202-restarted-node-describes-old-topics](bug-3202-restarted-node-describes-old-topics.md) | A node that had been cut off since it started described topics as they were. | It closes the connection. | Fixed. |
 | [bug-3203-short-list-of-dormant-groups](bug-3203-short-list-of-dormant-groups.md) | A short list left out dormant groups. | All Raft groups share the list's room. | Fixed. |
 | [bug-3204-commit-asks-the-groups-coordinator](bug-3204-commit-asks-the-groups-coordinator.md) | A sound commit hung, or was denied, because it asked to describe its group. | It reads only rows. | Fixed. |
 | [bug-3250-zombies-pass-the-owners-rule](bug-3250-zombies-pass-the-owners-rule.md) | Three kinds of zombie that name no member paid twice, though they were behind. | The rule tells each from an owner. | Fixed. |
-| [bug-3251-zombie-looks-like-a-pool](bug-3251-zombie-looks-like-a-pool.md) | A zombie that looks like the owner's pool pays twice. | None. Its requests are a pool's too. | Open. |
+| [bug-3251-zombie-looks-like-a-pool](bug-3251-zombie-looks-like-a-pool.md) | A zombie that looks like the owner's pool pays twice. | Offsets that name no member are refused. | Fixed. |
 | [bug-4600-zombie-sends-an-empty-partition](bug-4600-zombie-sends-an-empty-partition.md) | A zombie that also sent its position in an empty partition paid twice. | Offset 0 is never progress. | Fixed. |
 | [bug-4601-zombie-after-a-named-owner](bug-4601-zombie-after-a-named-owner.md) | A zombie paid twice after its partition came back from an owner that named its member. | A commit records the member that it named. | Fixed. |
-| [bug-4602-zombie-sends-an-uncommitted-position](bug-4602-zombie-sends-an-uncommitted-position.md) | A zombie pays twice if it also sends an idle position that no transaction has committed. | None. Its offsets are a new owner's too. | Open. |
+| [bug-4602-zombie-sends-an-uncommitted-position](bug-4602-zombie-sends-an-uncommitted-position.md) | A zombie pays twice if it also sends an idle position that no transaction has committed. | Offsets that name no member are refused. | Fixed. |
 | [bug-5450-reconnected-producer-taken-for-a-zombie](bug-5450-reconnected-producer-taken-for-a-zombie.md) | An attempt at bug 4602 refused a sound producer after an auto-commit and a rebalance. | The attempt is undone. | Fixed. |
 | [bug-5150-offset-change-waits-past-its-client](bug-5150-offset-change-waits-past-its-client.md) | A change of offsets that waited inside a node undid a later commit. | The node looks for a closed connection again, just before the change. | Fixed. |
 | [bug-5151-dropped-socket-stays-open](bug-5151-dropped-socket-stays-open.md) | The test of a commit on a closed connection did not always close it. | It shuts the socket down. | Fixed. |
-| [bug-5152-successor-with-unmoved-positions](bug-5152-successor-with-unmoved-positions.md) | After a crash, a producer's records are refused if none of its positions has moved. | None. Its requests are a zombie's too. | Open. |
+| [bug-5152-successor-with-unmoved-positions](bug-5152-successor-with-unmoved-positions.md) | After a crash, a producer's records are refused if none of its positions has moved. | Offsets that name no member are refused. | Fixed. |
 | [bug-2550-cancel-with-a-wrong-clock](bug-2550-cancel-with-a-wrong-clock.md) | A slow `promote` outlived a `cancel` whose clock was wrong. | `cancel` takes a second step after a pause, and no date counts. | Fixed. |
 | [bug-2551-backup-makes-the-mount-point](bug-2551-backup-makes-the-mount-point.md) | A backup made a missing mount point, and wrote there. | The check needs no directory. | Fixed. |
 | [bug-2552-promotion-believes-an-old-answer](bug-2552-promotion-believes-an-old-answer.md) | A promotion believed the old answer of a machine that was down. | Each run asks again. | Fixed. |

@@ -1,6 +1,6 @@
 # A zombie that names no member, and is ahead of the new owner, publishes events twice
 
-**It is open. Nothing in the request tells such a zombie from the owner, and Kafka commits it too.**
+**Fixed: a group that has had members [refuses offsets that name none](../unnamed-offsets.md), and the guesses are deleted with their tests. The rest of this entry is from before that.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A retried commit is called fenced after a restore, if its client keeps its epoch
 
-**It is open. The row cannot show that the commit is this transaction's.**
+**Fixed: EndTxn now answers `UNKNOWN_SERVER_ERROR`, which claims neither outcome. The argument below missed that third answer. See [unnamed-offsets](../unnamed-offsets.md#unknown-after-a-restore). The test is `a_commit_that_kept_its_epoch_is_not_called_aborted_after_a_restore`.**
 
 ## How it showed
 

@@ -13,7 +13,7 @@ Those fixes went by the group's offset alone. They asked neither who had moved i
 
 ## The fix
 
-[One rule](../../docs/kafka-transactions.md#offsets-that-name-no-member) replaces those of bugs 1219, 1250, 2301, 2302, 2315, 2350 and 2351. It rests on three records:
+One rule, [since deleted](../unnamed-offsets.md), replaces those of bugs 1219, 1250, 2301, 2302, 2315, 2350 and 2351. It rests on three records:
 
 | record | written by | says |
 |---|---|---|
@@ -45,4 +45,3 @@ A zombie is no longer stopped in these cases, in which Kafka does not stop it ei
 ## The tests
 
 `an_owners_pool_that_names_no_member_commits_out_of_order`, `a_transaction_that_names_no_member_commits_after_its_consumers_auto_commit` and `an_owner_that_names_no_member_may_go_back_straight_after_a_clean_restart`, in `transactions/tests/races`.
-`cli/tests/cluster/kafka/zombies.rs` has a real coordinator.

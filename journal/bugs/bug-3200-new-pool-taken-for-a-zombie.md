@@ -1,6 +1,6 @@
 # After a crash, a pool's new producer that names no member can be taken for a zombie
 
-**It is open. The client gets an error, but one that then resumes from the group's offset skips those events.**
+**Fixed: a group that has had members [refuses offsets that name none](../unnamed-offsets.md), and the guesses are deleted with their tests. The rest of this entry is from before that.**
 
 ## How it showed
 

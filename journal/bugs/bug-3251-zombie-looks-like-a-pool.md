@@ -1,6 +1,6 @@
 # A zombie that looks like the owner's pool pays twice
 
-**It is open. The fix of [bug 2352](bug-2352-owner-taken-for-a-zombie.md) lets these zombies commit, as Kafka does.**
+**Fixed: a group that has had members [refuses offsets that name none](../unnamed-offsets.md), and the guesses are deleted with their tests. The rest of this entry is from before that.**
 
 ## How it showed
 

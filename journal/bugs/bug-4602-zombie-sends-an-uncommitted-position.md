@@ -1,6 +1,6 @@
 # A zombie pays twice if it also sends an idle position that no transaction has committed
 
-**It is open. The position passes for progress, so the zombie looks [ahead of the owner](bug-1220-unnamed-zombie-ahead.md).**
+**Fixed: a group that has had members [refuses offsets that name none](../unnamed-offsets.md), and the guesses are deleted with their tests. The rest of this entry is from before that.**
 
 **Who found it.** It is what the fix of [bug 4600](bug-4600-zombie-sends-an-empty-partition.md) leaves. A scripted race shows it.
 

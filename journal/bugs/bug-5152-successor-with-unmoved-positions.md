@@ -1,6 +1,6 @@
 # After a crash, a producer's records are refused if none of its positions has moved
 
-**It is open. The client gets an error, and nothing is lost.**
+**Fixed: a group that has had members [refuses offsets that name none](../unnamed-offsets.md), and the guesses are deleted with their tests. The rest of this entry is from before that.**
 
 **Who found it.** An independent test of the clients, with KafkaJS. Release 0.2.0 commits the transaction.
 

@@ -729,7 +729,6 @@ func (m *Nemesis) expectWaitFor(absent *Node) {
 }
 
 func (m *Nemesis) trust() {
-	m.trusted.Store(int64(now()))
 	m.dropAncientDisk() // As the guarantees say.
 	output, _ := m.rig.cli(serveLimit, "cluster", "trust-disk", "--all", "--yes")
 	m.rig.fault("kore cluster trust-disk --all: %s", strings.ReplaceAll(output, "\n", " "))
@@ -1009,7 +1008,6 @@ func (m *Nemesis) loseMajority() {
 	m.rig.mend()
 	m.wait(2, 3)
 	m.isLossOrdered.Store(true)
-	m.trusted.Store(int64(now()))
 	m.command("cluster", "recover", strings.Join(ids, ","), "--yes", "--wait=60s")
 	m.expectService("trust-leaves-down", m.allParts(), m.rig.except(lost...))
 	for _, n := range lost {

@@ -32,7 +32,6 @@ type Load struct {
 	acked               sync.Map                // For each stream partition, an offset that exists.
 	lossFrom, lossTo    atomic.Int64            // When writes were being lost on purpose.
 	isLossOrdered       atomic.Bool             // The operator has given the order that loses them.
-	trusted             atomic.Int64            // When `trust-disk` or `recover` was last run.
 	isCalm              atomic.Bool             // The faults have ended.
 	isCredulous         atomic.Bool             // For a control: unconfirmed gets are believed.
 }
@@ -53,7 +52,6 @@ func (c *crew) Wait() {
 
 func newLoad(c *Client) *Load {
 	l := &Load{Client: c}
-	l.trusted.Store(int64(-time.Hour))
 	l.writing, l.endWrites = context.WithCancel(context.Background())
 	l.reading, l.endReads = context.WithCancel(context.Background())
 	return l

@@ -136,8 +136,8 @@ func (l *Load) transact(client *kgo.Client, till int, timeout T) (goesOn bool) {
 		}
 		l.commits.Add(1)
 		l.writers.Go(func() { time.Sleep(time.Millisecond); l.endOffset(l.anyNode(), pick(op.Events).At, second) })
-	case (errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.TransactionAbortable)) && T(l.trusted.Load()) < t.Start-time.Minute:
-		t.Reason = "fenced" // Only a `trust-disk` excuses this answer for a transaction that committed.
+	case errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.TransactionAbortable):
+		t.Reason = "fenced"
 	default:
 		t.Out = unknown
 		t.Reason, _, _ = strings.Cut(err.Error(), ":")

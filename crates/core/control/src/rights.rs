@@ -4,8 +4,9 @@ use std::fmt;
 
 use derive_more::Display;
 use kore_model::forgetting::FORGETTING;
+use kore_model::group::GroupSettingsRow;
 use kore_model::start_offsets::START_OFFSETS;
-use kore_model::{Batch, Condition, Invalid, Mutation, Name, Request, RequestId, limits};
+use kore_model::{Batch, Condition, Invalid, Key, Mutation, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;
@@ -92,6 +93,15 @@ impl<'a> Permission<'a> {
         self.scope == Scope::Table && self.name.starts_with('$')
     }
 
+    /// The right to read or write a row. A group's settings go by the rights to the group.
+    fn row(right: Right, key: &'a Key) -> Self {
+        match GroupSettingsRow::group_of(key) {
+            Some(group) if right == Right::Read => Self::group(right, group),
+            Some(group) => Self::group(Right::Admin, group),
+            None => Self::table(right, &key.table),
+        }
+    }
+
     /// Calls `check` for each permission that the request needs, and stops at the first failure.
     pub fn check_request<E>(
         request: &'a Request,
@@ -99,7 +109,7 @@ impl<'a> Permission<'a> {
     ) -> Result<(), E> {
         use Right::{Read, Write};
         let batch = match request {
-            Request::Get(key) => return check(Self::table(Read, &key.table)),
+            Request::Get(key) => return check(Self::row(Read, key)),
             Request::EndOffset { stream, .. } => return check(Self::stream(Read, stream)),
             Request::Scan(scan) => return check(Self::table(Read, &scan.table)),
             Request::Snapshot(_) => return check(Self::cluster(Right::Admin)),
@@ -132,7 +142,7 @@ impl<'a> Permission<'a> {
         // right to write.
         let only_keeps = matches!(id, Some(RequestId::Chosen { .. })) && batch.is_read_only();
         let conditions = conditions.iter().map(|condition| match condition {
-            Condition::Key { key, .. } => Self::table(Read, &key.table),
+            Condition::Key { key, .. } => Self::row(Read, key),
             Condition::NextOffset { stream, .. } => Self::stream(Read, stream),
         });
         for needed in conditions.chain(reads.iter().map(|key| Self::table(Read, &key.table))) {
@@ -145,7 +155,7 @@ impl<'a> Permission<'a> {
         for write in writes {
             check(match [FORGETTING, START_OFFSETS].contains(&&*write.key.table) {
                 true => Self::cluster(Right::Admin),
-                false => Self::table(Write, &write.key.table),
+                false => Self::row(Write, &write.key),
             })?;
             match write.mutation {
                 Mutation::Put { .. } | Mutation::Delete => {}

@@ -2,7 +2,7 @@
 
 use kore_control::ClusterMap;
 use kore_model::group::{GroupResult, StreamPartitionRef};
-use kore_model::transaction::{Departure, ThreadRow};
+use kore_model::transaction::ThreadRow;
 use kore_model::{CommittedOffset, Generation, Invalid, Name, Offset, StreamPartition};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,6 @@ pub struct Changes {
     pub resets: Vec<StreamPartitionId>,
     /// The rows of Kafka Streams' threads, each with whether it is to exist. The last word counts.
     pub threads: Vec<(ThreadRow, bool)>,
-    pub departures: Vec<Departure>,
     pub replies: Vec<(GroupCaller, GroupResult)>,
 }
 

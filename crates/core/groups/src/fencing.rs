@@ -8,10 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use bytes::Bytes;
-use kore_model::transaction::{
-    Departure, ID_LIFETIME, ThreadRow, TransactionKey, TransactionTable,
-};
-use kore_model::{Batch, Key, Mutation, Name};
+use kore_model::transaction::{ThreadRow, TransactionKey, TransactionTable};
+use kore_model::{Batch, Key, Name};
 
 use crate::group::Group;
 use crate::streams::StreamPartitionId;
@@ -24,8 +22,6 @@ pub struct Fencing {
     last_owners: BTreeMap<StreamPartitionId, Name>,
     due: BTreeSet<StreamPartitionId>,
     threads: BTreeMap<ThreadRow, bool>,
-    /// The rows that are due, each with whether it is to exist.
-    departures: BTreeMap<Departure, bool>,
 }
 
 impl Fencing {
@@ -36,19 +32,7 @@ impl Fencing {
 
     /// Notes offsets that no member committed. An open transaction must not overwrite those.
     pub fn on_reset(&mut self, partitions: Vec<StreamPartitionId>) {
-        if !partitions.is_empty() {
-            self.forget_departures();
-        }
         self.due.extend(partitions);
-    }
-
-    pub fn on_departures(&mut self, departures: Vec<Departure>) {
-        self.departures.extend(departures.into_iter().map(|it| (it, true)));
-    }
-
-    /// Lets new producers process again what others' transactions have reached.
-    fn forget_departures(&mut self) {
-        self.departures.extend(Departure::ALL.map(|it| (it, false)));
     }
 
     /// Notes the owners that are about to be saved.
@@ -58,7 +42,6 @@ impl Fencing {
             let last = self.last_owners.insert(partition, member.clone());
             if last != Some(member) {
                 self.due.insert(partition);
-                self.departures.extend(last.and(Some((Departure::Released, true))));
             }
         }
         if group.members.is_empty() {
@@ -76,20 +59,14 @@ impl Fencing {
         let stored = |key: TransactionKey| Key::new(TransactionTable::TOKENS, key.stored());
         if !exists {
             self.threads.insert(ThreadRow::AllListed, false);
-            self.forget_departures();
         }
         for (stream, partition) in take(&mut self.due) {
             let key = TransactionKey::of_group(TransactionTable::Tokens, group, stream, partition);
             batch = batch.delete(stored(key));
         }
-        let threads = take(&mut self.threads).into_iter().map(|it| (it.0.key(group), it.1, None));
-        let departures = take(&mut self.departures).into_iter();
-        let departures = departures.map(|it| (it.0.key(group), it.1, Some(ID_LIFETIME)));
-        for (key, is_kept, ttl) in threads.chain(departures) {
-            batch = match is_kept {
-                true => batch.write(stored(key), Mutation::Put { value: Bytes::new(), ttl }),
-                false => batch.delete(stored(key)),
-            };
+        for (row, is_kept) in take(&mut self.threads) {
+            let key = stored(row.key(group));
+            batch = if is_kept { batch.put(key, Bytes::new()) } else { batch.delete(key) };
         }
         batch
     }

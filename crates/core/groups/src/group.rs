@@ -178,8 +178,8 @@ impl Members {
                     return Ok(());
                 }
             }
-            GroupRequest::PrepareOffsets { identity, partitions } => {
-                self.prepare_offsets(identity, &partitions, cx)?
+            GroupRequest::PrepareOffsets { identity, partitions, accepts_unnamed } => {
+                self.prepare_offsets(identity, &partitions, accepts_unnamed, cx)?
             }
             GroupRequest::DeleteOffsets(stream_partitions) => {
                 self.delete_offsets(&stream_partitions, cx)?
@@ -281,16 +281,21 @@ impl Members {
         }
     }
 
-    /// As in Kafka, a transaction may have offsets during any phase of a rebalance, and may have them
-    /// without naming a member. That would move a native member's offsets under it.
+    /// As in Kafka, a transaction may have offsets during any phase of a rebalance. Offsets that name no
+    /// member may be those of one that has lost its partition, if the group has ever had a member. They
+    /// would also move a native member's offsets under it, which no setting allows.
     fn prepare_offsets(
         &mut self,
         identity: Option<MemberIdentity>,
         partitions: &[StreamPartitionRef],
+        accepts_unnamed: bool,
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
+        // The last member to go starts a generation, and the group's row keeps that.
+        let has_had_members = !self.is_empty() || cx.metadata.generation > Generation(0);
+        let has_native_members = matches!(self, Self::Native(_)) && !self.is_empty();
         match identity.map(|it| self.check_offset_commit(&it, partitions, cx)) {
-            None if matches!(self, Self::Native(_)) && !self.is_empty() => {
+            None if has_native_members || (has_had_members && !accepts_unnamed) => {
                 return Err(GroupError::UnknownMember);
             }
             Some(Ok(foreign)) if !foreign.is_empty() => return Err(GroupError::StaleGeneration),

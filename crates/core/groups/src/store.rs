@@ -436,11 +436,10 @@ impl GroupStore {
     /// saved.
     fn queue_changes(
         &mut self,
-        Changes { is_changed, offsets, resets, threads, departures, replies }: Changes,
+        Changes { is_changed, offsets, resets, threads, replies }: Changes,
     ) {
         self.fencing.on_threads(threads);
         self.fencing.on_reset(resets);
-        self.fencing.on_departures(departures);
         if is_changed {
             self.bytes = footprint::of_group(&self.group);
         }
@@ -550,11 +549,11 @@ mod tests {
         for write in store.take_batch().unwrap().writes {
             *tables.entry(write.key.table).or_default() += 1;
         }
-        // One deletion's offsets and fencing tokens, the list of its threads, its three departures, and the group.
+        // One deletion's offsets and fencing tokens, the list of its threads, and the group.
         let (all, tokens) =
             (limits::STREAM_PARTITIONS, kore_model::transaction::TransactionTable::TOKENS);
         let expected =
-            [(GroupTable::Offsets.name(), all), (tokens, all + 4), (GroupTable::Groups.name(), 1)];
+            [(GroupTable::Offsets.name(), all), (tokens, all + 1), (GroupTable::Groups.name(), 1)];
         assert_eq!(tables, expected.into());
     }
 }

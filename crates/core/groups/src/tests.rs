@@ -239,3 +239,43 @@ fn near_the_limit_a_group_gains_partitions_only_if_its_replicas_have_room() {
     rig.beat(0, MemberEpoch::Join).unwrap();
     assert_eq!(rig.count(GroupTable::Owners), PARTITIONS);
 }
+
+#[test]
+fn a_group_that_has_had_members_takes_unnamed_offsets_only_by_its_setting() {
+    let mut rig = Rig::with_streams(1);
+    let takes = |rig: &mut Rig| {
+        [false, true].map(|accepts_unnamed| {
+            let partitions = last_partitions(1);
+            let request =
+                GroupRequest::PrepareOffsets { identity: None, partitions, accepts_unnamed };
+            rig.ask(0, request).inspect_err(|it| assert_eq!(*it, GroupError::UnknownMember)).is_ok()
+        })
+    };
+    rig.commit(0, 1);
+    assert_eq!(takes(&mut rig), [true, true]);
+    rig.beat(0, MemberEpoch::Join).unwrap();
+    assert_eq!(takes(&mut rig), [false, true]);
+    rig.beat(0, MemberEpoch::Leave).unwrap();
+    rig.commit(0, 1);
+    rig.fail_over();
+    assert_eq!(takes(&mut rig), [false, true]);
+
+    // Enough other groups on its partition make it dormant.
+    rig.tick(2);
+    let home = |rig: &Rig, nth| {
+        rig.map.layout().group_of(rig.map.catalog.partition_of_group(&format!("g{nth}")))
+    };
+    let dormant = crate::store::GroupStore::dormant_key("g0");
+    for nth in 1.. {
+        if rig.rows[&home(&rig, 0)].contains_key(&dormant) {
+            break;
+        } else if home(&rig, nth) == home(&rig, 0) {
+            rig.commit(nth, 1);
+            rig.tick(1);
+        }
+    }
+    rig.fail_over();
+    assert_eq!(takes(&mut rig), [false, true]);
+    rig.ask(0, GroupRequest::Delete).unwrap();
+    assert_eq!(takes(&mut rig), [true, true]);
+}

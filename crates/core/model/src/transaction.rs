@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::group::{GROUP_SETTINGS_ID, GroupSettingsRow};
 use crate::{
     Expect, GeneratedId, GroupTable, Invalid, Name, PartitionId, StreamId, StreamPartition,
     TableId, limits,
@@ -98,8 +99,7 @@ pub enum TransactionTable {
     /// The record batches of open transactions. None expires while its head is locked.
     Staged,
     /// The fencing token of each group and stream partition. The group's coordinator deletes it when
-    /// the partition goes to another member. The table also has each [`ThreadRow`], each
-    /// [`Departure`] and each [`TransactionKey::of_reached`].
+    /// the partition goes to another member. The table also has each [`ThreadRow`].
     Tokens,
     /// For each group and stream partition, the transactional IDs that commit its offset.
     Committers,
@@ -107,6 +107,8 @@ pub enum TransactionTable {
     GroupOwners,
     /// [`GroupTable::Offsets`].
     GroupOffsets,
+    /// [`crate::group::GROUP_SETTINGS`].
+    GroupSettings,
 }
 
 /// A row by which a group's coordinator says which threads of Kafka Streams may commit.
@@ -122,36 +124,14 @@ pub enum ThreadRow {
 impl ThreadRow {
     pub fn key(self, group: &str) -> TransactionKey {
         let name = match self {
-            Self::AllListed => "all threads".into(),
+            Self::AllListed => "all threads".to_owned(),
             Self::Member { process, thread } => format!("{process:032x}/{thread}"),
         };
-        TransactionKey::beside_tokens(group, name)
-    }
-}
-
-/// A way in which a Kafka member loses partitions. The group's coordinator writes a row for each, which
-/// expires [`ID_LIFETIME`] after the last time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Departure {
-    /// A partition went to another member. An open transaction may have its events.
-    Released,
-    /// The member asked to leave. Some clients do so while their handler is stuck.
-    Left,
-    /// The member timed out, or another removed or replaced it. It may not know.
-    Removed,
-}
-
-impl Departure {
-    pub const ALL: [Self; 3] = [Self::Released, Self::Left, Self::Removed];
-
-    /// That of a request to leave. An operator's has no member ID.
-    pub fn asked_by(member: &str) -> Self {
-        if member.is_empty() { Self::Removed } else { Self::Left }
-    }
-
-    pub fn key(self, group: &str) -> TransactionKey {
-        let name = ["a release", "a leave", "a removal"][self as usize];
-        TransactionKey::beside_tokens(group, name)
+        // No name may have the eight bytes of a token's.
+        TransactionKey {
+            bytes: name.into(),
+            ..TransactionKey::of_id(TransactionTable::Tokens, group)
+        }
     }
 }
 
@@ -176,6 +156,7 @@ impl TransactionTable {
         match self {
             Self::GroupOwners => GroupTable::Owners.id(),
             Self::GroupOffsets => GroupTable::Offsets.id(),
+            Self::GroupSettings => GROUP_SETTINGS_ID,
             own => TableId(Self::FIRST_ID + own as u32),
         }
     }
@@ -201,14 +182,8 @@ impl TransactionKey {
         Self { bytes: GroupTable::key("", stream, partition), ..Self::of_id(table, group) }
     }
 
-    /// The key of the row that says how far transactions have got in a group's partition.
-    pub fn of_reached(group: &str, stream: StreamId, partition: StreamPartition) -> Self {
-        Self::beside_tokens(group, GroupTable::key("r", stream, partition))
-    }
-
-    /// No name may have the eight bytes of a token's.
-    fn beside_tokens(group: &str, name: impl Into<Bytes>) -> Self {
-        Self { bytes: name.into(), ..Self::of_id(TransactionTable::Tokens, group) }
+    pub fn of_settings(group: &str, row: GroupSettingsRow) -> Self {
+        Self { bytes: row.name().into(), ..Self::of_id(TransactionTable::GroupSettings, group) }
     }
 
     /// What the keys of one transaction's staged rows begin with, if this is their head's.
@@ -226,7 +201,7 @@ impl TransactionKey {
     /// The bytes under which the row is stored. They include the routing key, so the rows of
     /// partitions that share a state machine never collide.
     pub fn stored(&self) -> Bytes {
-        if !TransactionTable::includes(self.table.id()) {
+        if matches!(self.table, TransactionTable::GroupOwners | TransactionTable::GroupOffsets) {
             return [&self.routing_key[..], &self.bytes].concat().into();
         }
         crate::routing::qualify(Some(&self.routing_key), &self.bytes).expect("it has a routing key")

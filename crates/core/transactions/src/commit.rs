@@ -8,7 +8,7 @@ use kore_model::transaction::{TransactionBatch, TransactionRequest};
 use kore_model::{AbortReason, Expect, Response};
 
 use crate::host::Result;
-use crate::{Transaction, TransactionCoordinator, TransactionHost};
+use crate::{Transaction, TransactionCoordinator, TransactionHost, TransactionState};
 
 /// How one try at ending a transaction went.
 pub(crate) enum CommitResult {
@@ -30,6 +30,9 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
     ) -> Result<CommitResult> {
         let open = open.without_dropped_streams(self.host);
         self.host.authorize_commit(&open)?;
+        if open.state == TransactionState::AbortOnly {
+            return Ok(CommitResult::Impossible);
+        }
         let staged = open.read_staged(self.host).await?;
         if staged.iter().any(|it| it.is_disputed() || it.may_have_expired(self.host))
             || open.may_have_lost_records(self.host).await?

@@ -161,9 +161,13 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
                     && commits
                     && (it.previous, it.state) == (Some((producer, Bump::Ended)), outcome)
             };
-            let loaded =
-                self.load_intact(shows_commit).await?.ok_or(TransactionError::UnknownId)?;
+            let Some(loaded) = self.load_intact(shows_commit).await? else {
+                return Err(self.missing_row().await);
+            };
             let old = &loaded.transaction;
+            if old.producer != producer && matches!(old.previous, Some((_, Bump::Lost))) {
+                return Err(TransactionError::OutcomeLost);
+            }
             let is_open = old.is_open();
             let is_retry = match bumps {
                 true => {

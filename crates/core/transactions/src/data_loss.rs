@@ -6,7 +6,8 @@
 //!
 //! - The ID's row records the cluster's ID and its own partition's term epoch. If either has changed,
 //!   the row may have lost partitions, offsets or the very beginning of a transaction. Its producer
-//!   is then fenced, even if the row shows no open transaction.
+//!   is then fenced, even if the row shows no open transaction. Its EndTxn may be the retry of one that
+//!   committed, so the answer is that the outcome is unknown.
 //! - It also records each partition's term epoch before anything is staged there.
 //! - A term epoch is checked *after* the rows of its partition are read. The commit is conditional
 //!   on those rows' versions, which are never given out twice, so a later loss fails it too.
@@ -56,6 +57,16 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         TermEpoch::read(self.host, self.key.routing_key.clone()).await
     }
 
+    /// The answer to an EndTxn whose ID has no row. The row has expired, unless its partition has ever
+    /// lost writes.
+    pub(crate) async fn missing_row(&self) -> TransactionError {
+        match self.term_epoch().await {
+            Ok(TermEpoch { epoch: 0, .. }) => TransactionError::UnknownId,
+            Ok(_) => TransactionError::OutcomeLost,
+            Err(error) => error,
+        }
+    }
+
     /// Reads the row, after fencing its producer if the row may have lost writes, unless it `suffices`
     /// as it is.
     pub(crate) async fn load_intact(
@@ -71,7 +82,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             // The next epoch would not do, because a lost write may have given it out.
             let new = Transaction {
                 producer: ProducerEpoch { id: self.host.new_producer_id(), epoch: 0 },
-                previous: Some((old.producer, Bump::Forced)),
+                previous: Some((old.producer, Bump::Lost)),
                 epoch_began: self.host.now(),
                 term_epoch,
                 senders: Senders::default(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use kore_model::group::{GroupError, GroupRequest, GroupResult};
+use kore_model::group::{GroupError, GroupRequest, GroupResult, GroupSettings};
 use kore_model::transaction::{TransactionBatch, TransactionKey, TransactionRequest};
 use kore_model::{
     AbortReason, Expect, Invalid, Name, NotAttempted, Response, Row, StreamId, Timestamp,
@@ -62,6 +62,15 @@ pub enum TransactionError {
     Fenced,
     #[error("the transactional ID has expired")]
     UnknownId,
+    #[error(
+        "the cluster may have lost writes since the transaction began, so its outcome is unknown"
+    )]
+    OutcomeLost,
+    #[error(
+        "the offsets name no member, and group `{0}` has had members. {remedy}",
+        remedy = GroupSettings::unnamed_offsets_remedy(.0)
+    )]
+    UnnamedOffsets(Name),
     #[error("the transaction is not in a state that allows this")]
     WrongState,
     #[error("this may be a late copy of a request, so send it again")]

@@ -25,7 +25,7 @@ mod stability;
 mod staging;
 mod state;
 mod stream_threads;
-mod zombies;
+mod unnamed;
 
 pub use self::coordinator::TransactionCoordinator;
 pub use self::host::{TransactionError, TransactionHost};
@@ -61,5 +61,4 @@ pub struct EncodedTypes {
     head: staging::Head,
     head_rest: staging::HeadRest,
     committers: stability::Committers,
-    reached: zombies::Reached,
 }

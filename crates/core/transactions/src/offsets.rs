@@ -26,8 +26,7 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::{Loaded, TRIES_MAX};
-use crate::host::{Result, encode, get_all, try_batch, unchanged};
-use crate::zombies::{MemberHash, Reached, UnnamedOffset};
+use crate::host::{Result, get_all, try_batch, unchanged};
 use crate::{
     ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
     TransactionHost, limits,
@@ -59,20 +58,14 @@ pub(crate) struct PendingOffset {
     /// The version that the offset's row had then. A row from before cluster version 7 has none.
     #[serde(skip)]
     pub replaces: Option<Version>,
-    /// The member that its request named.
-    #[serde(skip)]
-    pub named: Option<MemberHash>,
-    /// This is set if its request named no member.
-    #[serde(skip)]
-    pub unnamed: Option<UnnamedOffset>,
 }
 
 /// An [`OffsetRow`]'s rows as they were read.
-pub(crate) struct GroupRows {
-    pub row: OffsetRow,
-    pub token: Option<Row>,
-    pub owner: Option<Row>,
-    pub offset: Option<Row>,
+struct GroupRows {
+    row: OffsetRow,
+    token: Option<Row>,
+    owner: Option<Row>,
+    offset: Option<Row>,
     committers: Option<Row>,
 }
 
@@ -99,16 +92,24 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         let open = current.opened(self.host.now());
         let serial = open.serial;
         let partitions = offsets.iter().map(|it| it.partition.clone()).collect();
-        let prepare = GroupRequest::PrepareOffsets { identity: identity.clone(), partitions };
-        let named = identity.as_ref().map(|it| MemberHash::of(it.member.as_bytes()));
+        let accepts_unnamed = identity.is_none() && self.accepts_unnamed(&group).await?;
+        let prepare = GroupRequest::PrepareOffsets {
+            identity: identity.clone(),
+            partitions,
+            accepts_unnamed,
+        };
         let mut now = self.host.now();
         for _ in 0..TRIES_MAX {
             let found = self.read_rows(&group, offsets).await?;
-            let unnamed = match &identity {
-                Some(it) => self.check_owners(&group, it, &found).await.map(|()| Vec::new())?,
-                None => open.read_unnamed(self.host, &group, &found).await?,
+            if let Some(identity) = &identity {
+                self.check_owners(&group, identity, &found).await?;
+            }
+            match self.host.call_group(group.clone(), prepare.clone()).await {
+                Err(GroupError::UnknownMember) if identity.is_none() => {
+                    return self.refuse_unnamed(from, &open, group).await;
+                }
+                prepared => prepared?,
             };
-            self.host.call_group(group.clone(), prepare.clone()).await?;
             let mut missing =
                 TransactionBatch { is_cleanup: current.is_open(), ..TransactionBatch::default() };
             for rows in &found {
@@ -129,24 +130,15 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 }
                 self.check_offsets(from, old, &group)?;
                 transaction.senders.name_for_group(group.clone(), from);
-                let mut unnamed = unnamed.iter().copied();
                 for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
                     let first = PendingOffset {
                         value: Bytes::new(),
                         token,
                         replaces: offset.as_ref().map(|it| it.version),
-                        named: None,
-                        unnamed: None,
                     };
                     let pending = transaction.offsets.entry(row.clone()).or_insert(first);
-                    (pending.value, pending.unnamed) = (it.offset.encode().into(), unnamed.next());
-                    pending.named = named;
-                }
-                let all =
-                    transaction.offsets.values().map(|it| (valid_offset(&it.value), it.unnamed));
-                if transaction.is_overtaken(all) {
-                    return Err(GroupError::StaleGeneration.into());
+                    pending.value = it.offset.encode().into();
                 }
                 Ok(())
             };
@@ -227,8 +219,8 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
 }
 
 impl Transaction {
-    /// Adds the offsets to the transaction's commit, or returns `None` if one has been deleted, or if
-    /// they show it to be a zombie's. If one of these conditions fails, try again with `rereads`.
+    /// Adds the offsets to the transaction's commit, or returns `None` if one has been deleted. If one of
+    /// these conditions fails, try again with `rereads`.
     pub(crate) async fn write_offsets(
         &self,
         host: &impl TransactionHost,
@@ -236,33 +228,25 @@ impl Transaction {
         rereads: bool,
     ) -> Result<Option<TransactionBatch>> {
         let rows = self.offsets.keys().filter(|_| rereads);
-        let (offsets, reached) = rows.map(|it| (it.key(GroupOffsets), it.reached_key())).unzip();
         let mut found =
-            get_all(host, offsets).await?.into_iter().zip(get_all(host, reached).await?);
-        let mut judged = Vec::new();
-        for (row, PendingOffset { value, replaces, named, unnamed, .. }) in &self.offsets {
-            let (offset, mut value, mut unnamed) = (valid_offset(value), value.clone(), *unnamed);
+            get_all(host, rows.map(|it| it.key(GroupOffsets)).collect()).await?.into_iter();
+        for (row, PendingOffset { value, replaces, .. }) in &self.offsets {
+            let (offset, mut value) = (valid_offset(value), value.clone());
             let mut expect = replaces.map_or(Expect::Absent, Expect::Version);
             match found.next() {
-                Some((None, _)) => return Ok(None),
-                Some((Some(changed), reached)) if Some(changed.version) != *replaces => {
+                Some(None) => return Ok(None),
+                Some(Some(changed)) if Some(changed.version) != *replaces => {
                     let committed = valid_offset(&changed.value);
                     expect = Expect::Version(changed.version);
                     if committed > offset {
                         value = changed.value;
                     }
-                    if let Some(it) = &mut unnamed {
-                        it.found = Reached::decode(reached, committed);
-                    }
                 }
                 _ => {}
             }
-            judged.push((offset, unnamed));
-            let reached = encode(&Reached::after(offset, *named, unnamed));
             batch = batch.expect(row.key(GroupOffsets), expect).put(row.key(GroupOffsets), value);
-            batch = batch.put_with_ttl(row.reached_key(), reached, limits::ID_LIFETIME);
         }
-        Ok((self.partitions.is_empty() || !self.is_overtaken(judged.into_iter())).then_some(batch))
+        Ok(Some(batch))
     }
 
     /// Adds to the commit the conditions that no offset has been deleted, or is now another member's.
@@ -278,14 +262,10 @@ impl OffsetRow {
     pub fn key(&self, table: TransactionTable) -> TransactionKey {
         TransactionKey::of_group(table, &self.0, self.1, self.2)
     }
-
-    pub fn reached_key(&self) -> TransactionKey {
-        TransactionKey::of_reached(&self.0, self.1, self.2)
-    }
 }
 
 /// The offset in the value of an offset's row.
-pub(crate) fn valid_offset(value: &[u8]) -> Option<Offset> {
+fn valid_offset(value: &[u8]) -> Option<Offset> {
     CommittedOffset::decode(value).valid_offset()
 }
 

@@ -10,7 +10,6 @@ use crate::data_loss::TermEpoch;
 use crate::host::encode;
 use crate::late::Senders;
 use crate::offsets::{OffsetRow, PendingOffset};
-use crate::zombies::{CommitHistory, MemberHash, UnnamedOffset};
 use crate::{StagingTarget, TransactionHost};
 
 /// A producer ID and its epoch. Only the pair in the row may act for a transactional ID.
@@ -29,6 +28,8 @@ pub enum TransactionState {
     Ongoing,
     Committed,
     Aborted,
+    /// It is open, but its offsets were refused, so it cannot commit.
+    AbortOnly,
 }
 
 /// The value of a transactional ID's row.
@@ -50,8 +51,6 @@ pub struct Transaction {
     pub(crate) term_epoch: TermEpoch,
     #[serde(skip)]
     pub(crate) senders: Senders,
-    #[serde(skip)]
-    pub(crate) history: CommitHistory,
 }
 
 /// What follows a [`Transaction`] in its row, from cluster version 7.
@@ -59,11 +58,17 @@ pub struct Transaction {
 #[serde(rename = "TransactionRest")]
 pub(crate) struct Rest {
     senders: Senders,
-    /// Each pending offset's [`PendingOffset::replaces`], [`PendingOffset::named`] and
-    /// [`PendingOffset::unnamed`].
-    offsets: Vec<(Option<Version>, Option<MemberHash>, Option<UnnamedOffset>)>,
-    history: CommitHistory,
+    /// Each pending offset's [`PendingOffset::replaces`]. Only version 7 wrote the other two, and it
+    /// wrote more after them, which is not read.
+    offsets: Vec<(Option<Version>, Option<u64>, Option<OldUnnamed>)>,
 }
+
+/// What cluster version 7 stored with an offset that named no member: its writer, whether a member had
+/// lately departed, and what is no longer used.
+type OldUnnamed =
+    (OldWriter, bool, (bool, Option<u64>, Option<u64>, Option<OldWriter>, Option<u64>));
+/// Its third field is set if the partition had an owner.
+type OldWriter = (i64, i64, Option<u64>, Option<u64>, bool);
 
 /// Why an epoch ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +79,8 @@ pub(crate) enum Bump {
     Ended,
     /// We aborted its transaction. It must not go on as if that were still open.
     Forced,
+    /// The row may have lost writes, so nobody can say how the producer's last transaction ended.
+    Lost,
 }
 
 impl Transaction {
@@ -95,13 +102,12 @@ impl Transaction {
             offsets: BTreeMap::new(),
             term_epoch,
             senders: Senders::default(),
-            history: CommitHistory::default(),
         }
     }
 
     /// Notes that a new client has taken the ID.
     pub(crate) fn name_client(&mut self, host: &impl TransactionHost) {
-        (self.senders.instance, self.history.client_began) = (host.new_producer_id(), host.now());
+        self.senders.instance = host.new_producer_id();
     }
 
     pub fn decode(value: &[u8]) -> Option<Self> {
@@ -109,18 +115,19 @@ impl Transaction {
         if rest.is_empty() {
             return Some(Self { senders: Senders::unknown(it.serial), ..it });
         }
-        let Rest { senders, offsets, history } = postcard::from_bytes(rest).ok()?;
-        it.offsets
-            .values_mut()
-            .zip(offsets)
-            .for_each(|(it, rest)| (it.replaces, it.named, it.unnamed) = rest);
-        Some(Self { senders, history, ..it })
+        let (Rest { senders, offsets }, _) = postcard::take_from_bytes(rest).ok()?;
+        for (pending, (replaces, _, unnamed)) in it.offsets.values_mut().zip(offsets) {
+            pending.replaces = replaces;
+            if let Some(((_, _, Some(_), ..), ..) | (_, true, _)) = unnamed {
+                it.state = TransactionState::AbortOnly;
+            }
+        }
+        Some(Self { senders, ..it })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let offsets = self.offsets.values().map(|it| (it.replaces, it.named, it.unnamed)).collect();
-        let (senders, history) = (self.senders.clone(), self.history.clone());
-        encode(&(self, Rest { senders, offsets, history }))
+        let offsets = self.offsets.values().map(|it| (it.replaces, None, None)).collect();
+        encode(&(self, Rest { senders: self.senders.clone(), offsets }))
     }
 
     /// The group of each of its offsets, in order.
@@ -144,7 +151,7 @@ impl Transaction {
     }
 
     pub fn is_open(&self) -> bool {
-        self.state == TransactionState::Ongoing
+        matches!(self.state, TransactionState::Ongoing | TransactionState::AbortOnly)
     }
 
     pub(crate) fn without_dropped_streams(&self, host: &impl TransactionHost) -> Self {
@@ -168,11 +175,9 @@ impl Transaction {
 
     /// Returns the row with no transaction open.
     pub(crate) fn closed(&self, state: TransactionState) -> Self {
-        let commits = state == TransactionState::Committed;
-        let (senders, history) =
-            (self.senders.after(self, commits), self.history.after(self, commits));
+        let senders = self.senders.after(self, state == TransactionState::Committed);
         let (partitions, offsets) = Default::default();
-        Self { state, senders, partitions, offsets, history, ..self.clone() }
+        Self { state, senders, partitions, offsets, ..self.clone() }
     }
 
     /// Moves to the next epoch, or to a new producer ID if there is none. `why` is `None` for a new client,

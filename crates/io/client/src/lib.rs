@@ -51,6 +51,7 @@ pub use client::Client;
 pub use commit::{CommitError, CommitFailure, Committed, outcome_of};
 pub use error::Error;
 pub use futures::{StreamExt, TryStreamExt};
+pub use group::UnnamedOffsets;
 pub use group::{
     Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure, GroupPartitionStatus,
     GroupStatus, Polled, Processor, Progress, RetryPolicy,

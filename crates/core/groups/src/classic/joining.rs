@@ -8,7 +8,7 @@ use kore_model::group::{
     GroupError, GroupProtocol, GroupResponse, GroupState, JoinGroup, JoinGroupResult, JoinedMember,
 };
 use kore_model::limits::{at_most, check_name_size};
-use kore_model::transaction::{Departure, ThreadRow};
+use kore_model::transaction::ThreadRow;
 use rand::Rng;
 
 use super::ClassicMembers;
@@ -174,7 +174,6 @@ impl ClassicMembers {
     ) {
         let mut member = self.members.remove(old).expect("it has the instance");
         member.answer(Err(GroupError::InstanceReplaced), cx);
-        cx.changes.departures.push(Departure::Removed);
         cx.changes.threads.extend(member.thread().map(|it| (it, false)));
         member.update(join);
         cx.changes.threads.extend(member.thread().map(|it| (it, true)));

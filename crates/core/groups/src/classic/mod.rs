@@ -22,7 +22,6 @@ use kore_model::group::{
     MemberIdentity, SyncGroup, SyncGroupResult,
 };
 use kore_model::limits::at_most;
-use kore_model::transaction::Departure;
 use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
 
@@ -165,10 +164,9 @@ impl ClassicMembers {
         }
         let by_instance =
             instance.and_then(|it| self.with_instance(it)).filter(|_| member.is_empty());
-        let how = Departure::asked_by(member);
         let member = by_instance.unwrap_or_else(|| member.clone());
         self.identify(&member, instance)?;
-        self.remove_members(cx, how, |name, _| *name == member);
+        self.remove_members(cx, |name, _| *name == member);
         Ok(())
     }
 
@@ -184,7 +182,7 @@ impl ClassicMembers {
         }
         // A static member that does not rejoin keeps its place for as long as its session.
         let (is_rebalance_overdue, state) = (self.is_rebalance_overdue(), self.state);
-        self.remove_members(cx, Departure::Removed, |_, member| {
+        self.remove_members(cx, |_, member| {
             let is_awaited = member.parked.is_none()
                 && (state == GroupState::Assigning
                     || (state == GroupState::Joining && member.instance.is_none()));
@@ -292,7 +290,6 @@ impl ClassicMembers {
     fn remove_members(
         &mut self,
         cx: &mut GroupContext,
-        how: Departure,
         must_leave: impl Fn(&Name, &Member) -> bool,
     ) {
         let before = self.members.len();
@@ -303,7 +300,6 @@ impl ClassicMembers {
             stays
         });
         if self.members.len() < before {
-            cx.changes.departures.push(how);
             self.begin_joining(cx);
             self.end_joining(cx);
         }

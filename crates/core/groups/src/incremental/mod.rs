@@ -34,7 +34,6 @@ use kore_model::group::{
     PartitionSet, StreamPartitionRef,
 };
 use kore_model::limits::check_name_size;
-use kore_model::transaction::Departure;
 use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
 
@@ -127,11 +126,9 @@ impl IncrementalMembers {
     ) -> Result<(), GroupError> {
         let by_instance =
             instance.and_then(|it| self.with_instance(it)).filter(|_| name.is_empty());
-        let how = Departure::asked_by(name);
         let name = by_instance.unwrap_or_else(|| name.clone());
         self.identify(&name, instance)?;
         self.members.remove(&name);
-        cx.changes.departures.push(how);
         self.rebalance(cx);
         Ok(())
     }
@@ -174,7 +171,6 @@ impl IncrementalMembers {
         let before = self.len();
         self.members.retain(|_, member| !member.is_overdue());
         if self.len() < before {
-            cx.changes.departures.push(Departure::Removed);
             self.rebalance(cx);
         }
     }
@@ -298,7 +294,6 @@ impl IncrementalMembers {
         }
         let member = self.members.get_mut(name).expect("it was identified");
         (member.is_away, member.silence) = (true, Duration::ZERO);
-        cx.changes.departures.push(Departure::Left);
         member.drop_excess();
         cx.mark_changed();
         Ok(())

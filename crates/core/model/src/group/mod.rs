@@ -5,6 +5,7 @@
 mod incremental;
 mod request;
 mod response;
+mod settings;
 
 pub use incremental::{
     Assignor, HeartbeatResult, IncrementalDetails, IncrementalHeartbeat, MemberEpoch, PartitionSet,
@@ -18,7 +19,8 @@ pub use response::{
     Assignment, Crashes, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState,
     GroupSummary, JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
 };
+pub use settings::{GroupSettings, GroupSettingsRow};
 
-/// The built-in table of the settings that Kafka's tools give to groups.
+/// The built-in table of each group's [`GroupSettingsRow`]s.
 pub const GROUP_SETTINGS: &str = "$group_settings";
 pub(crate) const GROUP_SETTINGS_ID: crate::TableId = crate::TableId((1 << 30) + 16);

@@ -48,6 +48,8 @@ pub enum GroupRequest {
     PrepareOffsets {
         identity: Option<MemberIdentity>,
         partitions: Vec<StreamPartitionRef>,
+        /// The group's [`super::GroupSettings::accepts_unnamed_offsets`].
+        accepts_unnamed: bool,
     },
 }
 

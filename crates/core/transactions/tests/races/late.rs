@@ -1,6 +1,6 @@
 //! A request that was left on one connection changes no transaction that its client began later.
 
-use kore_transactions::TransactionError::{Fenced, MayBeLate, OutOfOrder};
+use kore_transactions::TransactionError::{Fenced, MayBeLate, OutOfOrder, OutcomeLost};
 
 use super::*;
 
@@ -184,27 +184,48 @@ fn two_late_copies_on_one_connection_end_no_later_transaction() {
     assert_eq!(letters(&host), "", "known issue 2310");
 }
 
-/// Commits, restores the cluster, and sends the same EndTxn again.
-fn retry_commit_after_a_restore(bumps: bool) -> Outcome {
-    let host = Host::new();
-    let it = Producer::new(&host, "a");
-    let commit = || run(it.coordinator.end(&it.connection, it.epoch, true, bumps));
-    it.add(0).and_then(|()| it.put(0, "a")).and_then(|()| commit()).unwrap();
-    host.rig().cluster_id += 1;
-    let next = Producer { epoch: commit()?, ..it };
-    // Its next transaction may have begun before the restore, and lost records.
-    next.add(0).and_then(|()| next.put(0, "b")).unwrap();
-    assert_eq!((run(next.end(true)), &*letters(&host)), (Err(Fenced), "a"));
-    Ok(())
-}
-
 #[test]
 fn a_commit_that_ended_its_epoch_is_confirmed_after_a_restore() {
-    assert_eq!(retry_commit_after_a_restore(true), Ok(()));
+    let host = Host::new();
+    let it = Producer::new(&host, "a");
+    let commit = || run(it.coordinator.end(&it.connection, it.epoch, true, true));
+    it.add(0).and_then(|()| it.put(0, "a")).and_then(|()| commit()).unwrap();
+    host.rig().cluster_id += 1;
+    let next = Producer { epoch: commit().unwrap(), ..it };
+    // Its next transaction may have begun before the restore, and lost records.
+    next.add(0).and_then(|()| next.put(0, "b")).unwrap();
+    assert_eq!((run(next.end(true)), &*letters(&host)), (Err(OutcomeLost), "a"));
 }
 
 #[test]
-#[should_panic(expected = "known issue 2311")]
-fn a_commit_that_kept_its_epoch_is_confirmed_after_a_restore() {
-    assert_eq!(retry_commit_after_a_restore(false), Ok(()), "known issue 2311");
+fn a_commit_that_kept_its_epoch_is_not_called_aborted_after_a_restore() {
+    let host = Host::new();
+    let it = Producer::new(&host, "a");
+    it.add(0).and_then(|()| it.put(0, "a")).and_then(|()| run(it.end(true))).unwrap();
+    host.rig().cluster_id += 1;
+    for commits in [true, true, false] {
+        assert_eq!(run(it.end(commits)), Err(OutcomeLost));
+    }
+    let next = Producer::new(&host, "a");
+    next.add(0).and_then(|()| next.put(0, "b")).and_then(|()| run(next.end(true))).unwrap();
+    assert_eq!(letters(&host), "ab");
+}
+
+#[test]
+fn an_abort_with_a_new_epoch_is_not_confirmed_after_a_recovery() {
+    let host = Host::new();
+    let it = Producer::new(&host, "a");
+    it.begin();
+    host.rig().term_epoch += 1;
+    assert_eq!(run(it.coordinator.end(&it.connection, it.epoch, false, true)), Err(OutcomeLost));
+}
+
+#[test]
+fn a_missing_row_has_expired_only_if_its_partition_has_lost_no_writes() {
+    let host = Host::new();
+    let it = Producer::new(&host, "a");
+    delete(&host, TransactionKey::of_id(TransactionTable::Ids, "a"));
+    assert_eq!(run(it.end(true)), Err(TransactionError::UnknownId));
+    host.rig().term_epoch += 1;
+    assert_eq!(run(it.end(true)), Err(OutcomeLost));
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
-use kore_model::group::{GroupRequest, GroupResponse, GroupResult};
+use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::transaction::{TransactionBatch, TransactionRequest};
 use kore_model::*;
 use kore_partition::{
@@ -30,6 +30,10 @@ pub struct Rig {
     pub is_full: bool,
     /// Whether another node coordinates the consumer groups.
     pub is_away_from_groups: bool,
+    /// Whether the consumer group has had members.
+    pub has_had_members: bool,
+    /// The term epoch of every partition.
+    pub term_epoch: u64,
     /// If set, this much time passes after each unfinished step, and its leader is replaced.
     pub outage: Option<Duration>,
     /// If set, Resolves wait here.
@@ -58,6 +62,8 @@ impl Host {
             lead: Duration::ZERO,
             is_full: false,
             is_away_from_groups: false,
+            has_had_members: false,
+            term_epoch: 0,
             outage: None,
             delayed: None,
             steps: Vec::new(),
@@ -155,6 +161,13 @@ impl TransactionHost for Host {
             return Err(NotAttempted::Unavailable { partition: None }.into());
         }
         assert_ne!(request, GroupRequest::Describe, "a producer may lack the right");
+        let is_unnamed = matches!(
+            request,
+            GroupRequest::PrepareOffsets { identity: None, accepts_unnamed: false, .. }
+        );
+        if is_unnamed && self.rig().has_had_members {
+            return Err(GroupError::UnknownMember);
+        }
         Ok(GroupResponse::Done)
     }
 }
@@ -213,7 +226,7 @@ impl Rig {
                     other => panic!("{other:?}"),
                 }
             }
-            _ => Ok(Response::Offset(Offset(0))),
+            _ => Ok(Response::Offset(Offset(self.term_epoch))),
         }
     }
 

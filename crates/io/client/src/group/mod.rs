@@ -13,6 +13,7 @@ mod read_ahead;
 mod rebalance;
 mod replay;
 mod session;
+mod settings;
 mod start;
 mod turns;
 
@@ -22,3 +23,4 @@ pub use consumer::Consumer;
 pub use dead_letter::DeadLetter;
 pub use processor::{EventError, EventFailure, Processor, Progress, RetryPolicy};
 pub use rebalance::Polled;
+pub use settings::UnnamedOffsets;

@@ -10,8 +10,8 @@ use kafka_protocol::messages::{
 };
 use kore_control::{ClusterMap, Right, StreamChange};
 use kore_model::TopicConfigs;
+use kore_model::group::GroupSettings;
 
-use super::group::GroupSettings;
 use super::topic::{self, Setting, invalid, items};
 use super::{BROKER, GROUP, TOPIC};
 use crate::error::KafkaError;
@@ -130,8 +130,8 @@ impl<H: BrokerBackend> Broker<H> {
 
 fn edit_group(settings: &mut GroupSettings, edit: &AlterableConfig) -> Result<(), KafkaError> {
     match (edit.config_operation, edit.value.as_deref()) {
-        (DELETE, _) => settings.set(&edit.name, None),
-        (SET, value @ Some(_)) => settings.set(&edit.name, value),
+        (DELETE, _) => settings.set(&edit.name, None).map_err(invalid),
+        (SET, value @ Some(_)) => settings.set(&edit.name, value).map_err(invalid),
         _ => Err(invalid("a group's setting can only be set to a value, or deleted")),
     }
 }

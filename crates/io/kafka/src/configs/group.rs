@@ -1,15 +1,13 @@
-//! A group's settings. They may be set before the group exists, and outlast it, as in Kafka. So they
-//! are a row of their own, on the group's partition.
+//! Describes and alters a group's settings.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use itertools::Itertools;
 use kafka_protocol::ResponseError as Code;
 use kore_control::{Permission, Right};
-use kore_model::group::{GROUP_SETTINGS, SessionTiming};
-use kore_model::{AbortReason, Batch, Expect, Key, Request, Response, Row, limits};
+use kore_model::group::{GroupSettings, GroupSettingsRow};
+use kore_model::transaction::{TransactionKey, TransactionRequest};
+use kore_model::{AbortReason, Name, Response, Row, limits};
 
 use super::topic::invalid;
 use super::{DEFAULT, Described, config};
@@ -21,73 +19,12 @@ use crate::{Broker, BrokerBackend};
 const SET_FOR_GROUP: i8 = 8;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A setting of a group. Each is a number of milliseconds.
-struct GroupSetting {
-    name: &'static str,
-    default: u64,
-    allowed: RangeInclusive<u64>,
-}
-
-const SESSION: GroupSetting =
-    GroupSetting { name: "consumer.session.timeout.ms", default: 45_000, allowed: 500..=1_800_000 };
-const INTERVAL: GroupSetting =
-    GroupSetting { name: "consumer.heartbeat.interval.ms", default: 1000, allowed: 100..=60_000 };
-const SETTINGS: &[GroupSetting] = &[SESSION, INTERVAL];
-
-/// The settings that have been given to one group.
-#[derive(Clone, Debug, Default)]
-pub struct GroupSettings(BTreeMap<&'static str, u64>);
-
-impl GroupSettings {
-    pub fn timing(&self) -> SessionTiming {
-        let time =
-            |it: GroupSetting| Duration::from_millis(*self.0.get(it.name).unwrap_or(&it.default));
-        SessionTiming { session_timeout: time(SESSION), heartbeat_interval: time(INTERVAL) }
-    }
-
-    pub(super) fn describe(&self) -> Described {
-        let describe = |&GroupSetting { name, default, .. }: &GroupSetting| {
-            let set = self.0.get(name).map(|&value| (value, SET_FOR_GROUP));
-            let sources = set.into_iter().chain([(default, DEFAULT)]);
-            config(&sources.map(|(it, source)| (name, it.to_string().into(), source)).collect_vec())
-        };
-        SETTINGS.iter().map(describe).collect()
-    }
-
-    /// Sets a setting, or with `None` restores its default.
-    pub(super) fn set(&mut self, name: &str, value: Option<&str>) -> Result<(), KafkaError> {
-        let Some(value) = value else {
-            self.0.remove(name);
-            return Ok(());
-        };
-        let setting = SETTINGS.iter().find(|it| it.name == name);
-        let GroupSetting { name, allowed, .. } =
-            setting.ok_or_else(|| invalid(format!("a Kore group has no setting {name:.100}")))?;
-        let refusal = || invalid(format!("{name} may be {} to {}", allowed.start(), allowed.end()));
-        let value = value.trim().parse().ok().filter(|it| allowed.contains(it));
-        self.0.insert(name, value.ok_or_else(refusal)?);
-        Ok(())
-    }
-
-    fn check(&self) -> Result<(), KafkaError> {
-        let SessionTiming { session_timeout, heartbeat_interval } = self.timing();
-        let why = "a heartbeat's interval must be shorter than the session's timeout";
-        (heartbeat_interval < session_timeout).then_some(()).ok_or_else(|| invalid(why))
-    }
-
-    /// With security off, any client can write the row. So a setting that is not valid is left out.
-    fn decode(row: Option<&Row>) -> Self {
-        let mut settings = Self::default();
-        let text = row.map(|row| String::from_utf8_lossy(&row.value)).unwrap_or_default();
-        for (name, value) in text.lines().filter_map(|line| line.split_once('=')) {
-            _ = settings.set(name, Some(value));
-        }
-        settings
-    }
-
-    fn encode(&self) -> String {
-        self.0.iter().map(|(name, value)| format!("{name}={value}")).join("\n")
-    }
+pub(super) fn describe(settings: &GroupSettings) -> Described {
+    let describe = |(name, set, default): (_, Option<&Name>, &str)| {
+        let set = set.map(|it| (name, it.clone(), SET_FOR_GROUP));
+        config(&set.into_iter().chain([(name, default.into(), DEFAULT)]).collect_vec())
+    };
+    settings.all().map(describe).collect()
 }
 
 impl<H: BrokerBackend> Broker<H> {
@@ -117,18 +54,13 @@ impl<H: BrokerBackend> Broker<H> {
             requester.check_waiting()?;
             let mut settings = GroupSettings::decode(row.as_ref());
             alter(&mut settings)?;
-            settings.check()?;
+            settings.check().map_err(invalid)?;
             if validate_only {
                 return Ok(());
             }
-            let expected = row.map_or(Expect::Absent, |row| Expect::Version(row.version));
-            let batch = Batch::new().expect(key(group), expected);
-            let batch = match settings.encode() {
-                encoded if encoded.is_empty() => batch.delete(key(group)),
-                encoded => batch.put(key(group), encoded),
-            };
+            let batch = settings.save(group, row.as_ref());
             let needed = Permission::group(Right::Admin, group);
-            let action = format!("alter group {group}: {:?}", settings.0);
+            let action = format!("alter group {group}: {settings}");
             match self.backend.commit_as_admin(needed, action, batch, TIMEOUT).await {
                 Response::Final(Ok(_)) => return Ok(()),
                 Response::Final(Err(AbortReason::ConditionFailed { .. })) => {}
@@ -146,13 +78,11 @@ impl<H: BrokerBackend> Broker<H> {
         if !(1..=limits::NAME_BYTES).contains(&group.len()) {
             return Err(Code::InvalidGroupId.into());
         }
-        match self.backend.call(Request::Get(key(group)), TIMEOUT).await {
+        // This read needs no right to the group, because a member may have only the right to write.
+        let key = TransactionKey::of_settings(group, GroupSettingsRow::Settings);
+        match self.backend.call(TransactionRequest::Get(key).into(), TIMEOUT).await {
             Response::Row(row) => Ok(row),
             _ => Err(Code::CoordinatorNotAvailable.into()),
         }
     }
-}
-
-fn key(group: &str) -> Key {
-    Key::new(GROUP_SETTINGS, "settings").routed_by(group.to_owned())
 }

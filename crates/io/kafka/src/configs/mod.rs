@@ -137,7 +137,7 @@ type Described = Vec<DescribeConfigsResourceResult>;
 /// A resource's settings. It is far smaller than their description.
 enum Found<'a> {
     Topic(&'a ClusterMap, Topic<'a>),
-    Group(group::GroupSettings),
+    Group(kore_model::group::GroupSettings),
     Other(Described),
 }
 
@@ -145,7 +145,7 @@ impl Found<'_> {
     fn describe(&self) -> Described {
         match self {
             Self::Topic(map, topic) => describe_topic(map, &topic.configs()),
-            Self::Group(settings) => settings.describe(),
+            Self::Group(settings) => group::describe(settings),
             Self::Other(described) => described.clone(),
         }
     }

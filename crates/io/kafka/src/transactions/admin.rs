@@ -157,7 +157,7 @@ impl<H: BrokerBackend> Broker<H> {
 fn state_name(transaction: &Transaction) -> &'static str {
     match transaction.state {
         TransactionState::Empty => "Empty",
-        TransactionState::Ongoing => "Ongoing",
+        TransactionState::Ongoing | TransactionState::AbortOnly => "Ongoing",
         TransactionState::Committed => "CompleteCommit",
         TransactionState::Aborted => "CompleteAbort",
     }

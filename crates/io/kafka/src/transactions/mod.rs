@@ -18,6 +18,7 @@ use kafka_protocol::messages::{
     EndTxnResponse, InitProducerIdRequest, InitProducerIdResponse, ProducerId,
     TxnOffsetCommitRequest,
 };
+use kore_budget::LogLimit;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::group::{GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
 use kore_model::transaction::TransactionRequest;
@@ -26,6 +27,7 @@ use kore_transactions::{
     ProducerEpoch, StagingTarget, Transaction, TransactionCoordinator, TransactionError,
     TransactionHost, TransactionOffset, limits,
 };
+use tracing::warn;
 
 pub use self::sender::{DeferredInits, Sender};
 use crate::error::KafkaError;
@@ -236,7 +238,7 @@ impl<H: BrokerBackend> Broker<H> {
                 .map_err(|it| match it {
                     // KafkaJS repeats this request on the same connection after no other code.
                     TransactionError::MayBeLate => Code::UnknownTopicOrPartition,
-                    other => code(&other, false),
+                    other => code(&logged(&request.transactional_id, other), false),
                 })
         };
         let (error, mut refusals) = (add.await.err(), refusals.into_iter());
@@ -266,7 +268,9 @@ impl<H: BrokerBackend> Broker<H> {
             }
             let producer = producer(request.producer_id, request.producer_epoch);
             let end = coordinator.end(&sender.connection, producer, request.committed, bumps);
-            end.await.map_err(|it| code(&it, head.version >= FENCED_SINCE))
+            end.await.map_err(|it| {
+                code(&logged(&request.transactional_id, it), head.version >= FENCED_SINCE)
+            })
         };
         let (error, next) = code_and_producer(end.await);
         let response = EndTxnResponse::default().with_error_code(error);
@@ -348,6 +352,17 @@ fn code_and_producer(result: Result<ProducerEpoch, Code>) -> (i16, ProducerEpoch
     result.map_or_else(|code| (code.code(), ProducerEpoch { id: -1, epoch: -1 }), |it| (0, it))
 }
 
+/// Logs an error that its code does not explain. These responses have no field for a message.
+fn logged(transactional_id: &str, why: TransactionError) -> TransactionError {
+    static LIMIT: LogLimit = LogLimit::new();
+    if matches!(why, TransactionError::UnnamedOffsets(_) | TransactionError::OutcomeLost)
+        && let Some(skipped) = LIMIT.admit()
+    {
+        warn!(?transactional_id, why = ?why.to_string(), skipped, "refused a Kafka transaction");
+    }
+    why
+}
+
 /// The code for a coordinator's response. `knows_fenced` says whether the request's version has
 /// `PRODUCER_FENCED`.
 pub fn code(error: &TransactionError, knows_fenced: bool) -> Code {
@@ -355,6 +370,9 @@ pub fn code(error: &TransactionError, knows_fenced: bool) -> Code {
         TransactionError::Fenced if knows_fenced => Code::ProducerFenced,
         TransactionError::Fenced => Code::InvalidProducerEpoch,
         TransactionError::UnknownId => Code::InvalidProducerIdMapping,
+        // No client takes this code to mean that the transaction was aborted.
+        TransactionError::OutcomeLost => Code::UnknownServerError,
+        TransactionError::UnnamedOffsets(_) => Code::UnknownMemberId,
         TransactionError::WrongState => Code::InvalidTxnState,
         // On this code a client sends the same again, on the same connection.
         TransactionError::MayBeLate => Code::ConcurrentTransactions,

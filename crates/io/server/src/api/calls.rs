@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
+use kore_model::group::GroupSettingsRow;
 use kore_model::group::{GroupError, GroupResult, GroupSubscription};
 use kore_model::start_offsets;
 use kore_model::{
@@ -68,6 +69,7 @@ impl Api {
                 return Box::pin(self.scan(principal, *scan, options, permit.cost)).await;
             }
             let action = self.action_to_audit(&request)?;
+            let altered_group = GroupSettingsRow::altered_by(&request).map(str::to_owned);
             let run = async {
                 if let Request::Batch(batch @ Batch { first_sent: Some(_), .. }) = &mut request
                     && let Some(RequestId::Chosen { .. }) = batch.id
@@ -88,7 +90,10 @@ impl Api {
                 Ok(Response::NotAttempted(why)) | Err(why) => format!("not attempted: {why}"),
                 _ => "unknown".into(),
             };
-            let needed = Permission::cluster(Right::Admin);
+            let needed = match &altered_group {
+                Some(group) => Permission::group(Right::Admin, group),
+                None => Permission::cluster(Right::Admin),
+            };
             Box::pin(self.node.auth.audited(principal, needed, action, run, outcome)).await?
         };
         let response = response
@@ -109,7 +114,9 @@ impl Api {
     /// Describes the request for the audit log, if it is an admin's order to a partition.
     pub(super) fn action_to_audit(&self, request: &Request) -> Result<Option<String>, Invalid> {
         let Some((id, offset)) = start_offsets::deletion_of(request)? else {
-            return Ok(ForgetOrder::of(request)?.map(|order| order.to_string()));
+            let altered =
+                GroupSettingsRow::altered_by(request).map(|it| format!("alter group {it}"));
+            return Ok(ForgetOrder::of(request)?.map(|order| order.to_string()).or(altered));
         };
         let map = self.node.view.map();
         let named = map.catalog.streams.iter().find(|(_, stream)| stream.id == id);

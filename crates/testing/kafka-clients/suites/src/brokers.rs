@@ -20,6 +20,8 @@ pub struct Layout {
     /// If set, the brokers advertise consecutive ports from this one, where proxies will listen.
     pub first_proxy_port: Option<usize>,
     pub auto_create: bool,
+    /// The groups whose transactions send offsets that name no member.
+    pub unnamed_offsets: &'static [&'static str],
 }
 
 /// A running cluster, which ends when this is dropped.
@@ -44,6 +46,7 @@ impl Brokers {
             let advertise = layout.proxy(broker).map(|it| format!("--kafka-advertise={it}"));
             advertise.into_iter().chain([format!("--rack={}", broker + 1)]).collect()
         });
+        let kore = std::env::current_exe()?.with_file_name("kore");
         let cluster = Cluster::start(Options {
             nodes: layout.brokers,
             partitions: 128,
@@ -54,8 +57,14 @@ impl Brokers {
                 "--log-size=128MiB".into(),
             ],
             own_flags: own_flags.collect(),
-            ..Options::new(std::env::current_exe()?.with_file_name("kore"))
+            ..Options::new(kore.clone())
         })?;
+        for group in layout.unnamed_offsets {
+            let mut alter = Command::new(&kore);
+            alter.args(["group", "alter", group, "--unnamed-offsets=accept", "--servers"]);
+            let altered = alter.arg(cluster.address(0)).output()?;
+            ensure!(altered.status.success(), "cannot alter group {group}: {altered:?}");
+        }
         Ok(Self { addresses: cluster.kafka_addresses(), kore: Some(cluster), _kafka: Vec::new() })
     }
 

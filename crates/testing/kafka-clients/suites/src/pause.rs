@@ -16,7 +16,8 @@ pub fn measure(jars: Option<&Path>, dir: &Path) -> Result<()> {
         (concat!(env!("CARGO_MANIFEST_DIR"), "/../drivers/go"), dir.join("driver"));
     let built = Command::new("go").args(["-C", source, "build", "-o"]).arg(&driver).status()?;
     ensure!(built.success(), "cannot build franz-go's driver");
-    let layout = Layout { brokers: 3, first_proxy_port: None, auto_create: true };
+    let layout =
+        Layout { brokers: 3, first_proxy_port: None, auto_create: true, unnamed_offsets: &[] };
     let brokers = match jars {
         Some(jars) => Brokers::kafka(jars, &layout, dir)?,
         None => Brokers::kore(&layout, dir)?,

@@ -62,10 +62,18 @@ impl Suite {
 
     pub fn layout(self) -> Layout {
         match self {
-            Self::FranzGo => Layout { brokers: 3, first_proxy_port: None, auto_create: true },
-            Self::Sarama => {
-                Layout { brokers: 5, first_proxy_port: Some(29091), auto_create: false }
-            }
+            Self::FranzGo => Layout {
+                brokers: 3,
+                first_proxy_port: None,
+                auto_create: true,
+                unnamed_offsets: &[],
+            },
+            Self::Sarama => Layout {
+                brokers: 5,
+                first_proxy_port: Some(29091),
+                auto_create: false,
+                unnamed_offsets: &["test-produce", "test-produce-2.1.0"],
+            },
         }
     }
 

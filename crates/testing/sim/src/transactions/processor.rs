@@ -73,9 +73,11 @@ impl Processor {
     pub async fn live(mut self) {
         loop {
             match self.work().await {
-                Err(TransactionError::Fenced | TransactionError::UnknownId) => {
-                    self.producer.epoch = None
-                }
+                Err(
+                    TransactionError::Fenced
+                    | TransactionError::UnknownId
+                    | TransactionError::OutcomeLost,
+                ) => self.producer.epoch = None,
                 Err(TransactionError::Group(GroupError::UnknownMember)) => {
                     self.identity.member = Name::default();
                 }

@@ -25,6 +25,15 @@ Examples:
   kore group describe ledger
   kore group describe ledger --json")]
     Describe { group: Name },
+    /// Change a group's settings. The group need not exist yet
+    #[command(after_help = "Example:\n  kore group alter payer --unnamed-offsets accept")]
+    Alter {
+        group: Name,
+        /// What to do with a Kafka transaction whose offsets name no member, once the group has had members.
+        /// KafkaJS needs `accept`, with which a member that has lost its partition can still commit
+        #[arg(long, value_name = "RULE", value_parser = ["refuse", "accept"])]
+        unnamed_offsets: String,
+    },
     /// Set a group's committed offsets, while it has no members
     #[command(after_help = "\
 Examples:
@@ -52,7 +61,13 @@ impl Verb {
         match self {
             Self::List => Ok(output.print(&Groups::from(client.groups().await?))?),
             Self::Describe { group } => {
-                Ok(output.print(&Described::from(client.describe_group(group).await?))?)
+                let described = Described::from(client.describe_group(group.clone()).await?);
+                Ok(output.print(&described.with_unnamed(client.unnamed_offsets(&group).await?))?)
+            }
+            Self::Alter { group: name, unnamed_offsets } => {
+                let result =
+                    client.accept_unnamed_offsets(&name, unnamed_offsets == "accept").await;
+                names::Change { outcome: "altered", kind: "group", name }.report(result, output)
             }
             Self::Reset(reset) => reset.run(&client, output).await,
             Self::Delete { group: name } => {

@@ -4,8 +4,9 @@ use std::fmt;
 
 use kore_client::{
     GroupPartitionStatus, GroupState, GroupStatus, GroupSummary, MemberDescription,
-    StreamPartitionRef,
+    StreamPartitionRef, UnnamedOffsets,
 };
+use kore_model::group::GroupSettings;
 use kore_model::{Generation, Name, Offset, StreamPartition};
 use serde::Serialize;
 
@@ -34,6 +35,15 @@ pub struct Described {
     lag: Option<u64>,
     members: Vec<Member>,
     partitions: Vec<Partition>,
+    #[serde(flatten)]
+    unnamed: Unnamed,
+}
+
+/// What the group does with a Kafka transaction whose offsets name no member.
+#[derive(Default, Serialize)]
+struct Unnamed {
+    accepts_unnamed_offsets: bool,
+    refused_transactional_id: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -95,7 +105,29 @@ impl From<GroupStatus> for Described {
         let members = description.members.into_iter().map(member).collect();
         let (generation, partitions) =
             (description.generation, partitions.into_iter().map(partition).collect());
-        Self { name, state, protocol_type, generation, lag, members, partitions }
+        Self {
+            name,
+            state,
+            protocol_type,
+            generation,
+            lag,
+            members,
+            partitions,
+            unnamed: Unnamed::default(),
+        }
+    }
+}
+
+impl Described {
+    pub fn with_unnamed(
+        self,
+        UnnamedOffsets { are_accepted, last_refused }: UnnamedOffsets,
+    ) -> Self {
+        let unnamed = Unnamed {
+            accepts_unnamed_offsets: are_accepted,
+            refused_transactional_id: last_refused,
+        };
+        Self { unnamed, ..self }
     }
 }
 
@@ -119,6 +151,15 @@ impl fmt::Display for Described {
         let lag = lag.map_or("unknown, as a partition did not answer".into(), |it| it.to_string());
         let size = count(members.len(), "member");
         writeln!(f, "group {name} is {state}: {size}, generation {generation}, lag {lag}")?;
+        if self.unnamed.accepts_unnamed_offsets {
+            writeln!(f, "It accepts Kafka transactions whose offsets name no member.")?;
+        } else if let Some(id) = &self.unnamed.refused_transactional_id {
+            writeln!(
+                f,
+                "In the last day it refused transactional ID {id:?}, whose offsets named no member."
+            )?;
+            writeln!(f, "{}.", GroupSettings::unnamed_offsets_remedy(name))?;
+        }
         if !members.is_empty() {
             let row = |Member { member, client, host, partitions, .. }: &Member| {
                 [member.to_string(), client.to_string(), host.to_string(), partitions.to_string()]

@@ -15,5 +15,5 @@ pub mod security;
 mod starts;
 pub mod topics;
 pub mod transactions;
+mod unnamed_offsets;
 pub mod wire;
-mod zombies;

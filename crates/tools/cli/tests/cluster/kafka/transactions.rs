@@ -474,7 +474,7 @@ async fn a_producer_that_outlives_a_restore_commits_nothing() {
         backup::start(&mut cluster);
         producer.wire = Wire::at(cluster.kafka_address(0)).await;
         producer.send(1, &events(["later"])).await.unwrap();
-        assert_eq!(producer.end(true).await, Err(Code::ProducerFenced));
+        assert_eq!(producer.end(true).await, Err(Code::UnknownServerError));
 
         let mut next = Producer::on(producer.wire, true, 600_000).await;
         next.send(0, &events(["whole"])).await.unwrap();
