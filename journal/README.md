@@ -133,6 +133,7 @@ Read these five first:
 | [groups](groups.md) | Where do consumer groups live? | In rows, which their coordinator writes by ordinary batches. Each partition's owner fences its committed offset. | Stands. |
 | [idle-groups](idle-groups.md) | What becomes of a group that nobody uses? | It keeps its offsets, and gives up its slot when slots run short. | Stands. |
 | [kip-848](kip-848.md) | How are consumers with `group.protocol=consumer` served? | As a third kind of member in the one coordinator. Only a partition's owner commits its offset. | Stands. |
+| [group-start](group-start.md) | Who fixes where a new group starts? | The coordinator, in the batch that admits the first member. | Stands. |
 | [key-placement](key-placement.md) | What keeps a Kafka producer from splitting a key that native batches write? | The first writer settles who places keys, and the other kind is refused. | Stands. |
 | [dead-letters](dead-letters.md) | What does a consumer do with an event that always fails? | It finds the event by bisection, retries it in place, and commits it to a dead-letter stream with its offset. | Stands. |
 | [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |

@@ -9,4 +9,4 @@ The second committed offset 0, and the member read from there. The first then go
 
 **Fix.** The thread checks for cancellation after it has resolved the start. A start that was resolved before then is no later than the next fetch's, so its commit does no harm.
 
-**Tests.** `GroupStartTest`, against a scripted node. The fix costs nothing.
+**Tests.** A test against a scripted node showed it. Both are gone, because [no library commits a start now](../group-start.md).

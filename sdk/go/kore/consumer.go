@@ -23,7 +23,8 @@ type GroupConfig struct {
 	Instance string
 	// Partitions limits the group to some of the stream's. All members must give the same ones.
 	Partitions []uint32
-	// Start is where the group begins in a partition that has no committed offset.
+	// Start is where the group begins in a partition that has no committed offset. The Start of
+	// the group's first member holds for all.
 	Start Start
 	// SessionTimeout is how long a dead member keeps its partitions. The default is 10 seconds.
 	SessionTimeout time.Duration
@@ -67,9 +68,6 @@ type Consumer struct {
 	// starts gets the committed offsets of the other partitions.
 	starts      chan startOffsets
 	cancelFetch context.CancelFunc
-	// fixedStarts has what the configured start stood for at the join, in each partition that had no
-	// committed offset. It never changes afterwards.
-	fixedStarts map[uint32]uint64
 }
 
 type startOffsets struct {
@@ -90,11 +88,11 @@ func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error
 		return nil, err
 	}
 	consumer := &Consumer{client: c, config: config, stream: stream, owned: newOwnedPartitions(), ends: map[uint32]uint64{}, cancelFetch: func() {}}
-	err = consumer.enter(ctx)
+	consumer.session, err = beginSession(ctx, c, &consumer.config, stream.Id)
 	if errors.Is(err, streamReplaced) {
 		// The control group did not answer, and the map that served instead was stale.
 		if consumer.stream, _, err = c.streamWith(ctx, config.Stream, everyPartition); err == nil {
-			err = consumer.enter(ctx)
+			consumer.session, err = beginSession(ctx, c, &consumer.config, consumer.stream.Id)
 		}
 	}
 	if err != nil {
@@ -105,35 +103,7 @@ func (c *Client) Join(ctx context.Context, config GroupConfig) (*Consumer, error
 	consumer.apply(consumer.session.latest)
 	go consumer.session.run(consumer.ctx)
 	go consumer.committer.run(consumer.ctx, consumer.session)
-	if config.Start != Oldest() {
-		if err := consumer.awaitStartOffsets(ctx); err != nil {
-			consumer.Close()
-			return nil, err
-		}
-	}
 	return consumer, nil
-}
-
-// enter fixes the start, and then begins the session.
-func (c *Consumer) enter(ctx context.Context) (err error) {
-	if c.config.Start != Oldest() {
-		committed, err := c.client.CommittedOffsets(ctx, c.config.Group, c.config.Stream)
-		if err != nil {
-			return err
-		}
-		fresh := map[uint32]Start{}
-		for partition := range c.stream.Partitions {
-			isWanted := len(c.config.Partitions) == 0 || slices.Contains(c.config.Partitions, partition)
-			if _, hasOffset := committed[partition]; isWanted && !hasOffset {
-				fresh[partition] = c.config.Start
-			}
-		}
-		if c.fixedStarts, err = c.client.resolveOffsets(ctx, c.stream, fresh); err != nil {
-			return err
-		}
-	}
-	c.session, err = beginSession(ctx, c.client, &c.config, c.stream.Id)
-	return err
 }
 
 // Poll waits for events through any outage, and returns those of each partition in order. If the
@@ -410,53 +380,16 @@ func (c *Consumer) restartReading() {
 	}
 	if generations := c.owned.uninitialized(); len(generations) > 0 {
 		ctx, cancel := context.WithCancel(c.ctx)
-		starts, member := make(chan startOffsets, 1), c.member
+		starts := make(chan startOffsets, 1)
 		c.starts, c.cancelFetch = starts, cancel
 		go func() {
 			for ; ctx.Err() == nil; sleep(ctx, groupRetryDelay) {
-				committed, err := c.fetchStartOffsets(ctx, member, generations)
-				if err == nil || !IsRetryable(err) && !errors.Is(err, ErrAborted) {
+				committed, err := c.client.fetchOffsets(ctx, c.config.Group, c.config.Stream, slices.Collect(maps.Keys(generations)))
+				if err == nil || !IsRetryable(err) {
 					starts <- startOffsets{committed, err}
 					return
 				}
 			}
 		}()
 	}
-}
-
-// fetchStartOffsets fetches the partitions' committed offsets. Where there is none, it commits the
-// configured start. Otherwise the next owner could resolve that start to a later offset, and skip
-// events. It runs on another goroutine.
-func (c *Consumer) fetchStartOffsets(ctx context.Context, member string, generations map[uint32]uint32) (map[uint32]uint64, error) {
-	committed, err := c.client.fetchOffsets(ctx, c.config.Group, c.config.Stream, slices.Collect(maps.Keys(generations)))
-	if err != nil || c.config.Start == Oldest() {
-		return committed, err
-	}
-	offsets, unfixed := map[uint32]uint64{}, map[uint32]Start{}
-	for partition := range generations {
-		if _, hasOffset := committed[partition]; hasOffset {
-			continue
-		}
-		if offset, isFixed := c.fixedStarts[partition]; isFixed {
-			offsets[partition] = offset
-		} else {
-			unfixed[partition] = c.config.Start
-		}
-	}
-	later, err := c.client.resolveOffsets(ctx, c.stream, unfixed)
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(offsets, later)
-	var commits []partitionCommit
-	for partition, offset := range offsets {
-		commits = append(commits, partitionCommit{partition: partition, generation: generations[partition], offset: offset})
-	}
-	for chunk := range slices.Chunk(commits, batchPartsMax) {
-		if _, err := c.client.Commit(ctx, &Batch{offsets: c.config.offsetCommit(member, chunk, true)}); err != nil {
-			return nil, err
-		}
-	}
-	maps.Copy(committed, offsets)
-	return committed, nil
 }

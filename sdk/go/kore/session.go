@@ -155,7 +155,7 @@ func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32
 		AckedGeneration:  acked,
 	}
 	if known.generation == 0 {
-		heartbeat.StreamId = &s.streamID
+		heartbeat.StreamId, heartbeat.Start = &s.streamID, s.config.Start.position(0)
 	}
 	if since := s.idleSince.Load(); since != 0 {
 		heartbeat.IdleMs = uint32(min(millis(monotonic()-time.Duration(since)), 1<<31))

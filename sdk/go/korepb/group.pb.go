@@ -448,7 +448,11 @@ type GroupHeartbeat struct {
 	IsRejoin bool `protobuf:"varint,12,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
 	// For how long the application has been outside a poll. After ten release timeouts of that, the
 	// member is removed if another can take its partitions.
-	IdleMs        uint32 `protobuf:"varint,13,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	IdleMs uint32 `protobuf:"varint,13,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	// Where the group starts in each partition that has no committed offset. Its `partition` is
+	// ignored. If this member is the only one that reads the stream, the coordinator commits those
+	// offsets in the write that admits it. If unset, the group starts at the oldest event.
+	Start         *ReadPosition `protobuf:"bytes,14,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +576,13 @@ func (x *GroupHeartbeat) GetIdleMs() uint32 {
 		return x.IdleMs
 	}
 	return 0
+}
+
+func (x *GroupHeartbeat) GetStart() *ReadPosition {
+	if x != nil {
+		return x.Start
+	}
+	return nil
 }
 
 // Describes a member to operators. It has no other effect.
@@ -1629,7 +1640,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\aCrashes\x12\x1d\n" +
 	"\n" +
 	"is_suspect\x18\x01 \x01(\bR\tisSuspect\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x81\x04\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xae\x04\n" +
 	"\x0eGroupHeartbeat\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12\x16\n" +
@@ -1646,7 +1657,8 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	" \x01(\rH\x01R\bstreamId\x88\x01\x01\x12\x1f\n" +
 	"\breplaces\x18\v \x01(\tH\x02R\breplaces\x88\x01\x01\x12\x1b\n" +
 	"\tis_rejoin\x18\f \x01(\bR\bisRejoin\x12\x17\n" +
-	"\aidle_ms\x18\r \x01(\rR\x06idleMsB\v\n" +
+	"\aidle_ms\x18\r \x01(\rR\x06idleMs\x12+\n" +
+	"\x05start\x18\x0e \x01(\v2\x15.kore.v1.ReadPositionR\x05startB\v\n" +
 	"\t_instanceB\f\n" +
 	"\n" +
 	"_stream_idB\v\n" +
@@ -1772,8 +1784,9 @@ var file_kore_v1_group_proto_goTypes = []any{
 	nil,                             // 19: kore.v1.GroupDescription.StreamsEntry
 	(*CallOptions)(nil),             // 20: kore.v1.CallOptions
 	(*Unit)(nil),                    // 21: kore.v1.Unit
-	(*NotAttempted)(nil),            // 22: kore.v1.NotAttempted
-	(*StreamPartitionRef)(nil),      // 23: kore.v1.StreamPartitionRef
+	(*ReadPosition)(nil),            // 22: kore.v1.ReadPosition
+	(*NotAttempted)(nil),            // 23: kore.v1.NotAttempted
+	(*StreamPartitionRef)(nil),      // 24: kore.v1.StreamPartitionRef
 }
 var file_kore_v1_group_proto_depIdxs = []int32{
 	20, // 0: kore.v1.GroupRequest.options:type_name -> kore.v1.CallOptions
@@ -1785,39 +1798,40 @@ var file_kore_v1_group_proto_depIdxs = []int32{
 	2,  // 6: kore.v1.GroupRequest.handler_call:type_name -> kore.v1.HandlerCall
 	15, // 7: kore.v1.HandlerCall.events:type_name -> kore.v1.HandlerCall.Range
 	5,  // 8: kore.v1.GroupHeartbeat.client:type_name -> kore.v1.ClientInfo
-	16, // 9: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
-	21, // 10: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
-	8,  // 11: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
-	6,  // 12: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
-	11, // 13: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
-	9,  // 14: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
-	3,  // 15: kore.v1.GroupResponse.crashes:type_name -> kore.v1.Crashes
-	17, // 16: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
-	22, // 17: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
-	21, // 18: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
-	21, // 19: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
-	21, // 20: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
-	21, // 21: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
-	21, // 22: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
-	21, // 23: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
-	21, // 24: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
-	21, // 25: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
-	21, // 26: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
-	0,  // 27: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
-	10, // 28: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
-	18, // 29: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
-	19, // 30: kore.v1.GroupDescription.streams:type_name -> kore.v1.GroupDescription.StreamsEntry
-	20, // 31: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
-	10, // 32: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
-	23, // 33: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
-	23, // 34: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
-	5,  // 35: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
-	23, // 36: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	22, // 9: kore.v1.GroupHeartbeat.start:type_name -> kore.v1.ReadPosition
+	16, // 10: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
+	21, // 11: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
+	8,  // 12: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
+	6,  // 13: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
+	11, // 14: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
+	9,  // 15: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
+	3,  // 16: kore.v1.GroupResponse.crashes:type_name -> kore.v1.Crashes
+	17, // 17: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
+	23, // 18: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
+	21, // 19: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
+	21, // 20: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
+	21, // 21: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
+	21, // 22: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
+	21, // 23: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
+	21, // 24: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
+	21, // 25: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
+	21, // 26: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
+	21, // 27: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
+	0,  // 28: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
+	10, // 29: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
+	18, // 30: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
+	19, // 31: kore.v1.GroupDescription.streams:type_name -> kore.v1.GroupDescription.StreamsEntry
+	20, // 32: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
+	10, // 33: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
+	24, // 34: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
+	24, // 35: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
+	5,  // 36: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
+	24, // 37: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_group_proto_init() }

@@ -1,10 +1,10 @@
 import { Batch } from "./batch.js";
 import { Committer } from "./committer.js";
 import { checkGroupConfig, type GroupConfig } from "./config.js";
-import { AbortedError, closed, expected, hasReason, isOutage, unavailable } from "./errors.js";
+import { closed, expected, hasReason, isOutage, unavailable } from "./errors.js";
 import type { StreamInfo } from "./messages.js";
 import { type Offer, Offers } from "./offers.js";
-import { type Commit, inChunks, lastOffsets, OwnedPartitions, offsetCommit } from "./owned.js";
+import { type Commit, lastOffsets, OwnedPartitions, offsetCommit } from "./owned.js";
 import type { CommitOptions, Requests } from "./requests.js";
 import { type Membership, RETRY_DELAY, Session } from "./session.js";
 import { type PollOptions, pollWith, resolveOffsets, Tail } from "./tail.js";
@@ -40,8 +40,6 @@ export class Consumer {
   #tail: Tail | undefined;
   #fetch: Fetch | undefined;
   #buffered: StreamRecord[] = [];
-  /** What the configured start stood for at the join, in each partition that had no committed offset. */
-  #starts = new Map<number, bigint>();
 
   private constructor(requests: Requests, config: GroupConfig, stream: StreamInfo) {
     this.config = config;
@@ -165,7 +163,8 @@ export class Consumer {
   seek(partition: number, start: Start): Promise<bigint> {
     return this.#alone(async () => {
       this.owned.get(partition);
-      const offset = expected((await this.#resolve(start, [partition])).get(partition));
+      const starts = new Map([[partition, start]]);
+      const offset = expected((await resolveOffsets(this.#requests, { info: this.#stream, starts })).get(partition));
       if (!this.owned.get(partition).isInitialized) await this.#awaitStartOffsets();
       this.owned.seek(partition, offset);
       this.#restartReading();
@@ -212,29 +211,10 @@ export class Consumer {
   }
 
   async #start(): Promise<this> {
-    const { group, stream, partitions, start = "oldest" } = this.config;
-    if (start !== "oldest") {
-      const committed = await this.#requests.committedOffsets(group, stream);
-      const wanted = partitions?.length ? partitions : [...Array(this.#stream.partitions).keys()];
-      this.#starts = await this.#resolve(
-        start,
-        wanted.filter((it) => !committed.has(it)),
-      );
-    }
     await this.#session.join(this.#stream.id);
     this.#applyLatest();
     void this.#committer.run();
-    try {
-      if (start !== "oldest") await this.#awaitStartOffsets();
-    } catch (error) {
-      this.close();
-      throw error;
-    }
     return this;
-  }
-
-  #resolve(start: Start, partitions: number[]): Promise<Map<number, bigint>> {
-    return resolveOffsets(this.#requests, { info: this.#stream, starts: new Map(partitions.map((it) => [it, start])) });
   }
 
   async #alone<T>(work: () => Promise<T>): Promise<T> {
@@ -337,46 +317,20 @@ export class Consumer {
     if (this.#isClosed) return;
     const [starts, generations] = [this.owned.positions(), this.owned.uninitialized()];
     if (starts.size) this.#tail = new Tail(this.#requests, { info: this.#stream, starts }, this.#ready);
-    if (generations.size) void this.#keepFetching(generations);
+    if (generations.size) void this.#keepFetching([...generations.keys()]);
   }
 
-  async #keepFetching(generations: Map<number, number>): Promise<void> {
+  async #keepFetching(partitions: number[]): Promise<void> {
     const fetch: Fetch = {};
     this.#fetch = fetch;
     while (this.#fetch === fetch && !fetch.offsets && !fetch.error) {
       try {
-        fetch.offsets = await this.#fetchStartOffsets(fetch, generations);
+        fetch.offsets = await this.#requests.committedOffsets(this.config.group, this.config.stream, partitions);
       } catch (error) {
-        if (isOutage(error) || error instanceof AbortedError) await sleep(RETRY_DELAY);
+        if (isOutage(error)) await sleep(RETRY_DELAY);
         else fetch.error = error;
       }
     }
     this.#ready.notify();
-  }
-
-  /** Commits the configured start where there is no offset. The next owner could resolve it later, and skip events. */
-  async #fetchStartOffsets(fetch: Fetch, generations: Map<number, number>): Promise<Map<number, bigint>> {
-    const { group, stream, start = "oldest" } = this.config;
-    const partitions = [...generations.keys()];
-    const committed = await this.#requests.committedOffsets(group, stream, partitions);
-    if (start === "oldest") return committed;
-    const isFresh = (partition: number) => generations.has(partition) && !committed.has(partition);
-    const later = await this.#resolve(
-      start,
-      partitions.filter((it) => isFresh(it) && !this.#starts.has(it)),
-    );
-    const offsets = [...this.#starts, ...later].filter(([partition]) => isFresh(partition));
-    const commits = offsets.map(([partition, offset]) => ({
-      partition,
-      generation: generations.get(partition) ?? 0,
-      expected: 0n,
-      offset,
-    }));
-    for (const chunk of inChunks(commits)) {
-      // A newer fetch may have started at offset 0. This commit would then skip events.
-      if (this.#fetch !== fetch) break;
-      await this.#requests.commit(new Batch(), {}, offsetCommit(this.config, this.member, chunk, "exact"));
-    }
-    return new Map([...committed, ...offsets]);
   }
 }

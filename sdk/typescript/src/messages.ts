@@ -13,4 +13,4 @@ export { Crashes, GroupRequest, GroupResponse } from "./generated/kore/v1/group.
 export { CallOptions } from "./generated/kore/v1/options.js";
 export { AbortReason, NotAttempted, Row, UnknownOutcome } from "./generated/kore/v1/outcome.js";
 export { Scan, Scan_Detail, Scan_Span, ScanPage } from "./generated/kore/v1/scan.js";
-export { type DeepPartial, Page, PartitionStop, Push, TailRequest } from "./generated/kore/v1/stream.js";
+export { type DeepPartial, Page, PartitionStop, Push, ReadPosition, TailRequest } from "./generated/kore/v1/stream.js";

@@ -3,6 +3,7 @@ import { hostname } from "node:os";
 import type { GroupConfig } from "./config.js";
 import { closed, expected, hasReason, isOutage } from "./errors.js";
 import type { Requests } from "./requests.js";
+import { readPosition } from "./subscriptions.js";
 import { monotonic, Notifier, sleep } from "./waiting.js";
 
 export const RETRY_DELAY = 50;
@@ -113,6 +114,7 @@ export class Session {
       client: { id: name, host: hostname() },
       stream,
       streamId: generation ? undefined : this.#streamId,
+      start: generation ? undefined : readPosition(0, this.config.start ?? "oldest"),
       replaces: this.#replaces,
       isRejoin: this.#removals > 0,
       idleMs: this.#idleMs(),

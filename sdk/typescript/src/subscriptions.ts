@@ -45,12 +45,14 @@ interface Subscription {
   isSilent?: boolean;
 }
 
+export function readPosition(partition: number, start: Start): pb.ReadPosition {
+  if (typeof start === "bigint") return { partition, offset: start };
+  if (start === "end") return { partition, end: {} };
+  return { partition, timeMs: start === "oldest" ? 0n : BigInt(Math.max(start.getTime(), 0)) };
+}
+
 export function tailOpening(stream: pb.StreamInfo, starts: [number, Start][], followerRead: boolean): Buffer {
-  const from = starts.map(([partition, start]) => {
-    if (typeof start === "bigint") return { partition, offset: start };
-    if (start === "end") return { partition, end: {} };
-    return { partition, timeMs: start === "oldest" ? 0n : BigInt(Math.max(start.getTime(), 0)) };
-  });
+  const from = starts.map(([partition, start]) => readPosition(partition, start));
   const request = { stream: stream.name, streamId: stream.id, from, decoded: false, direct: true, followerRead };
   return Buffer.concat([TAIL_OPENING, frame(pb.TailRequest.encode(request).finish())]);
 }

@@ -34,6 +34,8 @@ pub struct Changes {
     pub is_changed: bool,
     /// The offsets to commit, or with `None` to delete.
     pub offsets: Vec<(StreamPartitionId, Option<CommittedOffset>)>,
+    /// The offsets to commit in those partitions that have none.
+    pub starts: Vec<(StreamPartitionId, Offset)>,
     /// Those of `offsets` that no member committed, or that a request deleted.
     pub resets: Vec<StreamPartitionId>,
     /// The rows of Kafka Streams' threads, each with whether it is to exist. The last word counts.

@@ -5,6 +5,9 @@
 //! it, and it is assigned to another member once the owner has acknowledged that or left. No other
 //! partition changes owner, so the other members go on committing throughout.
 //!
+//! The first member of a stream chooses where the group starts. The batch that saves the member also
+//! commits its start, so the start holds whatever becomes of the member. See `journal/group-start.md`.
+//!
 //! A *static* member also has an instance name. A member that joins with that name replaces it in
 //! one step, and gets its partitions in a new generation, which fences the old process. Its join
 //! must name the member that it replaces, so one that arrives late replaces no newer member.
@@ -313,6 +316,12 @@ impl NativeMembers {
         }
         let last = *partitions.last().expect("a stream has a partition");
         cx.track(&heartbeat.subscription.stream, last)?;
+        // A later start would move a partition under the member that is reading it.
+        let is_first = !self.by_stream.contains_key(&stream.id);
+        if is_first && heartbeat.subscription.stream_id.is_none_or(|id| id == stream.id) {
+            let starts = heartbeat.start_offsets.iter().filter(|(it, _)| partitions.contains(it));
+            cx.changes.starts.extend(starts.map(|(&it, &offset)| ((stream.id, it), offset)));
+        }
         let mut member = Member {
             instance: heartbeat.instance.clone(),
             client: limits::truncate_client_info(&heartbeat.client),

@@ -237,8 +237,8 @@ impl PartitionCoordinator {
             | (_, Response::NotAttempted(reason @ NotAttempted::NotLeader { .. })) => {
                 return Err(Unloaded(reason));
             }
-            (BatchPurpose::Save(group), Response::Final(Ok(_))) => {
-                self.update_store(&group, GroupStore::on_saved, cx)
+            (BatchPurpose::Save(group), Response::Final(Ok(receipt))) => {
+                self.update_store(&group, |it| it.on_committed(&receipt.reads), cx)
             }
             // No retry could succeed, so the group must go back to what its rows say.
             (

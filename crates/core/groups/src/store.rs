@@ -4,6 +4,8 @@
 //! - One batch is in flight at a time, and the next takes all the changes made meanwhile. So
 //!   changes are saved in order, and a thousand members that join or commit at once need only a few
 //!   batches.
+//! - A start never replaces a committed offset. The rows are read before the batch that has starts, and
+//!   the batch commits only if those that it writes are still absent.
 //! - A group is in its slot's row or in its *dormant row*, which is keyed by its name, and one batch
 //!   moves it from either to the other. Its committed offsets stay where they are.
 
@@ -14,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult, StreamPartitionRef};
-use kore_model::{Batch, CommittedOffset, GroupTable, Key, Name, Row};
+use kore_model::{Batch, CommittedOffset, Expect, GroupTable, Key, Name, Offset, Row};
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::{Changes, GroupContext};
@@ -91,6 +93,8 @@ pub struct GroupStore {
 struct Unsaved {
     is_changed: bool,
     offsets: BTreeMap<StreamPartitionId, Option<CommittedOffset>>,
+    /// The offsets for those partitions that have none. No partition is also in `offsets`.
+    starts: BTreeMap<StreamPartitionId, Offset>,
     metadata_bytes: usize,
     replies: Replies,
 }
@@ -99,6 +103,8 @@ struct Unsaved {
 #[derive(Debug)]
 struct Saving {
     batch: Batch,
+    /// The starts whose rows must be read before `batch` runs.
+    starts: Vec<(Key, Offset)>,
     streams: TrackedStreams,
     stage: SaveStage,
     waited: Duration,
@@ -375,17 +381,29 @@ impl GroupStore {
     pub fn take_batch(&mut self) -> Option<Batch> {
         let saving = self.saving.as_mut().filter(|saving| saving.stage == SaveStage::Due)?;
         saving.stage = SaveStage::Running;
-        Some(saving.batch.clone())
+        let reads = Vec::from_iter(saving.starts.iter().map(|(key, _)| key.clone()));
+        Some(if reads.is_empty() { saving.batch.clone() } else { Batch { reads, ..Batch::new() } })
     }
 
     pub fn take_replies(&mut self) -> Replies {
         take(&mut self.ready)
     }
 
-    pub fn on_saved(&mut self) {
-        let Saving { streams, replies, .. } = self.saving.take().expect("a batch was running");
-        self.streams = streams;
-        self.ready.extend(replies);
+    /// The last batch of [`Self::take_batch`] has committed, and has read these rows.
+    pub fn on_committed(&mut self, rows: &[Option<Row>]) {
+        let mut saving = self.saving.take().expect("a batch was running");
+        if !saving.starts.is_empty() {
+            let absent = saving.starts.drain(..).zip(rows).filter(|(_, row)| row.is_none());
+            saving.batch = absent.fold(saving.batch, |batch, ((key, start), _)| {
+                batch
+                    .expect(key.clone(), Expect::Absent)
+                    .put(key, CommittedOffset::at(start).encode())
+            });
+            self.saving = Some(Saving { stage: SaveStage::Due, ..saving });
+            return;
+        }
+        self.streams = saving.streams;
+        self.ready.extend(saving.replies);
         self.queue_changes(Changes::default());
     }
 
@@ -402,7 +420,8 @@ impl GroupStore {
 
     /// About the size of the offset rows in the next batch, without their metadata.
     fn unsaved_key_bytes(&self) -> usize {
-        self.unsaved.offsets.len() * (self.group.name.len() + limits::ROW_BYTES)
+        (self.unsaved.offsets.len() + self.unsaved.starts.len())
+            * (self.group.name.len() + limits::ROW_BYTES)
     }
 
     fn with_context(
@@ -436,7 +455,7 @@ impl GroupStore {
     /// saved.
     fn queue_changes(
         &mut self,
-        Changes { is_changed, offsets, resets, threads, replies }: Changes,
+        Changes { is_changed, offsets, starts, resets, threads, replies }: Changes,
     ) {
         self.fencing.on_threads(threads);
         self.fencing.on_reset(resets);
@@ -447,7 +466,16 @@ impl GroupStore {
         unsaved.is_changed |= is_changed;
         unsaved.metadata_bytes +=
             offsets.iter().flat_map(|it| &it.1).map(|it| it.metadata.len()).sum::<usize>();
-        unsaved.offsets.extend(offsets);
+        for (partition, offset) in offsets {
+            unsaved.starts.remove(&partition);
+            unsaved.offsets.insert(partition, offset);
+        }
+        for (partition, start) in starts {
+            match unsaved.offsets.get_mut(&partition) {
+                Some(offset) => _ = offset.get_or_insert(CommittedOffset::at(start)),
+                None => _ = unsaved.starts.entry(partition).or_insert(start),
+            }
+        }
         unsaved.replies.extend(replies);
         match (&mut self.saving, unsaved.is_changed || !unsaved.offsets.is_empty()) {
             (None, false) => self.ready.append(&mut unsaved.replies),
@@ -458,7 +486,7 @@ impl GroupStore {
     }
 
     fn begin_saving(&mut self) {
-        let Unsaved { is_changed, offsets, replies, .. } = take(&mut self.unsaved);
+        let Unsaved { is_changed, offsets, starts, replies, .. } = take(&mut self.unsaved);
         let mut rows: Vec<(Key, Option<Bytes>)> = Vec::new();
         if is_changed {
             let row = self.exists.then(|| self.encode());
@@ -499,8 +527,9 @@ impl GroupStore {
         let streams = self.group.metadata.streams.clone();
         (self.idle, self.lag_check_due) = (Duration::ZERO, Duration::ZERO);
         self.offset_check = FIRST_CHECK;
-        self.saving =
-            Some(Saving { batch, streams, stage: SaveStage::Due, waited: Duration::ZERO, replies });
+        let starts = starts.into_iter().map(|(it, at)| (self.row(GroupTable::Offsets, it), at));
+        let (starts, stage, waited) = (starts.collect(), SaveStage::Due, Duration::ZERO);
+        self.saving = Some(Saving { batch, starts, streams, stage, waited, replies });
     }
 
     fn row(&self, table: GroupTable, (stream, partition): StreamPartitionId) -> Key {
@@ -520,7 +549,7 @@ mod tests {
     use kore_control::{
         ClusterId, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
     };
-    use kore_model::{Offset, Retention, StreamPartition};
+    use kore_model::{Retention, StreamPartition};
     use rand::SeedableRng;
 
     use super::*;
@@ -544,7 +573,7 @@ mod tests {
             store.handle_request(GroupCaller(2 * token + 1), GroupRequest::Delete, true, &map, rng);
         }
         store.take_batch().unwrap();
-        store.on_saved();
+        store.on_committed(&[]);
         let mut tables = BTreeMap::<Name, usize>::new();
         for write in store.take_batch().unwrap().writes {
             *tables.entry(write.key.table).or_default() += 1;

@@ -9,8 +9,8 @@ use kore_control::{
     MetadataProposal, StreamChange,
 };
 use kore_model::group::{
-    GroupError, GroupRequest, GroupResult, IncrementalHeartbeat, MemberEpoch, SessionTiming,
-    StreamPartitionRef,
+    GroupError, GroupHeartbeat, GroupRequest, GroupResponse, GroupResult, GroupSubscription,
+    IncrementalHeartbeat, MemberEpoch, SessionTiming, Start, StreamPartitionRef,
 };
 use kore_model::{
     Batch, CommittedOffset, Generation, GroupTable, Key, Mutation, Name, NodeId, NotAttempted,
@@ -278,4 +278,51 @@ fn a_group_that_has_had_members_takes_unnamed_offsets_only_by_its_setting() {
     assert_eq!(takes(&mut rig), [false, true]);
     rig.ask(0, GroupRequest::Delete).unwrap();
     assert_eq!(takes(&mut rig), [true, true]);
+}
+
+/// The first request of each round is being saved, so one batch takes all the others.
+#[test]
+fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
+    let first = StreamPartitionRef { stream: stream(0), partition: StreamPartition(0) };
+    let offsets = |at| vec![(first.clone(), CommittedOffset::at(Offset(at)))];
+    let reset = |at| GroupRequest::CommitOffsets { identity: None, offsets: offsets(at) };
+    let leave = || GroupRequest::Leave { member: "m".into(), instance: None };
+    let join = |at| {
+        GroupRequest::Heartbeat(GroupHeartbeat {
+            member: "m".into(),
+            client: Default::default(),
+            subscription: GroupSubscription {
+                stream: stream(0),
+                stream_id: None,
+                partitions: vec![],
+            },
+            session_timeout: Duration::from_secs(5),
+            release_timeout: Duration::from_secs(5),
+            known_generation: Generation(0),
+            acked_generation: Generation(0),
+            instance: None,
+            replaces: None,
+            is_rejoin: false,
+            idle: Duration::ZERO,
+            start: Start::End,
+            start_offsets: [(first.partition, Offset(at))].into(),
+        })
+    };
+    let mut rig = Rig::with_streams(0);
+    rig.create(0, Some(1));
+    rig.ask(0, reset(1)).unwrap();
+    for (requests, expected) in [
+        (vec![reset(2), GroupRequest::Delete, join(3), leave()], 3),
+        (vec![reset(4), reset(5), join(6), leave()], 5),
+        (vec![GroupRequest::Delete, join(7), leave(), reset(8)], 8),
+        (vec![GroupRequest::Delete, join(9), leave(), join(10)], 9),
+    ] {
+        for (caller, request) in (0..).map(GroupCaller).zip(requests) {
+            rig.step(Input::Request { caller, group: "g0".into(), request, user: None });
+        }
+        rig.finish_batches();
+        assert!(rig.replies.drain(..).all(|reply| reply.is_ok()));
+        let committed = rig.ask(0, GroupRequest::FetchOffsets(None));
+        assert_eq!(committed, Ok(GroupResponse::Offsets(offsets(expected))));
+    }
 }

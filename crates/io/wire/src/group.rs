@@ -11,11 +11,11 @@ use kore_model::{
     CommittedOffset, Generation, Invalid, Name, Offset, PartitionId, StreamId, StreamPartition,
 };
 
-use crate::CallOptions;
 use crate::field::{each, required, short_millis, try_each};
 use crate::pb::{
     self, Unit, group_description, group_error, group_request, group_response, group_summary,
 };
+use crate::{CallOptions, ReadPosition, Start};
 
 /// A request for one group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,7 +95,7 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
     fn try_from(call: pb::GroupRequest) -> Result<Self, Invalid> {
         use group_request::Request;
         let request = match required(call.request, "the request")? {
-            Request::Heartbeat(heartbeat) => NativeGroupRequest::Heartbeat(heartbeat.into()),
+            Request::Heartbeat(heartbeat) => NativeGroupRequest::Heartbeat(heartbeat.try_into()?),
             Request::HandlerCall(call) => NativeGroupRequest::HandlerCall(call.into()),
             Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
             Request::FetchOffsets(of) => NativeGroupRequest::FetchOffsets(each(of.partitions)),
@@ -128,14 +128,20 @@ impl From<GroupHeartbeat> for pb::GroupHeartbeat {
             replaces: heartbeat.replaces.map(Into::into),
             is_rejoin: heartbeat.is_rejoin,
             idle_ms: short_millis(heartbeat.idle),
+            start: Some(
+                ReadPosition { partition: StreamPartition(0), start: heartbeat.start }.into(),
+            ),
         }
     }
 }
 
-impl From<pb::GroupHeartbeat> for GroupHeartbeat {
-    fn from(heartbeat: pb::GroupHeartbeat) -> Self {
+impl TryFrom<pb::GroupHeartbeat> for GroupHeartbeat {
+    type Error = Invalid;
+
+    fn try_from(heartbeat: pb::GroupHeartbeat) -> Result<Self, Invalid> {
         let partitions = heartbeat.partitions.into_iter().map(StreamPartition).collect();
-        Self {
+        let start = heartbeat.start.map(ReadPosition::try_from).transpose()?;
+        Ok(Self {
             member: heartbeat.member.into(),
             client: heartbeat.client.unwrap_or_default().into(),
             subscription: GroupSubscription {
@@ -151,7 +157,9 @@ impl From<pb::GroupHeartbeat> for GroupHeartbeat {
             is_rejoin: heartbeat.is_rejoin,
             idle: Duration::from_millis(heartbeat.idle_ms.into()),
             instance: heartbeat.instance.map(Into::into),
-        }
+            start: start.map_or(Start::OLDEST, |it| it.start),
+            start_offsets: Default::default(),
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use kore_model::group::Start;
 use kore_model::{
     Invalid, Name, NodeId, NotAttempted, Offset, StreamId, StreamPartition, Timestamp, limits,
 };
@@ -12,15 +13,6 @@ use crate::pb::{self, Unit, fetch_response, read_position};
 
 /// A subscription with no events to send sends an empty push this often.
 pub const KEEP_ALIVE: Duration = Duration::from_millis(100);
-
-/// Where to start reading a stream partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Start {
-    Offset(Offset),
-    /// The first event at or after this time, or the end if there is none.
-    Time(Timestamp),
-    End,
-}
 
 /// A stream partition, and where to start reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,11 +83,6 @@ impl PartitionStop {
     pub fn new(partition: StreamPartition, reason: NotAttempted) -> Self {
         Self { partition, reason, preferred_follower: None }
     }
-}
-
-impl Start {
-    /// The oldest event that is still kept.
-    pub const OLDEST: Self = Self::Time(Timestamp(0));
 }
 
 impl ReadPosition {

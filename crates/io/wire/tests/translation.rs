@@ -289,6 +289,8 @@ fn group_requests_and_responses_survive_the_wire() {
     let heartbeat = GroupHeartbeat {
         replaces: Some("old".into()),
         is_rejoin: true,
+        start: Start::End,
+        start_offsets: Default::default(),
         idle: Duration::from_millis(7),
         member: "m".into(),
         client: client.clone(),

@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable
 from time import monotonic
 from typing import Any, Self
 
 from ._batch import Batch
 from ._config import GroupConfig
-from ._errors import AbortedError, KoreError, NotAttemptedError, Reason, is_outage, unavailable
-from ._owned import COMMITS_MAX, Commit, OwnedPartitions, offset_commit
+from ._errors import KoreError, NotAttemptedError, Reason, is_outage, unavailable
+from ._owned import Commit, OwnedPartitions, offset_commit
 from ._requests import Requests
 from ._session import RETRY_DELAY, Committer, Session, log
 from ._tail import AsyncTail, resolve_offsets
@@ -41,37 +41,21 @@ class AsyncConsumer:
         self._tail: AsyncTail | None = None
         self._fetch: asyncio.Task[dict[int, int] | KoreError] | None = None
         self._buffered: list[Record] = []
-        # What the configured start stood for at the join, in each partition that had no committed offset.
-        self._starts: dict[int, int] = {}
 
     @classmethod
     async def _join(cls, requests: Requests, config: GroupConfig) -> Self:
         self = cls(requests, config, await requests.stream(config.stream))
         try:
-            await self._enter()
+            await self._session.join(self._stream.id)
         except NotAttemptedError as error:
             if error.reason is not Reason.STREAM_REPLACED:
                 raise
             # The control group did not answer, and the map that served instead was stale.
             self._stream = (await requests.latest_map(requests.timeout)).stream(config.stream)
-            await self._enter()
+            await self._session.join(self._stream.id)
         self._apply_latest()
         self._background = [requests.router.spawn(it.run()) for it in (self._session, self._committer)]
-        if config.start != Start.OLDEST:
-            try:
-                await self._await_start_offsets()
-            except BaseException:
-                self.close()
-                raise
         return self
-
-    async def _enter(self) -> None:
-        config = self._config
-        if config.start != Start.OLDEST:
-            committed = await self._requests.committed_offsets(config.group, config.stream)
-            fresh = {*(config.partitions or range(self._stream.partitions))} - {*committed}
-            self._starts = await resolve_offsets(self._requests, self._stream, dict.fromkeys(fresh, config.start))
-        await self._session.join(self._stream.id)
 
     @property
     def member(self) -> str:
@@ -330,29 +314,11 @@ class AsyncConsumer:
             self._fetch = self._requests.router.spawn(self._keep_fetching(generations))
             self._fetch.add_done_callback(lambda _: self._ready.notify())
 
-    async def _keep_fetching(self, generations: Mapping[int, int]) -> dict[int, int] | KoreError:
+    async def _keep_fetching(self, partitions: Iterable[int]) -> dict[int, int] | KoreError:
         while True:
             try:
-                return await self._fetch_start_offsets(generations)
+                return await self._requests.committed_offsets(self._config.group, self._config.stream, partitions)
             except KoreError as error:
-                if not is_outage(error) and not isinstance(error, AbortedError):
+                if not is_outage(error):
                     return error
             await asyncio.sleep(RETRY_DELAY)
-
-    async def _fetch_start_offsets(self, generations: Mapping[int, int]) -> dict[int, int]:
-        """Where there is no committed offset, it commits the configured start.
-
-        Otherwise the next owner could resolve that start to a later offset, and skip events.
-        """
-        config, requests = self._config, self._requests
-        committed = await requests.committed_offsets(config.group, config.stream, generations)
-        if config.start == Start.OLDEST:
-            return committed
-        fresh = {*generations} - {*committed}
-        offsets = {it: self._starts[it] for it in fresh & {*self._starts}}
-        offsets |= await resolve_offsets(requests, self._stream, dict.fromkeys(fresh - {*offsets}, config.start))
-        commits = [Commit(partition, generations[partition], 0, it) for partition, it in offsets.items()]
-        for at in range(0, len(commits), COMMITS_MAX):
-            chunk = offset_commit(config, self.member, commits[at : at + COMMITS_MAX], exact=True)
-            await requests.commit(Batch(), None, chunk)
-        return committed | offsets

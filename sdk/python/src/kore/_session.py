@@ -15,6 +15,7 @@ from ._config import GroupConfig
 from ._errors import KoreError, NotAttemptedError, Reason, is_outage
 from ._owned import COMMITS_MAX, Commit, offset_commit
 from ._requests import Requests
+from ._subscriptions import read_position
 from ._values import to_millis, to_seconds
 from ._waiting import Signal
 from .v1.group_pb2 import ClientInfo, GroupHeartbeat, GroupRequest
@@ -119,6 +120,7 @@ class Session:
             client=ClientInfo(id=config.name, host=socket.gethostname()),
             stream=config.stream,
             stream_id=None if known.generation else self._stream_id,
+            start=None if known.generation else read_position(0, config.start),
             partitions=config.partitions,
             session_timeout_ms=min(to_millis(config.session_timeout), 1 << 31),
             release_timeout_ms=min(to_millis(release), 1 << 31),

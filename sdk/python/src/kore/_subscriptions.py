@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from time import monotonic
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from ._codec import frame, refusal_of
 from ._connection import DIAL_ERRORS, TAIL_OPENING, Connection
@@ -21,7 +21,7 @@ from ._requests import Requests
 from ._values import Start
 from ._waiting import SILENCE_TIMEOUT, STALL_THRESHOLD, Signal
 from .v1.cluster_pb2 import StreamInfo
-from .v1.stream_pb2 import Page, PartitionStop, Push, TailRequest
+from .v1.stream_pb2 import Page, PartitionStop, Push, ReadPosition, TailRequest
 
 _ASSIGN_PERIOD = 0.01
 _SILENCE_CHECK_PERIOD = 0.05
@@ -35,11 +35,15 @@ _QUEUED_BYTES_MAX = 1 << 20
 _PAGE_OVERHEAD_BYTES = 256
 
 
+def read_position(partition: int, start: Start) -> ReadPosition:
+    kind: dict[str, Any] = {start.kind: {} if start.kind == "end" else start.value}
+    return ReadPosition(partition=partition, **kind)
+
+
 def tail_opening(stream: StreamInfo, starts: Mapping[int, Start], is_follower: bool) -> bytes:
     request = TailRequest(stream=stream.name, stream_id=stream.id, direct=True, follower_read=is_follower)
-    for partition, start in starts.items():
-        # The field's name is a keyword in Python.
-        getattr(request, "from").add(partition=partition, **{start.kind: {} if start.kind == "end" else start.value})
+    # The field's name is a keyword in Python.
+    getattr(request, "from").extend(read_position(partition, start) for partition, start in starts.items())
     return TAIL_OPENING + frame(request.SerializeToString())
 
 

@@ -13,7 +13,8 @@ pub use incremental::{
 };
 pub use request::{
     ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, HandlerCall,
-    JoinGroup, MemberAssignment, MemberIdentity, OffsetRanges, StreamPartitionRef, SyncGroup,
+    JoinGroup, MemberAssignment, MemberIdentity, OffsetRanges, Start, StreamPartitionRef,
+    SyncGroup,
 };
 pub use response::{
     Assignment, Crashes, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState,

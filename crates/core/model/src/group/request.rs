@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommittedOffset, Generation, Name, Offset, StreamId, StreamPartition};
+use crate::{CommittedOffset, Generation, Name, Offset, StreamId, StreamPartition, Timestamp};
 
 /// A request for a group's coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,6 +96,25 @@ pub struct GroupHeartbeat {
     pub is_rejoin: bool,
     /// For how long its application has been outside a poll.
     pub idle: Duration,
+    /// Where the group starts in each partition that has no committed offset, if the member joins
+    /// while no other reads the stream.
+    pub start: Start,
+    /// The offsets that `start` stands for. The coordinator's node looks them up.
+    pub start_offsets: BTreeMap<StreamPartition, Offset>,
+}
+
+/// Where to start reading a stream partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    Offset(Offset),
+    /// The first event at or after this time, or the end if there is none.
+    Time(Timestamp),
+    End,
+}
+
+impl Start {
+    /// The oldest event that is still kept.
+    pub const OLDEST: Self = Self::Time(Timestamp(0));
 }
 
 impl GroupHeartbeat {

@@ -73,8 +73,8 @@ impl ConsumerBuilder {
     }
 
     /// Sets where to start in a partition that has no committed offset, like Kafka's
-    /// `auto.offset.reset`. The default is the oldest event. Any other is turned into offsets before
-    /// [`Self::join`] returns.
+    /// `auto.offset.reset`. The default is the oldest event. The start of the group's first member is
+    /// committed before [`Self::join`] returns, and holds for all members.
     pub fn start(self, start: Start) -> Self {
         Self { start, ..self }
     }

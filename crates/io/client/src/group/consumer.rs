@@ -11,12 +11,12 @@ use std::time::Duration;
 use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use kore_model::group::{Assignment, GroupError};
+use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
 use kore_model::{
     AbortReason, Batch, Name, NotAttempted, Offset, OffsetCommit, StreamId, StreamInfo,
     StreamPartition,
 };
-use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
+use kore_wire::{NativeGroupRequest, Page, ReadPosition};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -26,7 +26,6 @@ use super::coordinator::RETRY_DELAY;
 use super::read_ahead::ReadAhead;
 use super::rebalance::Notices;
 use super::session::{GroupSession, IdleClock, MemberState};
-use super::start::{FixedStarts, StartOffsets};
 use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;
 use crate::{CommitError, CommitFailure, Committed, ConsumerRecord, Error};
@@ -35,6 +34,9 @@ use crate::{CommitError, CommitFailure, Committed, ConsumerRecord, Error};
 const PAGES_MAX: usize = 1024;
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
+
+/// The committed offset of each newly assigned partition, if it has one.
+type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 
 /// Reads its assigned partitions of a stream, from its group's committed offsets.
 ///
@@ -62,7 +64,6 @@ pub struct Consumer {
     pub(super) owned: OwnedPartitions,
     /// Fetches the committed offsets of the partitions that are not yet initialized.
     start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
-    fixed_starts: Arc<FixedStarts>,
     idle: IdleClock,
     /// The tail of the partitions that are initialized.
     pages: BoxStream<'static, Result<Page, Error>>,
@@ -91,7 +92,6 @@ impl Consumer {
         config: Arc<ConsumerBuilder>,
         stream: StreamInfo,
     ) -> Result<Self, Error> {
-        let fixed_starts = config.fix_starts(&stream).await?.into();
         let session = GroupSession::begin(config.clone(), stream.id).await?;
         let (first, committer) =
             (session.state.clone(), Arc::new(OffsetCommitter::new(config.clone())));
@@ -101,7 +101,6 @@ impl Consumer {
         let mut consumer = Self {
             config,
             stream: stream.id,
-            fixed_starts,
             idle: session.idle.clone(),
             member: Name::default(),
             owned: OwnedPartitions::default(),
@@ -120,9 +119,6 @@ impl Consumer {
             committer,
         };
         consumer.apply(first);
-        if consumer.config.start != Start::OLDEST && consumer.owned.uninitialized().count() > 0 {
-            consumer.await_start_offsets().await?;
-        }
         Ok(consumer)
     }
 
@@ -396,21 +392,24 @@ impl Consumer {
             };
             tail.try_flatten_stream().boxed()
         };
-        let (config, member, fixed) =
-            (self.config.clone(), self.member.clone(), self.fixed_starts.clone());
-        let uninitialized: BTreeMap<_, _> = self.owned.uninitialized().collect();
+        let config = self.config.clone();
+        let named = |(partition, _)| StreamPartitionRef {
+            stream: config.subscription.stream.clone(),
+            partition,
+        };
+        let uninitialized = Vec::from_iter(self.owned.uninitialized().map(named));
         self.start_offsets = Box::pin(async move {
             if uninitialized.is_empty() {
                 return pending().await;
             }
-            loop {
-                match config.fetch_start_offsets(&member, &uninitialized, &fixed).await {
-                    Err(error) if error.is_retryable() || matches!(error, Error::Aborted(_)) => {
-                        sleep(RETRY_DELAY).await
-                    }
-                    found => return found,
+            let committed = loop {
+                match config.client.committed_offsets_of(&config.group, uninitialized.clone()).await
+                {
+                    Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
+                    found => break found?,
                 }
-            }
+            };
+            Ok(uninitialized.iter().map(|it| (it.partition, committed.get(it).copied())).collect())
         });
     }
 }

@@ -14,7 +14,6 @@ mod rebalance;
 mod replay;
 mod session;
 mod settings;
-mod start;
 mod turns;
 
 pub use admin::{GroupPartitionStatus, GroupStatus};

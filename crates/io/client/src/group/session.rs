@@ -155,6 +155,8 @@ impl GroupSession {
             replaces: Some(self.replaces.clone()),
             is_rejoin: self.was_removed,
             idle: self.idle.elapsed(),
+            start: self.config.start,
+            start_offsets: Default::default(),
         };
         match client.call_group(group, NativeGroupRequest::Heartbeat(heartbeat)).await? {
             GroupResponse::Assigned(assignment) => Ok(assignment),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::group::GroupSettingsRow;
-use kore_model::group::{GroupError, GroupResult, GroupSubscription};
+use kore_model::group::{GroupError, GroupRequest, GroupResult, GroupSubscription};
 use kore_model::start_offsets;
 use kore_model::{
     Append, Batch, EventLogId, GeneratedId, Invalid, NotAttempted, PartitionId, Request, RequestId,
@@ -309,16 +309,21 @@ impl Api {
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;
         self.check_ends(highest, timeout / 2).await?;
-        if let NativeGroupRequest::Heartbeat(beat) = &call.request {
-            match self.check_stream_id(&call.group, &beat.subscription, timeout / 2).await {
-                Err(GroupError::StreamReplaced) if beat.is_rejoin => {
-                    return Err(Invalid::UnknownStream(beat.subscription.stream.clone()).into());
+        let serve_here = async {
+            let mut request = GroupRequest::from(call.request.clone());
+            if let GroupRequest::Heartbeat(beat) = &mut request {
+                match self.check_stream_id(&call.group, &beat.subscription, timeout / 2).await {
+                    Err(GroupError::StreamReplaced) if beat.is_rejoin => {
+                        return Err(Invalid::UnknownStream(beat.subscription.stream.clone()).into());
+                    }
+                    checked => checked?,
                 }
-                checked => checked?,
+                beat.start_offsets =
+                    self.start_offsets(principal, &call.group, beat, timeout / 2).await?;
             }
-        }
-        match self.groups.request(principal, call.group.clone(), call.request.clone().into()).await
-        {
+            self.groups.request(principal, call.group.clone(), request).await
+        };
+        match serve_here.await {
             Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
                 self.forwarder
                     .client()

@@ -20,6 +20,7 @@ mod calls;
 mod dormant_groups;
 mod forwarded;
 mod framed;
+mod group_start;
 mod groups;
 mod grpc_health;
 mod grpc_login;

@@ -113,6 +113,8 @@ impl NativeMember {
             instance: self.instance.clone(),
             replaces: None,
             is_rejoin: false,
+            start: Start::OLDEST,
+            start_offsets: Default::default(),
             idle: Duration::ZERO,
             client: ClientInfo::default(),
             subscription: GroupSubscription {

@@ -17,7 +17,7 @@ use super::{OpenJob, World, WorldEvent};
 use crate::{Endpoint, HostId};
 
 pub(super) enum GroupDue {
-    AtCoordinator(HostId, Incarnation, Input),
+    AtCoordinator(HostId, Incarnation, Box<Input>),
     AtMember(GroupCaller, GroupResult),
 }
 
@@ -38,7 +38,7 @@ impl World {
 
     pub(super) fn post_to_coordinator(&mut self, host: HostId, delay: Duration, input: Input) {
         if let Some(process) = self.cluster[host].process() {
-            let due = GroupDue::AtCoordinator(host, process.incarnation, input);
+            let due = GroupDue::AtCoordinator(host, process.incarnation, input.into());
             self.clients.schedule.after(delay, Due::Groups(due.into()));
         }
     }
@@ -49,6 +49,7 @@ impl World {
                 self.step_events.push(WorldEvent::Replied(caller, reply))
             }
             GroupDue::AtCoordinator(host, incarnation, input) => {
+                let input = *input;
                 match self.cluster[host].process().filter(|it| it.incarnation == incarnation) {
                     Some(process) if process.is_paused => {
                         self.post_to_coordinator(host, TICK, input)

@@ -6,7 +6,7 @@ use kore_groups::GroupCaller;
 use kore_model::group::{
     ClientInfo, Crashes, GroupError, GroupHeartbeat, GroupProtocol, GroupRequest, GroupResponse,
     GroupResult, GroupState, GroupSubscription, HandlerCall, JoinGroup, JoinGroupResult,
-    MemberAssignment, MemberIdentity, StreamPartitionRef, SyncGroup,
+    MemberAssignment, MemberIdentity, Start, StreamPartitionRef, SyncGroup,
 };
 use kore_model::{
     AbortReason, Append, Batch, CommittedOffset, Event, Generation, Name, Offset, OffsetCommit,
@@ -15,6 +15,7 @@ use kore_model::{
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
 
 mod membership;
+mod start;
 
 const GROUP: &str = "g";
 const FIRST: StreamPartition = StreamPartition(0);
@@ -179,6 +180,8 @@ fn heartbeat_as(
         instance: instance.map(Into::into),
         replaces: None,
         is_rejoin: false,
+        start: Start::OLDEST,
+        start_offsets: Default::default(),
         idle: Duration::ZERO,
     })
 }

@@ -67,7 +67,7 @@ class Crashes(_message.Message):
     def __init__(self, is_suspect: bool = ..., count: _Optional[int] = ...) -> None: ...
 
 class GroupHeartbeat(_message.Message):
-    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id", "replaces", "is_rejoin", "idle_ms")
+    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id", "replaces", "is_rejoin", "idle_ms", "start")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
@@ -81,6 +81,7 @@ class GroupHeartbeat(_message.Message):
     REPLACES_FIELD_NUMBER: _ClassVar[int]
     IS_REJOIN_FIELD_NUMBER: _ClassVar[int]
     IDLE_MS_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
     member: str
     client: ClientInfo
     stream: str
@@ -94,7 +95,8 @@ class GroupHeartbeat(_message.Message):
     replaces: str
     is_rejoin: bool
     idle_ms: int
-    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ..., replaces: _Optional[str] = ..., is_rejoin: bool = ..., idle_ms: _Optional[int] = ...) -> None: ...
+    start: _stream_pb2.ReadPosition
+    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ..., replaces: _Optional[str] = ..., is_rejoin: bool = ..., idle_ms: _Optional[int] = ..., start: _Optional[_Union[_stream_pb2.ReadPosition, _Mapping]] = ...) -> None: ...
 
 class ClientInfo(_message.Message):
     __slots__ = ("id", "host")

@@ -94,7 +94,7 @@ final class Committer {
   }
 
   /** Commits these offsets now, in as many batches as it takes. */
-  void commit(String owner, List<PartitionCommit> commits) {
+  private void commit(String owner, List<PartitionCommit> commits) {
     for (int at = 0; at < commits.size(); at += BATCH_PARTS_MAX) {
       var offsets =
           config.offsetCommit(

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * One member of a consumer group. It is not safe for concurrent use. To end a poll early, interrupt
@@ -63,9 +62,6 @@ public final class GroupConsumer implements AutoCloseable {
   /** Gets the committed offsets of the other partitions. */
   private CompletableFuture<Map<Integer, Long>> starts;
 
-  /** What the configured start stood for at the join, where there was no committed offset. */
-  private Map<Integer, Long> fixedStarts = Map.of();
-
   GroupConsumer(Router router, GroupConfig config, long timeout) {
     this.router = router;
     this.config = config;
@@ -75,48 +71,22 @@ public final class GroupConsumer implements AutoCloseable {
     stream = join();
     committer.start();
     apply(session.latest);
-    if (config.start != Start.OLDEST) {
-      try {
-        awaitStartOffsets();
-      } catch (RuntimeException e) {
-        stop(false);
-        throw e;
-      }
-    }
   }
 
   /** Joins the group, and returns the stream that the member reads. */
   private StreamInfo join() {
     StreamInfo found = Metadata.stream(router, config.stream, timeout);
     try {
-      enter(found);
+      session.join(found.getId());
     } catch (NotAttemptedException e) {
       if (e.reason() != Reason.STREAM_REPLACED) {
         throw e;
       }
       // The control group did not answer, and the map that served instead was stale.
       found = Metadata.stream(router, config.stream, Metadata.EVERY_PARTITION, timeout).info();
-      enter(found);
+      session.join(found.getId());
     }
     return found;
-  }
-
-  /** Fixes the start, and then begins the session. */
-  private void enter(StreamInfo found) {
-    if (config.start != Start.OLDEST) {
-      var committed = fetchOffsets(router, config.group, config.stream, Set.of(), timeout);
-      var fresh = new HashMap<Integer, Start>();
-      IntStream.range(0, found.getPartitions())
-          .filter(it -> config.partitions.isEmpty() || config.partitions.contains(it))
-          .filter(it -> !committed.containsKey(it))
-          .forEach(it -> fresh.put(it, config.start));
-      try {
-        fixedStarts = Tail.resolveOffsets(router, found, fresh, timeout);
-      } catch (InterruptedException e) {
-        throw interrupted();
-      }
-    }
-    session.join(found.getId());
   }
 
   private void takeStartOffsets() {
@@ -138,13 +108,9 @@ public final class GroupConsumer implements AutoCloseable {
         }
       }
     } catch (InterruptedException e) {
-      throw interrupted();
+      Thread.currentThread().interrupt();
+      throw NotAttemptedException.passing(Reason.UNAVAILABLE, "the thread was interrupted");
     }
-  }
-
-  private static NotAttemptedException interrupted() {
-    Thread.currentThread().interrupt();
-    return NotAttemptedException.passing(Reason.UNAVAILABLE, "the thread was interrupted");
   }
 
   /**
@@ -491,22 +457,19 @@ public final class GroupConsumer implements AutoCloseable {
     Map<Integer, Integer> generations = owned.uninitialized();
     if (!generations.isEmpty()) {
       var result = new CompletableFuture<Map<Integer, Long>>();
-      String member = member();
       starts = result;
-      Threads.start("offsets", () -> fetchUntilDone(member, generations, result));
+      Threads.start("offsets", () -> fetchUntilDone(generations.keySet(), result));
     }
   }
 
   private void fetchUntilDone(
-      String member,
-      Map<Integer, Integer> generations,
-      CompletableFuture<Map<Integer, Long>> result) {
+      Set<Integer> partitions, CompletableFuture<Map<Integer, Long>> result) {
     try {
       while (!result.isDone()) {
         try {
-          result.complete(fetchStarts(member, generations, result));
+          result.complete(fetchOffsets(router, config.group, config.stream, partitions, timeout));
         } catch (KoreException e) {
-          if (!e.isRetryable() && !(e instanceof AbortedException)) {
+          if (!e.isRetryable()) {
             throw e;
           }
           Thread.sleep(Session.RETRY_DELAY_MS);
@@ -516,43 +479,6 @@ public final class GroupConsumer implements AutoCloseable {
       result.completeExceptionally(e);
     }
     ready.raise();
-  }
-
-  /**
-   * Fetches the partitions' committed offsets. Where there is none, it commits the configured
-   * start. Otherwise the next owner could resolve that start to a later offset, and skip events.
-   */
-  private Map<Integer, Long> fetchStarts(
-      String member, Map<Integer, Integer> generations, CompletableFuture<?> result)
-      throws InterruptedException {
-    Map<Integer, Long> committed =
-        fetchOffsets(router, config.group, config.stream, generations.keySet(), timeout);
-    if (config.start == Start.OLDEST) {
-      return committed;
-    }
-    var offsets = new HashMap<>(fixedStarts);
-    offsets.keySet().removeIf(it -> committed.containsKey(it) || !generations.containsKey(it));
-    var unfixed = new HashMap<Integer, Start>();
-    generations.keySet().stream()
-        .filter(it -> !committed.containsKey(it) && !offsets.containsKey(it))
-        .forEach(it -> unfixed.put(it, config.start));
-    offsets.putAll(Tail.resolveOffsets(router, stream, unfixed, timeout));
-    committed.putAll(offsets);
-    var commits = new ArrayList<PartitionCommit>();
-    offsets.forEach(
-        (partition, offset) ->
-            commits.add(
-                PartitionCommit.newBuilder()
-                    .setPartition(partition)
-                    .setGeneration(generations.get(partition))
-                    .setExpected(0)
-                    .setOffset(offset)
-                    .build()));
-    // A newer fetch may have started at offset 0. This commit would then skip events.
-    if (!result.isCancelled()) {
-      committer.commit(member, commits);
-    }
-    return committed;
   }
 
   /** With no partitions, it fetches all. */

@@ -169,7 +169,7 @@ final class Session {
       heartbeat.setIdleMs(millis(Duration.ofNanos(Time.now() - since)));
     }
     if (known.generation == 0) {
-      heartbeat.setStreamId(streamId);
+      heartbeat.setStreamId(streamId).setStart(config.start.position(0));
     }
     if (config.instance != null) {
       heartbeat.setInstance(config.instance);
