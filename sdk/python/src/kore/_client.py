@@ -14,7 +14,7 @@ from ._batch import Batch, Headers, set_key
 from ._codec import read_of, row_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
-from ._errors import KoreError, NotAttemptedError, Reason, is_outage, unexpected_response
+from ._errors import KoreError, NotAttemptedError, Reason, check_process, is_outage, unexpected_response
 from ._first_send import FirstSend
 from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
@@ -52,12 +52,20 @@ _JOIN_RETRY_DELAY = 0.2
 
 
 class AsyncClient:
-    """A connection to a cluster, for the tasks of one event loop. One is enough for a process."""
+    """A connection to a cluster, for the tasks of one event loop. One is enough for a process.
+
+    Connect after any fork. In a child, each use of the client, its tails or its consumers raises `RuntimeError`.
+    """
 
     def __init__(self, router: Router) -> None:
         """Use `connect`."""
         self._router = router
-        self._requests = Requests(router)
+        self._own_requests = Requests(router)
+
+    @property
+    def _requests(self) -> Requests:
+        check_process(self._router.pid)
+        return self._own_requests
 
     @classmethod
     async def connect(cls, config: Config | None = None) -> Self:

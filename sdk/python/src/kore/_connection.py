@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import os
+import socket
 import struct
 from collections.abc import Callable
 from time import monotonic
 from typing import cast
+from weakref import WeakSet
 
 from google.protobuf.message import DecodeError
 
@@ -52,6 +55,8 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.socket = transport.get_extra_info("socket")
+        _connections.add(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(exc)
@@ -112,6 +117,25 @@ class Connection(asyncio.Protocol):
                     raise refusal_of(response.not_attempted)
                 return response
         raise ConnectionError(str(self.failure))
+
+
+_connections: WeakSet[Connection] = WeakSet()
+
+
+def _detach_sockets() -> None:
+    """Points a child's copy of each descriptor at a dead socket, so that it cannot take the parent's responses.
+
+    Closing the transports would not do: that removes them from the poller, which the parent shares.
+    """
+    for connection in _connections:
+        if connection.failure is None and connection.socket.fileno() >= 0:
+            with socket.socket() as dead:
+                os.dup2(dead.fileno(), connection.socket.fileno(), inheritable=False)
+    _connections.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_detach_sockets)
 
 
 async def dial(config: Config, address: str, destination: bytes) -> Connection:

@@ -9,7 +9,7 @@ from typing import Any, Self
 
 from ._batch import Batch
 from ._config import GroupConfig
-from ._errors import KoreError, NotAttemptedError, Reason, is_outage, unavailable
+from ._errors import KoreError, NotAttemptedError, Reason, check_process, is_outage, unavailable
 from ._owned import Commit, OwnedPartitions, offset_commit
 from ._requests import Requests
 from ._session import RETRY_DELAY, Committer, Session, log
@@ -158,6 +158,7 @@ class AsyncConsumer:
 
     async def leave(self) -> None:
         """Gives the partitions to the other members at once. With `auto_commit`, it first commits every poll."""
+        check_process(self._requests.router.pid)
         deadline = monotonic() + self._requests.timeout
         try:
             await self._commit_and_close()
@@ -192,6 +193,7 @@ class AsyncConsumer:
             log.warning("a member did not leave group %s cleanly: %s", self._config.group, error)
 
     async def _commit_and_close(self) -> None:
+        check_process(self._requests.router.pid)
         try:
             if not self._is_closed:
                 self._finish_polled()
@@ -220,6 +222,7 @@ class AsyncConsumer:
         return receipt
 
     def _check_open(self) -> None:
+        check_process(self._requests.router.pid)
         if self._is_closed:
             raise NotAttemptedError(Reason.CLOSED, "the consumer is closed")
 
@@ -301,6 +304,7 @@ class AsyncConsumer:
 
     def _restart_reading(self) -> None:
         """Discards all that has not been delivered, and reads on from the positions."""
+        check_process(self._requests.router.pid)
         if self._tail:
             self._tail.close()
         if self._fetch:

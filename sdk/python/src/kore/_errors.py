@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from enum import StrEnum, auto
 
 from ._values import Key, RequestId
@@ -126,6 +127,12 @@ class UnknownOutcomeError(KoreError):
 
 class DamagedPageError(KoreError):
     """A page of events failed its checks. Reading on would skip events."""
+
+
+def check_process(owner: int) -> None:
+    """Raises in any process but `owner`. A child would share its parent's sockets, and its members of groups."""
+    if os.getpid() != owner:
+        raise RuntimeError(f"process {owner} connected this Kore client before a fork: connect again in each process")
 
 
 def is_outage(error: BaseException) -> bool:

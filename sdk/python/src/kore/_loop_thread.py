@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from ._errors import NotAttemptedError, Reason
+from ._errors import NotAttemptedError, Reason, check_process
 
 T = TypeVar("T")
 
@@ -33,14 +33,17 @@ class LoopThread:
         self._loop.close()
 
     def submit(self, work: Coroutine[Any, Any, T]) -> Future[T]:
-        if os.getpid() != self._pid or threading.current_thread() is self._thread:
+        try:
+            check_process(self._pid)
+            if threading.current_thread() is self._thread:
+                raise RuntimeError("a Client cannot be used from one of its own callbacks")
+            with self._lock:
+                if self.is_stopped:
+                    raise NotAttemptedError(Reason.CLOSED, "the client is closed")
+                return asyncio.run_coroutine_threadsafe(work, self._loop)
+        except (RuntimeError, NotAttemptedError):
             work.close()
-            raise RuntimeError("a Client cannot be used after a fork, or from one of its own callbacks")
-        with self._lock:
-            if self.is_stopped:
-                work.close()
-                raise NotAttemptedError(Reason.CLOSED, "the client is closed")
-            return asyncio.run_coroutine_threadsafe(work, self._loop)
+            raise
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         future = self.submit(work)

@@ -6,6 +6,7 @@ Any of its beliefs may be stale. A wrong one costs a refusal or a wait, but neve
 from __future__ import annotations
 
 import asyncio
+import os
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
@@ -16,7 +17,7 @@ from ._clock import IdClock
 from ._cluster_map import CONTROL, ClusterMap
 from ._config import Config
 from ._connection import DIAL_ERRORS, Connection, destination, dial
-from ._errors import KoreError, NotAttemptedError, Reason, unavailable
+from ._errors import KoreError, NotAttemptedError, Reason, check_process, unavailable
 from ._pipeline import Pipeline, describe_frame
 from ._seeds import describe_any
 from ._waiting import Signal
@@ -48,6 +49,7 @@ class Router:
     def __init__(self, config: Config, description: ClusterDescription, asked_at: float) -> None:
         self.config = config
         self.loop = asyncio.get_running_loop()
+        self.pid = os.getpid()
         self.clock = IdClock()
         self.nodes: dict[int, Node] = {}
         self.changed = Signal()
@@ -78,6 +80,7 @@ class Router:
         return task
 
     async def close(self) -> None:
+        check_process(self.pid)
         self.is_closed = True
         for node in self.nodes.values():
             if node.pipeline:
@@ -90,6 +93,7 @@ class Router:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def check_open(self) -> None:
+        check_process(self.pid)
         if self.is_closed:
             raise NotAttemptedError(Reason.CLOSED, "the client is closed")
 
@@ -182,6 +186,7 @@ class Router:
             self.spawn(self._connect(node))
 
     async def dial(self, id: int) -> Connection:
+        check_process(self.pid)
         return await dial(self.config, self.map.addresses.get(id, ""), destination(self.map.cluster, id))
 
     async def _connect(self, node: Node) -> None:

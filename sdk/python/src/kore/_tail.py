@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Mapping
 from time import monotonic
 from typing import Self
 
-from ._errors import DamagedPageError, unavailable
+from ._errors import DamagedPageError, check_process, unavailable
 from ._records import decode_page
 from ._requests import Requests
 from ._subscriptions import Subscriptions
@@ -31,6 +31,7 @@ class AsyncTail:
         is_whole: bool = False,
         may_be_stale: bool = False,
     ) -> None:
+        self._pid = requests.router.pid
         self._ready = ready or Signal()
         self._subscriptions = Subscriptions(requests, stream, starts, self._ready, is_whole, may_be_stale)
         self._damage: DamagedPageError | None = None
@@ -55,6 +56,7 @@ class AsyncTail:
         return records
 
     def _take(self) -> list[Record]:
+        check_process(self._pid)
         records = list(self._rest)
         self._rest.clear()
         if self._damage is None:
@@ -73,6 +75,7 @@ class AsyncTail:
         return records
 
     def close(self) -> None:
+        check_process(self._pid)
         self._subscriptions.close()
 
     async def __aiter__(self) -> AsyncIterator[Record]:
