@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kore_client::{Client, Consumer, ConsumerBuilder, ConsumerRecord, Start};
 use kore_model::{Name, Timestamp};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::failure::Failure;
 use crate::output::{Output, count, note};
@@ -34,9 +35,12 @@ impl Consume {
         // Poll one event at a time, so that no offset is committed before its event is printed.
         let mut consumer =
             joining.events_per_poll(1).auto_commit_interval(COMMIT_INTERVAL).join().await?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
         let printed = tokio::select! {
             printed = self.print(&mut consumer, output) => printed,
-            _ = tokio::signal::ctrl_c() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
         };
         let left = consumer.leave().await;
         printed.and(left.map_err(Failure::from))
