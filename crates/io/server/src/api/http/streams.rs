@@ -188,7 +188,9 @@ pub async fn tail(
         None
     });
     let chunks = chunks.map(io::Result::Ok);
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)).into_response())
+    // By default nginx holds a response back until a buffer is full.
+    let headers = [(CONTENT_TYPE.as_str(), "application/x-ndjson"), ("x-accel-buffering", "no")];
+    Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
 impl PageParameters {

@@ -177,6 +177,13 @@ async fn a_tail_says_where_it_starts_and_why_it_ends() {
     assert_eq!(tail.next().await, None);
 }
 
+#[tokio::test]
+async fn a_tail_tells_proxies_not_to_buffer_it() {
+    let kore = Kore::start_with_http(1).await;
+    let tail = kore.http(0).open("GET", &format!("/v1/streams/{STREAM}/tail"), None).await.unwrap();
+    assert_eq!(tail.headers()["x-accel-buffering"], "no");
+}
+
 /// Writers retry on any node under one key, and a reader resumes its tail on any node. With four
 /// nodes, each must forward some writes and relay some partitions.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
