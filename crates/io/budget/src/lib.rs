@@ -63,7 +63,13 @@ impl ClientMemory {
     /// Takes a slot for a connection that has buffers even when it is idle. Returns `None` if there
     /// are too many, or the user has had its share.
     pub fn connection_slot(&self, user: Option<&str>) -> Option<FairPermit> {
-        self.connections.take(user, 1)
+        let slot = self.connections.take(user, 1);
+        if slot.is_none() {
+            warn_of_refused_connection(
+                "the memory limit allows no more, or its user has its share",
+            );
+        }
+        slot
     }
 
     /// The bytes that are claimed now.
@@ -75,6 +81,14 @@ impl ClientMemory {
     /// this.
     pub fn evictions(&self) -> u64 {
         self.requests.evictions() + self.responses.evictions()
+    }
+}
+
+/// Tells the operator, now and then, that the node turns connections away.
+pub fn warn_of_refused_connection(why: &str) {
+    static LIMIT: LogLimit = LogLimit::new();
+    if let Some(skipped) = LIMIT.admit() {
+        tracing::warn!(skipped, "no room for a new connection: {why}");
     }
 }
 

@@ -12,19 +12,27 @@ use crate::security::{PendingLogin, Principal, Protocol};
 use crate::shared::client_connection::ClientConnection;
 use crate::shared::inbox::InboxMessage;
 
-/// A connection that is on its way to the gRPC server's runtime.
-pub(super) type AcceptedSocket = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);
+/// A connection that is on its way to the gRPC server's runtime, with whether its descriptor is one of
+/// those that clients may have.
+pub(super) type AcceptedSocket =
+    (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin, bool);
 
 impl ClientAcceptor {
     /// Logs the connection in, and picks its protocol by `first_byte`, which the listener has
-    /// peeked at but not consumed. A gRPC connection logs in later, with each request.
+    /// peeked at but not consumed. A gRPC connection logs in later, with each request. Unless the
+    /// node `has_room` for a client, only a gRPC connection stays, because it may be an operator's.
     pub async fn admit(
         &self,
         mut socket: MaybeTlsStream,
         mut first_byte: u8,
         from: SocketAddr,
         mut pending: PendingLogin,
+        has_room: bool,
     ) -> io::Result<()> {
+        if !has_room && [login::MAGIC[0], framed::MAGIC[0], pushes::MAGIC[0]].contains(&first_byte)
+        {
+            return Ok(());
+        }
         let node = &self.api.node;
         let mut principal = (!node.security.is_on()).then_some(Principal::UNCHECKED);
         if principal.is_none() && first_byte == login::MAGIC[0] {
@@ -34,7 +42,7 @@ impl ClientAcceptor {
         }
         let is_pipeline = first_byte == framed::MAGIC[0];
         if !is_pipeline && first_byte != pushes::MAGIC[0] {
-            _ = self.grpc.send((socket.into_mio()?, from, pending)).await;
+            _ = self.grpc.send((socket.into_mio()?, from, pending, has_room)).await;
             return Ok(());
         }
         let Some(principal) = principal else {

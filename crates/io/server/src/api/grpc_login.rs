@@ -3,6 +3,10 @@
 //! The token is checked before the request's message is read. A connection counts against the
 //! quota of the first user to use it, and is closed when that user's token is revoked, or if
 //! nobody logs in on it in time.
+//!
+//! A node that has no room for another client must still answer status calls, or the planner would take
+//! it for dead. So such a connection is *spare*: it serves only operators' methods, and soon closes.
+//! See `journal/spare-connections.md`.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind, IoSlice};
@@ -10,6 +14,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -21,12 +26,13 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::SetOnce;
 use tonic::body::Body;
-use tonic::codegen::http::{HeaderMap, Request, Response, header};
+use tonic::codegen::http::request::Parts;
+use tonic::codegen::http::{Request, Response, header};
 use tonic::server::NamedService;
 use tonic::transport::server::Connected;
 use tower::Service;
 
-use crate::security::{PendingLogin, Principal, Protocol};
+use crate::security::{PendingLogin, PendingLogins, Principal, Protocol};
 use crate::shared::inbox::BUSY;
 use crate::shared::node::Node;
 
@@ -35,12 +41,14 @@ use crate::shared::node::Node;
 /// megabytes.
 const ANONYMOUS_BYTES_MAX: usize = 64 << 10;
 const ANONYMOUS_REQUESTS_MAX: usize = 32;
+const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A client's connection, as the gRPC server reads and writes it.
 pub struct GrpcSocket {
     stream: MaybeTlsStream,
     connection: GrpcConnection,
-    /// Completes when the connection must be closed. It is `None` for a peer, and without security.
+    /// Completes when the connection must be closed. It is `None` if the connection need not log in,
+    /// and is not spare.
     expiry: Option<BoxFuture<'static, ()>>,
     anonymous_bytes: usize,
 }
@@ -50,6 +58,7 @@ pub struct GrpcSocket {
 pub struct GrpcConnection {
     pub from: SocketAddr,
     node_key: Option<kore_control::NodeKey>,
+    is_spare: bool,
     owner: Arc<ConnectionOwner>,
 }
 
@@ -77,24 +86,30 @@ impl<S> Authenticated<S> {
 }
 
 impl GrpcSocket {
-    /// Returns `None` if the node has too many connections. One that must log in counts among the
-    /// pending logins until it has.
+    /// One that must log in counts among the pending logins until it has. A spare one counts in
+    /// `reserve`, where the busiest address loses its oldest. A peer with a certificate needs no room.
     pub fn new(
         stream: MaybeTlsStream,
         from: SocketAddr,
         mut login: PendingLogin,
+        has_room: bool,
         node: Arc<Node>,
         memory: &ClientMemory,
-    ) -> Option<Self> {
-        let node_key = stream.node_key();
-        let can_expire = node.security.is_on() && node_key.is_none();
+        reserve: &Arc<PendingLogins>,
+    ) -> Self {
+        let (node_key, is_secured) = (stream.node_key(), node.security.is_on());
+        let slot = (has_room && !is_secured).then(|| memory.connection_slot(None)).flatten();
+        let is_spare = if is_secured { !has_room && node_key.is_none() } else { slot.is_none() };
+        if is_spare {
+            login = reserve.enter(from.ip(), SPARE_LIFETIME);
+        }
         let owner = Arc::new(ConnectionOwner {
             principal: SetOnce::new(),
-            slot: Mutex::new(if can_expire { None } else { Some(memory.connection_slot(None)?) }),
+            slot: Mutex::new(slot),
             memory: memory.clone(),
             waiting: Arc::default(),
         });
-        let connection = GrpcConnection { from, node_key, owner: owner.clone() };
+        let connection = GrpcConnection { from, node_key, is_spare, owner: owner.clone() };
         let expiry = async move {
             let principal = login.run(owner.principal.wait()).await;
             drop(login);
@@ -102,8 +117,8 @@ impl GrpcSocket {
                 node.auth.revocation(principal).await;
             }
         };
-        let expiry = can_expire.then(|| expiry.boxed());
-        Some(Self { stream, connection, expiry, anonymous_bytes: 0 })
+        let expiry = (is_spare || is_secured && node_key.is_none()).then(|| expiry.boxed());
+        Self { stream, connection, expiry, anonymous_bytes: 0 }
     }
 
     /// Returns the stream, or an error once the connection has expired.
@@ -119,7 +134,7 @@ impl GrpcSocket {
 }
 
 impl GrpcConnection {
-    async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, NotAttempted> {
+    async fn log_in(&self, node: &Node, head: &Parts) -> Result<Principal, NotAttempted> {
         if let Some(key) = self.node_key {
             let principal = Principal::node(key, self.from, Protocol::Grpc);
             node.auth.check_token(&principal)?;
@@ -129,16 +144,21 @@ impl GrpcConnection {
         if waiting.as_ref().is_some_and(|it| Arc::strong_count(it) > ANONYMOUS_REQUESTS_MAX) {
             return Err(BUSY);
         }
-        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let value = head.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let token = value.and_then(|value| value.split_once(' '));
         let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         let principal =
             node.auth.authenticate(token.map(|it| it.1), self.from, Protocol::Grpc).await?;
         let mut slot = self.owner.slot.lock();
-        if !self.owner.principal.initialized() {
+        if !self.owner.principal.initialized() && !self.is_spare {
             node.auth.count_connection(&principal)?;
-            *slot = Some(self.owner.memory.connection_slot(principal.user()).ok_or(BUSY)?);
-            _ = self.owner.principal.set(principal.clone());
+            *slot = self.owner.memory.connection_slot(principal.user());
+            // With no slot it gets no owner, and so expires as a pending login.
+            if slot.is_some() {
+                _ = self.owner.principal.set(principal.clone());
+            } else if !is_for_operators(head.uri.path()) {
+                return Err(BUSY);
+            }
         }
         Ok(principal)
     }
@@ -164,6 +184,17 @@ fn permission_for(path: &str) -> Option<Permission<'static>> {
     }
 }
 
+/// Whether a method is served on a connection for which the node has no room.
+fn is_for_operators(path: &str) -> bool {
+    permission_for(path).is_some()
+        || matches!(
+            path,
+            "/kore.v1.Kore/Describe"
+                | "/kore.v1.Kore/AlterCluster"
+                | "/grpc.health.v1.Health/Check"
+        )
+}
+
 impl<S> Service<Request<Body>> for Authenticated<S>
 where
     S: Service<
@@ -184,7 +215,12 @@ where
     }
 
     fn call(&mut self, request: Request<Body>) -> S::Future {
-        if !self.node.security.is_on() {
+        let is_spare = request.extensions().get::<GrpcConnection>().is_some_and(|it| it.is_spare);
+        if is_spare && !is_for_operators(request.uri().path()) {
+            return Box::pin(std::future::ready(
+                Ok(kore_wire::status::to_status(BUSY).into_http()),
+            ));
+        } else if !self.node.security.is_on() {
             return self.inner.call(request);
         }
         let Self { node, mut inner } = self.clone();
@@ -193,7 +229,7 @@ where
             let principal = async {
                 let connection =
                     head.extensions.get::<GrpcConnection>().ok_or(Invalid::Unauthenticated)?;
-                let principal = connection.log_in(&node, &head.headers).await?;
+                let principal = connection.log_in(&node, &head).await?;
                 if let Some(needed) = permission_for(head.uri.path()) {
                     node.auth.authorize_call(&principal, needed, head.uri.path())?;
                     node.auth.charge(&principal, 0)?;

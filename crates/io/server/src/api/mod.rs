@@ -48,7 +48,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use kore_budget::{ClientMemory, FairPermit, FairPool};
 use kore_model::NotAttempted;
 use kore_wire::MESSAGE_BYTES_MAX;
@@ -77,8 +76,9 @@ use self::snapshots::SnapshotService;
 use crate::disk::gauges::ResourceGauges;
 use crate::fanout::Fanout;
 use crate::os::clock;
+use crate::os::sockets::DescriptorLimit;
 use crate::peer::forwarder::Forwarder;
-use crate::security::Principal;
+use crate::security::{PendingLogins, Principal};
 use crate::shared::inbox::{BUSY, RequestCost};
 use crate::shared::node::Node;
 
@@ -180,16 +180,17 @@ impl Api {
         let services = self.standard_services().add_service(Authenticated::new(&node, service));
         let (grpc, mut accepted) = mpsc::channel::<AcceptedSocket>(ACCEPT_QUEUE_MAX);
         let memory = self.memory.clone();
+        let reserve = PendingLogins::with_limit(DescriptorLimit::of_process().for_operators());
+        let reserve = Arc::new(reserve);
         let sockets = futures::stream::poll_fn(move |cx| {
-            let open = |(socket, from, login): AcceptedSocket| {
-                socket
-                    .into_tokio()
-                    .map(|it| GrpcSocket::new(it, from, login, node.clone(), &memory))
+            let open = |(socket, from, login, has_room): AcceptedSocket| {
+                let (socket, node) = (socket.into_tokio()?, node.clone());
+                let socket =
+                    GrpcSocket::new(socket, from, login, has_room, node, &memory, &reserve);
+                Ok::<_, std::io::Error>(EvictableSocket::new(socket))
             };
             accepted.poll_recv(cx).map(|arrival| arrival.map(open))
         });
-        let sockets =
-            sockets.try_filter_map(|it| std::future::ready(Ok(it.map(EvictableSocket::new))));
         self.runtime.spawn(expire_stalled_senders(self.memory.clone()));
         let memory = self.memory.clone();
         self.runtime.spawn(async move {

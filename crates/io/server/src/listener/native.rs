@@ -148,11 +148,12 @@ impl NativeListener {
             return peer::serve(socket, hello, self.local_node()).await;
         }
         match self.running.get() {
-            Some((_, clients)) if self.descriptors.admits_client(socket.tcp())? => {
-                let admitted = clients.admit(socket, first, from, pending).await;
+            Some((_, clients)) => {
+                let has_room = self.descriptors.admits_client(socket.tcp())?;
+                let admitted = clients.admit(socket, first, from, pending, has_room).await;
                 admitted.map_err(|it| self.security.audit_malformed(from, Protocol::Framed, it))
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 

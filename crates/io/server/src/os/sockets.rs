@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use kore_budget::warn_of_refused_connection;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
@@ -26,6 +27,7 @@ const PERCENT_FOR_PEERS: u64 = 6;
 /// The percentage that is reserved for the connections on which tails are relayed from other nodes.
 const PERCENT_FOR_RELAYS: u64 = 12;
 const PERCENT_FOR_CLIENTS: u64 = 100 - PERCENT_FOR_FILES - PERCENT_FOR_PEERS - PERCENT_FOR_RELAYS;
+const OPERATORS_MAX: u64 = 256;
 
 /// The process's limit on open files, which decides whether one more connection may stay.
 #[derive(Clone, Copy)]
@@ -57,9 +59,18 @@ impl DescriptorLimit {
         (self.0.min(u32::MAX.into()) / 100 * PERCENT_FOR_RELAYS) as usize
     }
 
+    /// How many connections may stay for operators' calls while there is no room for clients.
+    pub fn for_operators(self) -> usize {
+        (self.0 / 50).clamp(4, OPERATORS_MAX) as usize
+    }
+
     /// The system gives out the lowest free descriptor, so a high one means that few are left.
     fn is_in_reserve(self, socket: &TcpStream, percent: u64) -> bool {
-        socket.as_raw_fd() as u64 >= self.0 - self.0 / 100 * percent
+        let is_in_reserve = socket.as_raw_fd() as u64 >= self.0 - self.0 / 100 * percent;
+        if is_in_reserve {
+            warn_of_refused_connection("too few file descriptors are left; raise `ulimit -n`");
+        }
+        is_in_reserve
     }
 }
 

@@ -50,7 +50,11 @@ impl PendingLogins {
     pub fn new(memory_limit: u64) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let limit = PENDING_MAX.min(descriptors / 4).min(memory_limit / 8 / CONNECTION_BYTES);
-        Self { limit: limit.max(1) as usize, state: Mutex::default() }
+        Self::with_limit(limit.max(1) as usize)
+    }
+
+    pub fn with_limit(limit: usize) -> Self {
+        Self { limit, state: Mutex::default() }
     }
 
     /// Registers a connection that must log in within `time`, and evicts another if necessary.

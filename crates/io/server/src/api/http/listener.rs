@@ -10,7 +10,7 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use kore_budget::FairPool;
+use kore_budget::{FairPool, warn_of_refused_connection};
 use tokio::net::{TcpListener, TcpStream};
 use tower::ServiceExt;
 use tracing::debug;
@@ -115,7 +115,9 @@ async fn serve(
     let serving = server.serve_connection(TokioIo::new(socket), service);
     let take_slot = || {
         let slot = slots.take(connection.principal().as_ref().and_then(Principal::user), 1);
-        slot.ok_or_else(|| io::Error::other("there are too many connections"))
+        slot.ok_or("the HTTP port has too many, or its user has its share")
+            .inspect_err(|why| warn_of_refused_connection(why))
+            .map_err(io::Error::other)
     };
     let hold_slot = async {
         if !security.is_on() {

@@ -203,7 +203,10 @@ async fn a_node_confirms_its_users_though_its_peers_have_no_room_for_a_client() 
     }
 
     let root = kore.client.to_builder();
-    kore.grpc(first, &root).describe(pb::DescribeRequest::default()).await.unwrap_err();
+    let partition = Some(pb::StreamPartitionRef { stream: STREAM.into(), partition: 0 });
+    let end = pb::EndOffsetRequest { partition, ..Default::default() };
+    let refusal = kore.grpc(first, &root).end_offset(end).await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::ResourceExhausted);
     let app = kore.settings(&token);
     until("the user is let in", async || {
         kore.grpc(last, &app).describe(pb::DescribeRequest::default()).await.is_ok()
