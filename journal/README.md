@@ -48,6 +48,7 @@ Read these five first:
 | [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) | What does an upgrade promise, and how is that tested? | All nodes stop, the version rises by itself, and CI opens what earlier releases wrote. | Stands. |
 | [tagged-records](tagged-records.md) | How can the map gain a field? | It is stored in MessagePack with names. Old layouts are frozen types, which are converted by name. | Stands. |
 | [placement](placement.md) | Where do replicas go? | On consecutive nodes of a ring, so that few pairs of failures cost a partition its quorum. A dead node stays a member. | Stands. |
+| [changing-racks](changing-racks.md) | Can a member change its rack? | Yes, at a restart. Balancing waits while only some nodes have one. | Stands. |
 | [health](health.md) | What does `healthy` mean? | Every partition can commit, and any one node can be stopped now. | Stands. |
 
 ## Old disks, clones and clocks
@@ -101,6 +102,7 @@ Read these five first:
 | [ballast](ballast.md) | How does a full disk find room for a rewrite? | The node owns that room in a file, and lends it to the draft. | Stands. |
 | [broken-links](broken-links.md) | What if a link breaks between two nodes that run? | A third node relays the connection, and nodes probe each other with new connections. | Stands. |
 | [client-memory](client-memory.md) | How much memory can clients hold? | All ports share two budgets, which evict the stalest connection. | Stands. |
+| [spare-connections](spare-connections.md) | How does a node that is full of clients answer status calls? | On brief spare connections, which serve only operators' methods. | Stands. |
 
 ## Threads and the network
 

@@ -50,7 +50,7 @@ def uses_of(
         "drop_table": lambda: client.drop_table(name),
         "tail": lambda: client.tail(name),
         "join": lambda: client.join(kore.GroupConfig(name, name)),
-        "process": lambda: client.process(kore.GroupConfig(name, name), kore.RetryPolicy(name), print),
+        "process": lambda: client.process(kore.GroupConfig(name, name), kore.RetryPolicy("dead"), print),
         "tail.poll": lambda: tail.poll(0),
         "tail.close": tail.close,
         "consumer.poll": lambda: consumer.poll(0),

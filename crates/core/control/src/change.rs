@@ -166,6 +166,11 @@ pub enum MetadataChange {
     },
     /// Changes [`ClusterMap::standby`].
     Standby(crate::StandbyChange),
+    /// Records that a node has restarted with another rack. Only that node proposes it.
+    SetRack {
+        node: NodeId,
+        rack: String,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -245,6 +250,7 @@ impl ClusterMap {
             MetadataChange::EnableTier(id) => self.tier = self.tier.or(Some(id)),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,
             MetadataChange::SetAddress { node, address } => self.set_address(node, address)?,
+            MetadataChange::SetRack { node, rack } => self.set_rack(node, rack)?,
             MetadataChange::CreateTable { name } => self.create_table(name)?,
             MetadataChange::CreateTableWithChanges { table, stream, retention } => {
                 self.create_table_with_changes(table, stream, retention)?;

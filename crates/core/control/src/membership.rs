@@ -63,7 +63,13 @@ impl ClusterMember {
     fn check(&self) -> Result<(), Invalid> {
         if !(1..=LABEL_BYTES_MAX).contains(&self.address.len()) {
             return Err(Invalid::Malformed("an address is `host:port`".into()));
-        } else if self.rack.len() > LABEL_BYTES_MAX {
+        }
+        self.check_rack()
+    }
+
+    /// Checks the size of the rack's name.
+    pub fn check_rack(&self) -> Result<(), Invalid> {
+        if self.rack.len() > LABEL_BYTES_MAX {
             return Err(Invalid::Malformed("the name of the rack is too long".into()));
         }
         Ok(())
@@ -155,6 +161,33 @@ impl ClusterMap {
             self.write_address(node, address);
         }
         Ok(())
+    }
+
+    /// Moves a member to another rack, and to the place on the ring that suits it. The planner then moves
+    /// the replicas. See `journal/changing-racks.md`.
+    pub(crate) fn set_rack(&mut self, node: NodeId, rack: String) -> Result<(), Invalid> {
+        let old = self.member(node)?.clone();
+        if old.rack == rack {
+            return Ok(());
+        }
+        let member = ClusterMember { rack, ..old.clone() };
+        member.check_rack()?;
+        self.members.insert(node, member);
+        if !old.rack.is_empty() {
+            self.ring.retain(|other| *other != node);
+            self.ring.insert(self.ring_position_for(node), node);
+        } else if self.nodes_awaiting_a_rack().is_empty() {
+            self.ring = self.interleave(&self.ring);
+        }
+        Ok(())
+    }
+
+    /// The active nodes that have no rack, if any other has one. They would count as one rack, so the
+    /// first few nodes to get racks would be given most of the replicas.
+    pub fn nodes_awaiting_a_rack(&self) -> Vec<NodeId> {
+        let active = self.nodes().filter(|(_, it)| it.state == NodeState::Active);
+        let (without, with): (Vec<_>, Vec<_>) = active.partition(|(_, it)| it.rack.is_empty());
+        without.into_iter().map(|(node, _)| node).filter(|_| !with.is_empty()).collect()
     }
 
     fn write_address(&mut self, node: NodeId, address: String) {

@@ -2,7 +2,7 @@
 //!
 //! The nodes are arranged in a ring, and each starts one copyset: itself and the next few nodes in
 //! other racks. There are only as many copysets as nodes, so two failures seldom hit the same
-//! group. A node keeps its position on the ring for life, so a join or a failure changes only
+//! group. A node keeps its position on the ring unless its rack changes, so a join or a failure changes only
 //! the copysets around it.
 
 use std::collections::BTreeMap;

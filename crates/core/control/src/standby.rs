@@ -71,6 +71,7 @@ impl MetadataChange {
             | Self::Restore(_)
             | Self::TrustDisks(_)
             | Self::SetAddress { .. }
+            | Self::SetRack { .. }
             | Self::DeclareLost(_)
             | Self::ReportVersions { .. }
             | Self::RaiseClusterVersion(_)

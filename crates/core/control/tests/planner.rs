@@ -87,6 +87,10 @@ impl Fleet {
         .unwrap();
     }
 
+    fn set_rack(&mut self, node: u32, rack: impl ToString) {
+        self.apply(MetadataChange::SetRack { node: NodeId(node), rack: rack.to_string() }).unwrap();
+    }
+
     fn set(&mut self, node: u32, state: NodeState) -> Result<(), NotAttempted> {
         self.apply(MetadataChange::SetNodeState { node: NodeId(node), state })
     }
@@ -168,6 +172,31 @@ fn a_new_cluster_is_placed_across_racks_and_left_alone() {
     let fleet = Fleet::new(40, 5);
     let racks = fleet.map.control.replicas.iter().map(|node| &fleet.map.members[node].rack);
     assert_eq!(racks.collect::<BTreeSet<_>>().len(), 5);
+}
+
+#[test]
+fn replicas_move_apart_once_the_last_node_has_been_given_a_rack() {
+    for (nodes, racks) in [(6, 3), (39, 3), (40, 4)] {
+        let mut fleet = Fleet::new(nodes, 1);
+        fleet.map.members.values_mut().for_each(|member| member.rack.clear());
+        let placed = fleet.map.placements.clone();
+        for node in 1..=nodes {
+            fleet.run(3);
+            assert_eq!(fleet.map.placements, placed, "before node {node} has a rack");
+            fleet.set_rack(node, (node - 1) * racks / nodes);
+        }
+        fleet.run(200);
+        fleet.assert_settled(3);
+    }
+}
+
+#[test]
+fn a_node_that_changes_its_rack_shares_no_group_with_its_new_rack() {
+    let mut fleet = Fleet::new(40, 4);
+    fleet.set_rack(1, 3);
+    fleet.run(200);
+    fleet.assert_settled(3);
+    assert!(fleet.copied < 3 * fleet.map.placements.len() / 4, "{} copies", fleet.copied);
 }
 
 #[test]

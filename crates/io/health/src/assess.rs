@@ -64,7 +64,10 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
     let index = StatusIndex::new(map, statuses);
     findings.add(index.broken_links());
     findings.add(index.tier_awaits_nodes());
-    findings.add(small_racks(map));
+    match map.nodes_awaiting_a_rack() {
+        nodes if nodes.is_empty() => findings.add(small_racks(map)),
+        nodes => findings.add([ProblemCause::NoRack { nodes }]),
+    }
     findings.add(too_few_raft_groups(map));
     for group in index.waiting_for_room(now) {
         findings.add_for(map, group, [ProblemCause::NoRoomToMove]);

@@ -167,6 +167,10 @@ pub enum ProblemCause {
         raft_groups: u32,
         nodes: u32,
     },
+    /// These nodes have no rack, and others have one.
+    NoRack {
+        nodes: Vec<NodeId>,
+    },
     /// A rack has so few nodes that each holds many more replicas than those of other racks.
     SmallRack {
         rack: String,
@@ -203,6 +207,7 @@ impl Problem {
                 | NoRedundancy
                 | NoRoomToMove
                 | SmallRack { .. }
+                | ProblemCause::NoRack { .. }
                 | ProblemCause::TooFewRaftGroups { .. }
                 | WrongClock { .. }
                 | Slow { .. }
@@ -305,6 +310,13 @@ impl Display for Problem {
                 f,
                 "The cluster has outgrown its Raft groups: {nodes} nodes share {raft_groups}, so some lead none.\n  \
                  Further nodes will add little. `kore restore --raft-groups` makes a cluster with more."
+            ),
+            ProblemCause::NoRack { nodes } => write!(
+                f,
+                "Only some nodes have a rack: {} without, such as node {}.\n  \
+                 Replicas are not balanced or spread over racks until you restart each of those with --rack.",
+                nodes.len(),
+                nodes[0]
             ),
             ProblemCause::SmallRack { rack, replicas_each, others_each } => {
                 write!(

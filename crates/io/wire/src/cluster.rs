@@ -282,6 +282,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::Supersede(_)
             | MetadataChange::ReserveNumbers { .. }
             | MetadataChange::SetAddress { .. }
+            | MetadataChange::SetRack { .. }
             | MetadataChange::RecordLiveness(_)
             | MetadataChange::StartMoves(_)
             | MetadataChange::FinishMoves(_) => return Self::default(),

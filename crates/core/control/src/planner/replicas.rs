@@ -64,7 +64,8 @@ pub(super) fn plan<'a>(view: &'a PlannerView, room: NodeRoom<'a>) -> Vec<Placeme
         let short = partitions().filter(|(_, it)| it.replicas.len() < size);
         let short = short.filter(|&(group, _)| view.waits_only_for_data(group));
         short.for_each(|(group, _)| balancer.move_to_nearest(group));
-
+    }
+    if urgent.is_empty() && view.all_holders_answer() && map.nodes_awaiting_a_rack().is_empty() {
         let sorted = |nodes: &Vec<NodeId>| nodes.iter().copied().collect::<BTreeSet<_>>();
         let copysets: BTreeSet<_> = balancer.copysets.iter().map(sorted).collect();
         let stable = partitions().filter(|&(group, _)| view.is_stable(group));

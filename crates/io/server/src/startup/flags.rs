@@ -93,8 +93,8 @@ pub struct ServeArgs {
     /// Has no effect: a node founds a cluster only on `kore cluster init`
     #[arg(long, hide = true)]
     pub join_only: bool,
-    /// Nodes that may fail together; a partition's replicas are kept in different ones. Fixed when
-    /// the node joins
+    /// Nodes that may fail together; a partition's replicas are kept in different ones. If it
+    /// changes at a restart, replicas move
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
     /// Where this node keeps its data [default: kore-data]

@@ -202,6 +202,24 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
     }
 }
 
+/// Keeps the rack that the node was started with in the map, for ever. A node that was started with none
+/// keeps the one that it has.
+pub async fn register_rack(node: Arc<Node>, rack: String) {
+    let mut backoff = Backoff::default();
+    loop {
+        let map = node.view.map();
+        let old = &map.members[&node.id].rack;
+        if rack.is_empty() || *old == rack || map.is_retired(node.id) {
+            node.view.map_after(map.version).await;
+            continue;
+        }
+        warn!(from = ?old, to = ?rack, "changing this node's rack, which moves replicas");
+        let change = MetadataChange::SetRack { node: node.id, rack: rack.clone() };
+        propose(&node.security, &map, MetadataProposal { token: rand::random(), change }).await;
+        sleep(backoff.next(map.ring.len())).await;
+    }
+}
+
 /// Keeps the key of the node's certificate in the map, for ever, so that its removal can revoke that.
 pub async fn report_key(node: Arc<Node>) {
     let mut backoff = Backoff::default();

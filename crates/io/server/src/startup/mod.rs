@@ -156,6 +156,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         routes: Vec::new(),
         is_single_node: false,
     };
+    info.member().check_rack().map_err(Error::Settings)?;
     let listener = Arc::new(NativeListener::new(info, security.clone()));
     let http = runtimes.http.block_on(HttpGateway::start(
         options.http(),
@@ -327,6 +328,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     runtimes.clients.spawn(probe::run(node.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
+    runtimes.peers.spawn(joining::register_rack(node.clone(), listener.node_info().rack));
     runtimes.peers.spawn(joining::report_key(node.clone()));
     runtimes.peers.spawn(joining::register_address(peers, listener.node_info()));
     runtimes.peers.spawn(joining::ask_if_retired(node.clone(), listener.node_info()));
