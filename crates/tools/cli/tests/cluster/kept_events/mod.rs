@@ -79,7 +79,8 @@ impl Trial {
             }
         }
         // Its checkpoints write every event to a segment.
-        kore.run(&format!("backup create {}", Store::new().location())).text();
+        let store = Store::new();
+        kore.run(&format!("backup create {}", store.location())).text();
         let mut trial = Self { kore, streams, rng, tier: TempDir::new().unwrap() };
         trial.set_limits().await;
         trial.check().await;
