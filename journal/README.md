@@ -56,6 +56,7 @@ Read these five first:
 | entry | question | decision | status |
 |---|---|---|---|
 | [old-disks](old-disks.md) | What if a node restarts on an old copy of its disk? | A restarted replica takes no part in Raft until it has heard from every other replica, or a peer attests that its disk is complete. | Probation stands. `flush-record` replaces attestors. |
+| [accepted-gaps](accepted-gaps.md) | What ends a gap that no replica can fill? | An operator logs its range, and nothing is stored or deleted. A filler batch made a returning replica delete the real events. | Stands. |
 | [backup-marker](backup-marker.md) | How does a backup know that its directory is the right one? | `kore backup init` leaves a marker on the volume. A look at `/etc/fstab` missed every other kind of mount. | Stands. |
 | [continuous-backup](continuous-backup.md) | How is a cluster restored to any time? | Replicas keep their entries for a few seconds, and a backup stores them between cuts. A restore replays them from a base. | Stands. |
 | [one-cut](one-cut.md) | How is a promotion decided once? | A promotion is a record that only grows, and a write counts only once the store has shown it. | Stands. |

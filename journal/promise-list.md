@@ -184,7 +184,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 123. A node may restart at another address. If seeds are names, all may move at once. *(restarts, When a restarted node waits)*
 124. `recover --dry-run` shows the nodes to remove, each group's survivor and what may be lost. `recover` lists the batches that were under way, with their keys. *(runbooks, A majority is gone for good)*
 125. A tear that Kore can prove is logged, raises `kore_torn_batches`, and keeps the status unhealthy until `clear-torn-batches`. *(backup, Disk snapshots are not a backup)*
-126. Events that no replica has are listed by the status and by `kore stream gaps`. Consumers stop at such a gap and never skip it, until `kore stream trim` or retention passes it. *(runbooks, No replica has some events; storage, Events)*
+126. Events that no replica has are listed by the status and by `kore stream gaps`. Consumers stop at such a gap and never skip it, until `kore stream trim` or retention passes it. After `kore stream gaps --accept`, the status, backups, restores and a standby pass it, readers still get an error, and events that return are served again. *(runbooks, No replica has some events; storage, Events)*
 
 ## S. Cluster time
 
@@ -290,7 +290,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 199. Writes never wait for entries to be stored. Replicas keep them for ten minutes, in at most a quarter of the free memory. If none has, there is a gap, which cannot be restored, and a new base at once. *(backup, Continuous backup)*
 200. `follow` deletes only points and bases that no time within `--keep` needs, and never a backup that was taken by hand. `kore backup list` shows the spans that have points, and `kore_backup_lag_seconds` is the age of the newest cut that can be restored. *(backup, Continuous backup; Where it goes)*
 201. A restore point pauses writes for 0.8 s at most. After any pause, writes run for at least as long. If the command dies, replicas let go after a minute. *(backup, What it costs)*
-202. A backup has every event that a stream had at the cut, or it fails and says so. *(backup, What a backup holds)*
+202. A backup has every event that a stream had at the cut, outside accepted gaps, or it fails and says so. *(backup, What a backup holds)*
 203. A backup needs only `read:backup`, and the documented rights on the store. `?endpoint=` wins over the environment, credentials come in the documented order, and timeouts, 429 and 5xx are retried for `--stall-timeout`. A 403 for a missing key, or a stray key, fails no backup. *(backup, opening and Where it goes; CHANGELOG, What you will notice)*
 204. A restore needs an empty directory, and makes a cluster with a new ID. Nodes that were restored from different backups, flags or labels refuse each other. *(backup, Restoring)*
 

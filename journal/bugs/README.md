@@ -520,7 +520,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2205-backlog-of-tiny-objects](bug-2205-backlog-of-tiny-objects.md) | A backlog of slow writes took an object and a commit for each batch. | An object that is cut late takes up to a day of events. | Fixed. |
 | [bug-2210-image-of-memory-deletes-objects](bug-2210-image-of-memory-deletes-objects.md) | A snapshot of the nodes' memory deletes the original's objects. | None. | Open. |
 | [bug-2211-gap-beside-an-unlisted-object](bug-2211-gap-beside-an-unlisted-object.md) | After a recovery, events are a gap though an object has them. | None. | Open. |
-| [bug-2212-clearing-a-gap-deletes-earlier-events](bug-2212-clearing-a-gap-deletes-earlier-events.md) | Clearing a gap deletes the events before it. | None. | Open. |
+| [bug-2212-clearing-a-gap-deletes-earlier-events](bug-2212-clearing-a-gap-deletes-earlier-events.md) | Clearing a gap deleted the events before it. | `kore stream gaps --accept` logs the gap, and deletes nothing. | Fixed. |
 | [bug-2213-runaway-stream-with-no-quota](bug-2213-runaway-stream-with-no-quota.md) | A runaway stream with no quota can stop all new data. | Beside another stream, it is stopped by its growth. | Open for a lone stream. |
 | [bug-2214-list-of-objects-grows](bug-2214-list-of-objects-grows.md) | The list of a quiet stream's objects grew without end. | Small objects span a part of the history. | Fixed. |
 | [bug-2300-sarama-taken-for-kafkajs](bug-2300-sarama-taken-for-kafkajs.md) | Sarama 1.45 passed for KafkaJS, so its late requests were served. | A client is taken for KafkaJS only if it also has KafkaJS's client ID or its timeout. | Fixed. |

@@ -41,7 +41,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 27 | checked | rule `event-order`, `change-order` |  |
 | 28 | checked | rule `stale-end` |  |
 | 29 | checked | rule `table-differs` |  |
-| 30 | in part | rule `retention`, `retained-bytes`, `retained-age` | 2212, 3301, 4000 |
+| 30 | in part | rule `retention`, `retained-bytes`, `retained-age` | 3301, 4000 |
 | 31 | in part | rule `gap` |  |
 | 32 | checked | rule `start-by-time` | 2603 |
 | 33 | in part | rule `misplaced` |  |

@@ -45,6 +45,8 @@ pub enum TierChange {
     /// The objects before this offset have been read back, and disks need no longer keep their events.
     /// A replica that lacks the events of any later object must read that back itself.
     Evict(Offset),
+    /// The leader has read these events of an accepted gap, so they are no longer given up.
+    Regain { from: Offset, end: Offset },
 }
 
 /// What a replica tells its node's event store about one partition's record.
@@ -59,6 +61,8 @@ pub enum TierUpdate {
     Measured(StreamId, Box<LoggedSizes>),
     /// See [`TierChange::Evict`].
     Evicted(StreamId, Offset),
+    /// These are now all the gaps that an operator has accepted, in order.
+    Accepted(StreamId, Vec<Range<Offset>>),
     /// This replica leads in this term, and its stored events are now those of its log's history.
     Leading(Term),
 }

@@ -204,7 +204,7 @@ impl Partition {
                             producer = Some((key, change));
                         }
                         if key.table == START_OFFSETS_ID {
-                            self.raise_start_offset(key, change, version, out);
+                            self.apply_history_order(key, change, version, out);
                         } else if key.table == FORGETTING_ID {
                             if let ChangeRef::Put { value, .. } = change
                                 && let Some(order) = ForgetOrder::decode(value)

@@ -9,6 +9,7 @@
 //! Start with [`PartitionCommand`], which is what the log holds, and [`Partition::apply`]. `home`
 //! applies a Decide, and `participant` applies a Prepare and a Resolve.
 
+mod accepted_gaps;
 mod changes;
 mod checkpoint;
 pub mod codec;

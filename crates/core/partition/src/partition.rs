@@ -402,6 +402,7 @@ impl Partition {
                 for log in self.partitions().map(|partition| EventLogId { stream, partition }) {
                     self.next_offsets.remove(&log);
                     self.forget_start_offset(log);
+                    self.forget_gaps(log);
                     self.forget_objects(log);
                     self.forget_sizes(log);
                     out.push(ApplyOutput::Unpublished { log });

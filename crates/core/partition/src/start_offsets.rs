@@ -3,7 +3,7 @@
 //! - A start offset never falls, so a request that is delayed or repeated does no harm.
 //! - It never passes the stream's end, so it hides no event that is committed later.
 
-use kore_model::start_offsets::{self, START_OFFSETS_ID};
+use kore_model::start_offsets::{self, HistoryOrder, START_OFFSETS_ID};
 use kore_model::{EventLogId, Layout, Offset, Version, unqualify};
 
 use crate::output::Outputs;
@@ -19,7 +19,7 @@ impl Partition {
 
     /// Applies a write to the table of start offsets, and ignores a malformed one. The routing key
     /// only names the partition, and many name the same one, so the row is stored without it.
-    pub(crate) fn raise_start_offset(
+    pub(crate) fn apply_history_order(
         &mut self,
         key: KeyRef,
         change: ChangeRef,
@@ -28,9 +28,15 @@ impl Partition {
     ) {
         let ChangeRef::Put { value, .. } = change else { return };
         let stream = start_offsets::decode_key(unqualify(key.bytes).0);
-        let Some((stream, asked)) = stream.zip(start_offsets::decode_value(value)) else { return };
+        let Some((stream, order)) = stream.zip(HistoryOrder::decode(value)) else { return };
         let log = EventLogId { stream, partition: self.layout.partition_of_stored_key(key.bytes) };
-        self.set_start_offset(log, asked, version, out);
+        match order {
+            HistoryOrder::DeleteBefore(asked) => self.set_start_offset(log, asked, version, out),
+            HistoryOrder::AcceptGap(offsets) => {
+                let update = self.accept_gap(log, offsets);
+                out.extend(update.map(|update| ApplyOutput::Tiered { log, update }));
+            }
+        }
     }
 
     pub(crate) fn set_start_offset(

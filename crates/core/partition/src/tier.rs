@@ -16,6 +16,7 @@ use kore_model::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::accepted_gaps::ACCEPTED_GAPS_ID;
 use crate::event_sizes::EVENT_SIZES_ID;
 use crate::output::Outputs;
 use crate::table::RowRef;
@@ -38,7 +39,7 @@ pub(crate) enum TierKey {
 
 /// Whether the table's rows describe stored events, and are no client's keys.
 pub(crate) fn is_about_events(table: TableId) -> bool {
-    [START_OFFSETS_ID, TIER_ID, EVENT_SIZES_ID].contains(&table)
+    [START_OFFSETS_ID, TIER_ID, EVENT_SIZES_ID, ACCEPTED_GAPS_ID].contains(&table)
 }
 
 impl Partition {
@@ -98,6 +99,7 @@ impl Partition {
                 let logged = self.log_sizes(log, from, &sizes);
                 logged.map(|it| TierUpdate::Measured(log.stream, it.into()))
             }
+            TierChange::Regain { from, end } => self.regain(log, from..end),
             TierChange::Evict(to) => {
                 (self.covered(log).is_some() && Some(to) > self.evicted_to(log)).then(|| {
                     self.put_tier_row(TierKey::Evicted(log), &to);

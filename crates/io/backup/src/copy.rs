@@ -52,6 +52,16 @@ pub struct StateCopy {
     pub first_term: u64,
 }
 
+/// What the replicas have at an offset.
+enum Found {
+    /// Record batches, and their end.
+    Events(Bytes, Offset),
+    /// An accepted gap, which ends here.
+    Gap(Offset),
+    /// It has the nodes that have deleted the offset.
+    Nothing(BTreeSet<NodeId>),
+}
+
 impl<S: Source> Copier<'_, S> {
     /// Returns `None` if no replica has the state any longer. Objects of `base` are reused where
     /// the file still begins with them.
@@ -87,7 +97,8 @@ impl<S: Source> Copier<'_, S> {
     }
 
     /// Extends `copy` to its `end`, and drops from it what is before `start`, the stream partition's
-    /// start at the cut. It fails if the replicas lack any later event, whatever they say of their starts.
+    /// start at the cut. It fails if the replicas lack any later event outside an accepted gap, whatever they say
+    /// of their starts.
     pub async fn copy_events(
         &self,
         group: RaftGroupId,
@@ -96,7 +107,7 @@ impl<S: Source> Copier<'_, S> {
         mut copy: StreamBackup,
     ) -> Result<StreamBackup, Error> {
         let (log @ EventLogId { stream, partition }, end) = (copy.log(group), copy.end);
-        let mut from = copy.objects.last().map_or(copy.start, |&(_, end)| end);
+        let mut from = copy.past_gap(copy.objects.last().map_or(copy.start, |&(_, end)| end));
         let start = start.min(end);
         // A replica may still have deleted events on its disk.
         if from < start {
@@ -128,7 +139,9 @@ impl<S: Source> Copier<'_, S> {
                 (from, clean_to, purged_to) = (start, end, Offset(0));
                 continue;
             }
-            if next > from {
+            if next > from && contents.is_empty() {
+                copy.pass_gap(from..next);
+            } else if next > from {
                 add(&self.event_bytes, contents.len() as u64);
                 self.session.pace(contents.len() as u64).await;
                 if copy.objects.is_empty() {
@@ -142,6 +155,7 @@ impl<S: Source> Copier<'_, S> {
             add(&self.events, next.0 - from.0);
             from = next;
             if from == end {
+                copy.gaps.retain(|it| it.end > copy.start);
                 return Ok(StreamBackup { start_at_cut: start, ..copy });
             }
         }
@@ -158,6 +172,25 @@ impl<S: Source> Copier<'_, S> {
         let Some((from, _)) = base.last_batch else { return Ok(false) };
         let contents = self.first_batch(base.log(group), first_term, from..base.end).await?;
         Ok(contents.is_some_and(|it| last_batch(&it) == base.last_batch))
+    }
+
+    /// Whether the cluster still lacks all that an earlier backup lacks from `start` on.
+    pub async fn has_same_gaps(
+        &self,
+        group: RaftGroupId,
+        first_term: u64,
+        base: &StreamBackup,
+        start: Offset,
+    ) -> Result<bool, Error> {
+        let EventLogId { stream, partition } = base.log(group);
+        for gap in base.gaps.iter().filter(|it| it.end > start) {
+            let (from, end) = (gap.start.max(start), gap.end);
+            let read = ReadEvents { stream, partition, first_term, from, end, bytes: 1 };
+            if !matches!(self.ask_replicas(read).await?, Found::Gap(it) if it == end) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether compaction has removed other events than it had from an earlier backup. If it has removed more,
@@ -180,7 +213,8 @@ impl<S: Source> Copier<'_, S> {
             return Ok(self.session.options.base.iter().any(|it| was_compacted(&it.catalog)));
         }
         let contents = self.first_batch(base.log(group), first_term, retained).await?;
-        Ok(contents.is_none_or(|it| compacted_to(&it) != base.clean_to))
+        // The first record batch does not show what has been removed after a gap.
+        Ok(!base.gaps.is_empty() || contents.is_none_or(|it| compacted_to(&it) != base.clean_to))
     }
 
     /// The first record batch of `offsets`, as the first replica that answers has it.
@@ -201,23 +235,44 @@ impl<S: Source> Copier<'_, S> {
         Ok(None)
     }
 
-    /// Returns record batches from `read.from` on, and their end.
-    async fn read_events(&self, read: ReadEvents) -> Result<(Bytes, Offset), Error> {
-        let ReadEvents { stream, partition, from, end, .. } = read;
-        let (mut deadline, group) = (None, self.session.map().layout().group_of(partition));
-        loop {
-            let mut have_deleted = BTreeSet::new();
-            for node in self.session.replicas(group) {
-                if let NodeResponse::Events { contents, next, .. } =
-                    self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await?
-                    && are_whole_batches(&contents, from, next)
+    /// Asks each replica in turn, until one has the events. It takes most of them to show an accepted gap,
+    /// because one that lags may not have heard that the events are back.
+    async fn ask_replicas(&self, read: ReadEvents) -> Result<Found, Error> {
+        let ReadEvents { partition, from, end, .. } = read;
+        let map = self.session.map();
+        let (group, mut have_deleted, mut gap_ends) =
+            (map.layout().group_of(partition), BTreeSet::new(), Vec::new());
+        for node in self.session.replicas(group) {
+            match self.session.ask(node, NodeRequest::ReadEvents(read), READ_TIMEOUT).await? {
+                NodeResponse::Events { contents, next, .. }
+                    if are_whole_batches(&contents, from, next) =>
                 {
                     if next > from || from >= end {
-                        return Ok((contents, next));
+                        return Ok(Found::Events(contents, next));
                     }
                     have_deleted.insert(node);
                 }
+                NodeResponse::AcceptedGap { end: it } if from < it && it <= end => {
+                    gap_ends.push(it)
+                }
+                _ => {}
             }
+        }
+        let is_majority = 2 * gap_ends.len() > map.placements[group.0 as usize].holders().count();
+        let gap_end = gap_ends.into_iter().min().filter(|_| is_majority);
+        Ok(gap_end.map_or(Found::Nothing(have_deleted), Found::Gap))
+    }
+
+    /// Returns record batches from `read.from` on, and their end. An accepted gap has none.
+    async fn read_events(&self, read: ReadEvents) -> Result<(Bytes, Offset), Error> {
+        let ReadEvents { stream, partition, from, .. } = read;
+        let (mut deadline, group) = (None, self.session.map().layout().group_of(partition));
+        loop {
+            let have_deleted = match self.ask_replicas(read).await? {
+                Found::Events(contents, next) => return Ok((contents, next)),
+                Found::Gap(end) => return Ok((Bytes::new(), end)),
+                Found::Nothing(have_deleted) => have_deleted,
+            };
             let map = self.session.map();
             let Some((name, _)) = map.catalog.streams.iter().find(|(_, it)| it.id == stream) else {
                 return Err(Error::Stalled("a stream was dropped before it was copied".into()));
@@ -225,7 +280,7 @@ impl<S: Source> Copier<'_, S> {
             let mut why =
                 format!("no replica of partition {partition} has offset {from} of {name}");
             why += &match map.placements[group.0 as usize].holders().find(|it| !have_deleted.contains(it)) {
-                Some(node) => format!(". It may be on node {node}, which does not answer"),
+                Some(node) => format!(". It may be on node {node}, which does not answer. If it does, see `kore stream gaps {name}`"),
                 None => ". Each replica that had it at the cut has since deleted it, or lost its disk. Take the backup again".into(),
             };
             // One lost request can take longer than a short stall timeout.

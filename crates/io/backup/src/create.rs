@@ -242,6 +242,7 @@ impl<S: Source> Copier<'_, S> {
         let old = base.and_then(|base| base.streams.iter().find(|it| it.log(group) == log));
         if let Some(old) = old.filter(|old| old.start <= start && old.end <= end)
             && self.is_same_history(group, first_term, old).await?
+            && self.has_same_gaps(group, first_term, old, start).await?
             && !self.is_compacted_otherwise(group, first_term, old, start..end).await?
         {
             return Ok(StreamBackup { end, ..old.clone() });

@@ -59,7 +59,9 @@ impl Verified {
             bytes: states.flat_map(|it| it.state_objects()).chain(events).map(|it| it.bytes).sum(),
             keys: stats.keys as u64,
             request_ids: stats.request_ids as u64,
-            events: ends.sum::<u64>().saturating_sub(copies.iter().map(|it| it.1.start.0).sum()),
+            events: ends
+                .sum::<u64>()
+                .saturating_sub(copies.iter().map(|it| it.1.start.0 + it.1.lost_events()).sum()),
             summary: state.cut_summary(),
             in_flight: None,
         }
@@ -124,14 +126,14 @@ pub(crate) async fn load_events(
         Error::damaged(&manifest.name, why)
     };
     let objects = read(repository, manifest, stream.objects.iter().map(|(object, _)| object));
-    let (mut objects, mut from) = (pin!(objects), stream.start);
+    let (mut objects, mut from) = (pin!(objects), stream.past_gap(stream.start));
     for &(_, end) in &stream.objects {
         let contents = objects.try_next().await?.expect("each object is read");
         if !are_whole_batches(&contents, from, end) {
             return Err(gap(from));
         }
         take(from..end, contents).await?;
-        from = end;
+        from = stream.past_gap(end);
     }
     if from != stream.end {
         return Err(gap(from));

@@ -4,6 +4,7 @@
 //! manifest lists its base's objects too, so no restore follows a chain of manifests.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterSettings, ClusterVersion, NodeKeys, Users};
@@ -89,8 +90,11 @@ pub(crate) struct StreamBackup {
     pub partition: Option<PartitionId>,
     pub start: Offset,
     pub end: Offset,
-    /// Consecutive record batches, each object with the offset at which it ends.
+    /// Record batches, each object with the offset at which it ends. Only `gaps` come between them.
     pub objects: Vec<(Object, Offset)>,
+    /// The offsets that no replica had, and whose loss an operator had accepted. In order, and none adjacent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Range<Offset>>,
     /// The first offset and the hash of the last record batch. It has a commit time, so a cluster
     /// that still has it has not gone back in time and written other events at these offsets.
     pub last_batch: Option<(Offset, String)>,
@@ -142,6 +146,11 @@ impl Manifest {
     /// secured cluster.
     pub fn was_secured(&self) -> Option<bool> {
         self.secured.or((!self.users.is_empty()).then_some(true))
+    }
+
+    /// How many events it lacks, because they were in accepted gaps.
+    pub fn lost_events(&self) -> u64 {
+        self.groups.iter().flat_map(|it| &it.streams).map(StreamBackup::lost_events).sum()
     }
 
     /// The size of all that a restore reads.
@@ -224,8 +233,24 @@ impl StreamBackup {
     /// A copy that has yet to get any of the events before `end`.
     pub fn new(EventLogId { stream, partition }: EventLogId, end: Offset) -> Self {
         let partition = Some(partition);
-        let (start, objects, last_batch, start_at_cut, clean_to) = Default::default();
-        Self { stream, partition, start, end, objects, last_batch, start_at_cut, clean_to }
+        let (start, objects, gaps, last_batch, start_at_cut, clean_to) = Default::default();
+        Self { stream, partition, start, end, objects, gaps, last_batch, start_at_cut, clean_to }
+    }
+
+    /// The first offset from `offset` on that is in no gap.
+    pub fn past_gap(&self, offset: Offset) -> Offset {
+        self.gaps.iter().find(|it| it.contains(&offset)).map_or(offset, |it| it.end)
+    }
+
+    /// Records a gap that follows all that has been copied.
+    pub fn pass_gap(&mut self, gap: Range<Offset>) {
+        let before = self.gaps.pop_if(|last| last.end == gap.start);
+        self.gaps.push(before.map_or(gap.start, |it| it.start)..gap.end);
+    }
+
+    /// How many offsets from `start` on are in gaps.
+    pub fn lost_events(&self) -> u64 {
+        self.gaps.iter().map(|it| it.end.0.saturating_sub(it.start.max(self.start).0)).sum()
     }
 
     /// `group` is the one whose backup has this copy.

@@ -73,6 +73,10 @@ pub enum NodeResponse {
     Ticket(LeaseTicket),
     /// An answer for each question, in order.
     Sizes(Vec<SizeAnswer>),
+    /// The node cannot read the requested events before `end`, and an operator has accepted their loss.
+    AcceptedGap {
+        end: Offset,
+    },
 }
 
 /// An instant in one node's process. It keeps a late request from granting a site lease.
@@ -88,6 +92,8 @@ pub struct StoredOffsets {
     pub stream: StreamId,
     pub retained: (Offset, Offset),
     pub holes: Vec<(Offset, Offset)>,
+    /// The gaps that an operator has accepted.
+    pub accepted: Vec<(Offset, Offset)>,
 }
 
 /// What a node holds for one cut.
@@ -245,6 +251,13 @@ impl ReadEvents {
                 break;
             }
         }
+        if next == from
+            && from < end
+            && let Some(gap_end) = store.end_of_accepted_gap(stream, partition, from)
+            && is_same_history()
+        {
+            return Ok(NodeResponse::AcceptedGap { end: gap_end.min(end) });
+        }
         if is_behind {
             // It gives what it has, but does not say what is gone.
             start = start.min(from);
@@ -298,9 +311,10 @@ impl ReadEvents {
 /// Answers a [`NodeRequest::Stored`].
 pub fn stored(store: &EventStore, partition: PartitionId) -> NodeResponse {
     let of = |(stream, holes): (StreamId, Vec<Range<Offset>>)| {
-        let holes = holes.into_iter().map(|it| (it.start, it.end)).collect();
+        let [holes, accepted] = [holes, store.accepted_gaps(stream, partition)]
+            .map(|all| all.into_iter().map(|it| (it.start, it.end)).collect());
         let Range { start, end } = store.retained_offsets(stream, partition);
-        StoredOffsets { stream, retained: (start, end), holes }
+        StoredOffsets { stream, retained: (start, end), holes, accepted }
     };
     NodeResponse::Stored(store.unreadable(partition).into_iter().map(of).collect())
 }

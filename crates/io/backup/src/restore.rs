@@ -14,7 +14,7 @@ use kore_model::{
     Timestamp,
 };
 use kore_partition::Partition;
-use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Wal, WalConfig};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Hole, Wal, WalConfig};
 use object_store::ObjectStore;
 
 use crate::load::{load_events, load_state};
@@ -164,6 +164,10 @@ impl<'a> Restore<'a> {
     /// Ends the group's checkpoint, and makes it and the events durable. A file must have no earlier
     /// end, because a peer that fetches it could stop there.
     pub(crate) fn end_group(&self, state: &mut Partition) -> Result<(), Error> {
+        // The old cluster may have accepted a gap after the cut, or regained its events after the base.
+        for (log, copy) in self.manifest.streams_of(state.id(), self.map.layout()) {
+            copy.gaps.iter().for_each(|gap| _ = state.accept_gap(log, gap.clone()));
+        }
         self.save(state, false)?;
         let end =
             Vec::from_iter(state.checkpoint_slice(usize::MAX).blocks.into_iter().map(Bytes::from));
@@ -279,12 +283,22 @@ impl<'a> Restore<'a> {
         let time = manifest.time.or((reached > Timestamp(0)).then_some(by_logs));
         let time = time.map(|time| (time, manifest.cluster_version));
         for (disks, _, events) in &self.nodes {
-            assert!(events.holes().is_empty(), "every group has been written");
+            assert!(
+                events.holes().iter().all(|it| self.is_gap_of_base(it)),
+                "every group has been written"
+            );
             events.maintain()?;
             let chunk = kore_node::restored_log(map, disks.node, time, term_of);
             Wal::open(disks.disk.clone(), disks.wal)?.flush(chunk.as_slice())?;
         }
         Ok(())
+    }
+
+    fn is_gap_of_base(&self, &Hole { stream, partition, ref offsets, .. }: &Hole) -> bool {
+        let layout = self.map.layout();
+        self.manifest.streams_of(layout.group_of(partition), layout).any(|(log, copy)| {
+            log == EventLogId { stream, partition } && copy.past_gap(offsets.start) >= offsets.end
+        })
     }
 
     pub(crate) fn holders(

@@ -21,6 +21,8 @@ pub(crate) struct TierWriter<'a> {
     retention: Retention,
     /// Earlier events are left out.
     start: Offset,
+    /// The end of the last record batch.
+    end: Offset,
     /// The object that is being filled, and the commit time of its first event.
     open: Option<(ObjectBuilder, Timestamp)>,
     stored: Vec<TierObject>,
@@ -77,6 +79,7 @@ impl<'a> TierWriter<'a> {
             log,
             retention,
             start,
+            end: start,
             open: None,
             stored: Vec::new(),
             sizes: RestoredSizes::after(logged),
@@ -84,12 +87,16 @@ impl<'a> TierWriter<'a> {
         TierSettings::default().takes(&map.catalog, info).then_some(writer)
     }
 
-    /// Adds the verified record batches that begin at `next`, and follow the last.
+    /// Adds the verified record batches that begin at `next`, after the last.
     pub async fn push(&mut self, mut next: Offset, mut batches: Bytes) -> Result<(), Error> {
         let (settings, last) = (TierSettings::default(), Offset(u64::MAX));
+        // No object may span an accepted gap.
+        if next != self.end {
+            self.store_open().await?;
+        }
         while let Some((whole, mut bytes)) = kore_records::take_batch(&mut batches, next..last) {
             let kept = kore_records::take_batch(&mut bytes, next.max(self.start)..last);
-            next = whole.end();
+            (next, self.end) = (whole.end(), whole.end());
             let Some((batch, bytes)) = kept else { continue };
             let is_full = |(builder, began): &(ObjectBuilder, Timestamp)| {
                 settings.is_full(self.retention, builder.bytes(), *began..batch.time)

@@ -111,6 +111,7 @@ impl Replica {
                 let logged = LoggedSizes { sizes, ..LoggedSizes::default() };
                 self.events.update_tier(PARTITION, &TierUpdate::Measured(STREAM, logged.into()))
             }
+            TierChange::Regain { .. } => unreachable!("no gap is accepted"),
             TierChange::Evict(to) => {
                 self.events.update_tier(PARTITION, &TierUpdate::Evicted(STREAM, to))
             }

@@ -38,6 +38,7 @@ mod transactions;
 mod workload;
 mod world;
 
+pub use backup::gaps::back_up_across_a_gap;
 pub use backup::promotions::take_bases_between_two_points;
 pub use backup::{back_up, back_up_across_a_rollback};
 pub use cluster::{

@@ -30,7 +30,10 @@ pub(super) fn announce_objects(state: &Partition, effects: &mut Vec<Effect>) {
     for &log in state.next_offsets().keys() {
         let evicted = state.evicted_to(log).map(|to| TierUpdate::Evicted(log.stream, to));
         let sizes = state.logged_sizes(log).map(|it| TierUpdate::Measured(log.stream, it.into()));
-        effects.extend(evicted.into_iter().chain(sizes).map(|it| effect(log.partition, it)));
+        let gaps = state.accepted_gaps(log).map(|it| TierUpdate::Accepted(log.stream, it));
+        effects.extend(
+            [evicted, sizes, gaps].into_iter().flatten().map(|it| effect(log.partition, it)),
+        );
     }
 }
 

@@ -18,6 +18,7 @@ use kore_model::{
 };
 
 pub use self::settle::{InFlight, regrouping_entries, settling_entries};
+use crate::accepted_gaps::ACCEPTED_GAPS_ID;
 use crate::event_sizes::EVENT_SIZES_ID;
 use crate::start_offsets::row_key;
 use crate::table::{RowRef, TableDelta};
@@ -144,7 +145,9 @@ impl Partition {
     fn partition_of_row(&self, table: TableId, key: &[u8]) -> PartitionId {
         match [GroupTable::Owners.id(), GroupTable::Offsets.id()].contains(&table) {
             true => self.layout.partition_of_key(GroupTable::group_of(key)),
-            false if table == EVENT_SIZES_ID => Self::log_of_sizes(key).partition,
+            false if [EVENT_SIZES_ID, ACCEPTED_GAPS_ID].contains(&table) => {
+                Self::log_of_sizes(key).partition
+            }
             false => self.layout.partition_of_stored_key(key),
         }
     }

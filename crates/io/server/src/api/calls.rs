@@ -12,7 +12,7 @@ use kore_control::{ClusterMap, MetadataChange, Permission, Right};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::group::GroupSettingsRow;
 use kore_model::group::{GroupError, GroupRequest, GroupResult, GroupSubscription};
-use kore_model::start_offsets;
+use kore_model::start_offsets::{self, HistoryOrder};
 use kore_model::{
     Append, Batch, EventLogId, GeneratedId, Invalid, NotAttempted, PartitionId, Request, RequestId,
     Response, UnknownOutcome, limits,
@@ -113,7 +113,7 @@ impl Api {
 
     /// Describes the request for the audit log, if it is an admin's order to a partition.
     pub(super) fn action_to_audit(&self, request: &Request) -> Result<Option<String>, Invalid> {
-        let Some((id, offset)) = start_offsets::deletion_of(request)? else {
+        let Some((id, order)) = start_offsets::order_of(request)? else {
             let altered =
                 GroupSettingsRow::altered_by(request).map(|it| format!("alter group {it}"));
             return Ok(ForgetOrder::of(request)?.map(|order| order.to_string()).or(altered));
@@ -121,7 +121,15 @@ impl Api {
         let map = self.node.view.map();
         let named = map.catalog.streams.iter().find(|(_, stream)| stream.id == id);
         let name = named.map_or_else(|| format!("number {}", id.0), |(name, _)| name.to_string());
-        Ok(Some(format!("trim a partition of stream {name} before {offset}")))
+        Ok(Some(match order {
+            HistoryOrder::DeleteBefore(offset) => {
+                format!("trim a partition of stream {name} before {offset}")
+            }
+            HistoryOrder::AcceptGap(gap) => format!(
+                "accept a gap in a partition of stream {name} from {} before {}",
+                gap.start, gap.end
+            ),
+        }))
     }
 
     /// Runs an authorized request here, or forwards it to the leader unless it is `direct`.

@@ -90,8 +90,24 @@ struct Rewrite {
 impl PartitionLog {
     /// Plans a pass, if one is due. It first closes the open segment if that is due too. Only events
     /// with dates before `cutoff` are old enough.
+    ///
+    /// Nobody knows which keys an accepted gap has. So the events between two gaps are compacted only
+    /// among themselves, and those after a gap lose no tombstone.
     pub fn plan_compaction(
         self: &Arc<Self>,
+        retention: Retention,
+        cutoff: Timestamp,
+        now: Timestamp,
+    ) -> Result<Option<CleaningPass>> {
+        let start = self.start_offset();
+        let after_gaps = self.accepted_gaps().into_iter().map(|it| it.end).filter(|&it| it > start);
+        let plan = |from| self.plan_pass_from(from, retention, cutoff, now).transpose();
+        [None].into_iter().chain(after_gaps.map(Some)).find_map(plan).transpose()
+    }
+
+    fn plan_pass_from(
+        self: &Arc<Self>,
+        gap_end: Option<Offset>,
         retention: Retention,
         cutoff: Timestamp,
         now: Timestamp,
@@ -106,13 +122,15 @@ impl PartitionLog {
             compacted.map(|it| it.summary.bytes).sum::<u64>().max(least)
         };
         let PurgeState { allowed_to: purge_to, wanted, .. } = *self.purge.lock();
+        let purge_to = if gap_end.is_some() { Offset(0) } else { purge_to };
         let wanted = if wanted <= self.end() { wanted } else { Offset(0) };
         let asked = self.live_keys.lock().wanted_pass();
         self.roll(is_overdue, worth_a_pass, wanted.max(asked.unwrap_or_default()))?;
 
-        let (mut next, mut segments) = (self.start_offset(), VecDeque::new());
+        let start = gap_end.unwrap_or(self.start_offset());
+        let (mut next, mut segments) = (start, VecDeque::new());
         let segment_list = self.segment_list.lock();
-        for segment in segment_list.intact().filter(|it| it.summary.end > self.start_offset()) {
+        for segment in segment_list.intact().filter(|it| it.summary.end > start) {
             let is_old =
                 segment.summary.compacted.is_some() || segment.summary.last_commit_time < cutoff;
             if segment.file_id.first > next || !segment.is_closed() || !is_old {

@@ -15,6 +15,7 @@
 //!
 //! See `journal/event-format.md` and `journal/history.md`.
 
+mod accepted_gaps;
 mod bundle_sizes;
 mod bundles;
 mod change;
@@ -400,7 +401,11 @@ impl EventStore {
         let holes_of = |log: Arc<PartitionLog>| {
             let PartitionLogId { stream, partition } = log.id;
             let found = self.hole(stream, partition, Range::default());
-            log.holes().into_iter().map(move |offsets| Hole { offsets, truncations, ..found })
+            log.holes_around_gaps().into_iter().map(move |offsets| Hole {
+                offsets,
+                truncations,
+                ..found
+            })
         };
         self.changed_logs().into_iter().flat_map(holes_of).collect()
     }
@@ -460,11 +465,13 @@ impl EventStore {
     }
 
     /// For each partition, how many events are in holes, were backfilled or skipped but not yet synced, or
-    /// are in objects that it cannot yet rely on. A partition with none may be left out.
+    /// are in objects that it cannot yet rely on. Accepted gaps do not count.
+    /// A partition with none may be left out.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for log in self.changed_logs() {
-            let in_holes: u64 = log.missing().iter().map(|hole| hole.end.0 - hole.start.0).sum();
+            let in_holes: u64 =
+                log.unaccepted(log.missing()).iter().map(|hole| hole.end.0 - hole.start.0).sum();
             *missing.entry(log.id.partition).or_default() +=
                 in_holes + log.unsynced_backfill.load(SeqCst) + *log.unsaved_skips.lock();
         }

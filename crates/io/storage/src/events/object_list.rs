@@ -34,6 +34,8 @@ pub struct ObjectList {
     damaged: RangeSet<Offset>,
     /// See [`kore_model::TierChange::Evict`].
     pub(super) evicted_to: Option<Offset>,
+    /// See [`super::accepted_gaps`].
+    pub(super) accepted_gaps: Vec<Range<Offset>>,
     /// The end of the last segment that this process has evicted.
     pub(super) evicted_here_to: Offset,
     pub(super) sizes: Option<LoggedSizes>,

@@ -107,6 +107,7 @@ impl EventStore {
                 plan.expiries.extend(log.expiry(retention, cutoff, noted_to, &sizes)?.map(command));
                 plan.reports
                     .extend(measured.into_iter().chain(log.eviction(now.date)).map(command));
+                plan.reports.extend(log.regained()?.map(command));
             }
             // The caller may drop this plan, and the log may lose a command.
             if count >= COMMANDS_MAX || count < plan.expiries.len() + plan.reports.len() {

@@ -98,6 +98,9 @@ impl EventStore {
             TierUpdate::Evicted(stream, to) => {
                 self.change_list(id(stream), |it| it.evicted_to = Some(*to))
             }
+            TierUpdate::Accepted(stream, gaps) => {
+                self.change_list(id(stream), |it| it.accepted_gaps = gaps.clone())
+            }
             TierUpdate::Leading(term) => {
                 _ = self.directory.tier.terms.lock().insert(partition, *term)
             }

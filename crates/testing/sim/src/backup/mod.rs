@@ -2,6 +2,7 @@
 //! are then restored, each to a cluster of another size, and checked against the history.
 
 pub mod follow;
+pub mod gaps;
 pub mod promotions;
 mod source;
 mod store;

@@ -165,7 +165,8 @@ impl Cluster {
         (if start == Offset(0) && !expires { all } else { Vec::new() }, end)
     }
 
-    /// The record batches that the host has from `start` up to its next hole, and their end.
+    /// The record batches that the host has from `start` up to its next hole, and their end. It passes
+    /// accepted gaps.
     pub fn stored_from(
         &self,
         host: HostId,
@@ -177,10 +178,13 @@ impl Cluster {
             self.tier_page(host, stream_partition, from, usize::MAX)
                 .map(|(bytes, next)| (bytes.into(), next))
         };
+        let (stream, partition) = stream_partition;
+        let past_gap = |from| self.events_of(host)?.end_of_accepted_gap(stream, partition, from);
         while let Some((bytes, next)) = self
             .events_of(host)
             .and_then(|store| page(store, stream_partition, end))
             .or_else(|| in_tier(end))
+            .or_else(|| Some((Vec::new(), past_gap(end)?)))
         {
             all.extend(bytes);
             end = next;

@@ -82,6 +82,13 @@ fn an_incremental_backup_reuses_no_event_that_old_disks_have_replaced() -> Judge
     (0..8).try_for_each(kore_sim::back_up_across_a_rollback)
 }
 
+#[test]
+fn backups_and_restores_under_faults_pass_an_accepted_gap_and_nothing_else() {
+    for seed in 0..40 {
+        kore_sim::back_up_across_a_gap(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
+}
+
 /// In this run, the first copy of a put arrives during the last read, and its caller has given up.
 #[test]
 fn a_batch_that_arrives_after_the_others_are_settled_is_judged_too() -> Judgement {

@@ -261,12 +261,20 @@ impl Create {
                 failure
             }
         })?;
+        warn_of_gaps(&manifest);
         Ok(Created {
             backup: Listed::of(&manifest),
             seconds: began.elapsed().as_secs_f64(),
             pause_ms: source.pause.get().as_secs_f64() * 1000.0,
             failed_cuts: source.retries.get(),
         })
+    }
+}
+
+fn warn_of_gaps(manifest: &Manifest) {
+    if let lost @ 1.. = manifest.lost_events() {
+        let lost = count(lost as usize, "event");
+        note(format!("warning: backup {} lacks {lost} of accepted gaps", manifest.name));
     }
 }
 
@@ -395,6 +403,7 @@ impl Contents {
         if all.len() == manifest.settings.layout().group_count() as usize {
             Verified::check_cut(manifest, all)?;
         }
+        warn_of_gaps(manifest);
         Ok(contents)
     }
 }

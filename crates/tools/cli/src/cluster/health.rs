@@ -47,7 +47,7 @@ pub async fn show(
                     if let Some(Problem { groups, .. }) = health.problems.iter().find(is_lacking) {
                         // Only an admin may ask. For others, the problem names the partitions.
                         let found = gaps::find(&client, &status.map, &groups.partitions).await;
-                        health.gaps = found.unwrap_or_default();
+                        health.gaps = found.unwrap_or_default().open;
                     }
                     health.explain_empty_directories(connection).await;
                     break health;

@@ -1,15 +1,17 @@
-//! `kore stream gaps` and `kore stream trim`: names the events that no replica has, and deletes up to
-//! them.
+//! `kore stream gaps` and `kore stream trim`: names the events that no replica has, accepts their loss,
+//! or deletes up to them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_backup::protocol::{NodeRequest, NodeResponse, StoredOffsets, decode, encode};
 use kore_client::Client;
 use kore_control::ClusterMap;
-use kore_model::{Name, Offset, PartitionId, StreamPartition, start_offsets};
+use kore_model::{Batch, Name, Offset, PartitionId, StreamPartition, start_offsets};
+use rangemap::RangeSet;
 use serde::Serialize;
 
 use crate::confirm::confirm;
@@ -17,6 +19,17 @@ use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct List {
+    stream: Name,
+    /// Accept the loss of these events, so that the status and backups pass them. It deletes nothing
+    #[arg(long)]
+    accept: bool,
+    /// Do not ask
+    #[arg(long, requires = "accept")]
+    yes: bool,
+}
 
 #[derive(clap::Args)]
 pub struct Trim {
@@ -36,6 +49,14 @@ pub struct Gaps {
     pub gaps: Vec<Gap>,
 }
 
+/// The gaps of which the status complains, and those that it passes.
+#[derive(Default, Serialize)]
+pub struct AllGaps {
+    #[serde(flatten)]
+    pub open: Gaps,
+    accepted: Vec<Gap>,
+}
+
 /// Offsets from `from` up to `before`, which no replica can read.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Gap {
@@ -52,13 +73,45 @@ struct Trimmed {
     before: u64,
 }
 
-pub async fn list(client: &Client, name: &Name, output: Output) -> Result<(), Failure> {
-    let (stream, map) = (client.stream(name).await?, client.describe().await?);
-    let partitions = (0..stream.partitions).map(StreamPartition);
-    let partitions = partitions.map(|it| map.catalog.raft_partition(&stream, it));
-    let Gaps { mut gaps } = find(client, &map, &partitions.collect::<Result<Vec<_>, _>>()?).await?;
-    gaps.retain(|gap| gap.stream == *name);
-    Ok(output.print(&Gaps { gaps })?)
+impl List {
+    pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
+        let Self { stream: name, accept, yes } = self;
+        let (stream, map) = (client.stream(&name).await?, client.describe().await?);
+        let partitions = (0..stream.partitions).map(StreamPartition);
+        let partitions = partitions.map(|it| map.catalog.raft_partition(&stream, it));
+        let partitions = partitions.collect::<Result<Vec<_>, _>>()?;
+        let mut all = find(client, &map, &partitions).await?;
+        all.open.gaps.retain(|gap| gap.stream == name);
+        all.accepted.retain(|gap| gap.stream == name);
+        if accept && !all.open.gaps.is_empty() {
+            if !yes {
+                let warning = format!(
+                    "{}The status will no longer report these events as missing, and backups will lack them.",
+                    all.open
+                );
+                confirm("accepting gaps", &warning, name.as_ref())?;
+            }
+            for &Gap { partition, from, before, .. } in &all.open.gaps {
+                let key = routing_key(&map, partitions[partition as usize]);
+                let offsets = Offset(from)..Offset(before);
+                commit(client, start_offsets::accept_gap(stream.id, key, offsets)).await?;
+            }
+            all.accepted.append(&mut all.open.gaps);
+            all.accepted.sort_unstable();
+        }
+        Ok(output.print(&all)?)
+    }
+}
+
+fn routing_key(map: &ClusterMap, partition: PartitionId) -> Bytes {
+    let mut keys = (0_u64..).map(|number| number.to_string());
+    let key = keys.find(|key| map.catalog.partition_of_key(key.as_bytes()) == partition);
+    key.expect("some key hashes there").into()
+}
+
+async fn commit(client: &Client, order: Batch) -> Result<(), Failure> {
+    let failure = |why| Failure::new(Kind::Failed, why).advise("It is safe to run this again.");
+    client.commit(order).await.map(drop).map_err(failure)
 }
 
 /// The gaps of every stream on these partitions. It fails unless all their holders answer.
@@ -66,8 +119,8 @@ pub async fn find(
     client: &Client,
     map: &ClusterMap,
     partitions: &[PartitionId],
-) -> Result<Gaps, Failure> {
-    let mut gaps = Vec::new();
+) -> Result<AllGaps, Failure> {
+    let mut all = AllGaps::default();
     for &id in partitions {
         let mut stored = BTreeMap::<_, Vec<_>>::new();
         for node in map.placement_of(id).holders() {
@@ -79,38 +132,46 @@ pub async fn find(
                 Failure::new(Kind::Failed, format!("node {node} did not say which events it has"))
             };
             let answer = tokio::time::timeout(TIMEOUT, ask).await.map_err(|_| unknown())??;
-            let Some(NodeResponse::Stored(all)) = decode(&answer) else { return Err(unknown()) };
-            all.into_iter().for_each(|it| stored.entry(it.stream).or_default().push(it));
+            let Some(NodeResponse::Stored(logs)) = decode(&answer) else { return Err(unknown()) };
+            logs.into_iter().for_each(|it| stored.entry(it.stream).or_default().push(it));
         }
         for (name, stream) in &map.catalog.streams {
             let is_here =
                 |&it: &u32| map.catalog.raft_partition(stream, StreamPartition(it)) == Ok(id);
-            for lacked in lacked_by_all(&stored.remove(&stream.id).unwrap_or_default()) {
-                let (from, before) = (lacked.start.0, lacked.end.0);
-                let gap = |partition| Gap { stream: name.clone(), partition, from, before };
-                gaps.extend((0..stream.partitions).find(is_here).map(gap));
+            let Some(partition) = (0..stream.partitions).find(is_here) else { continue };
+            let gap = |it: Range<Offset>| Gap {
+                stream: name.clone(),
+                partition,
+                from: it.start.0,
+                before: it.end.0,
+            };
+            let replicas = stored.remove(&stream.id).unwrap_or_default();
+            let accepted = RangeSet::from_iter(replicas.iter().flat_map(|it| ranges(&it.accepted)));
+            for lacked in lacked_by_all(&replicas) {
+                all.open.gaps.extend(accepted.gaps(&lacked).map(gap));
+                let within =
+                    |it: &Range<Offset>| it.start.max(lacked.start)..it.end.min(lacked.end);
+                all.accepted.extend(accepted.overlapping(&lacked).map(within).map(gap));
             }
         }
     }
-    gaps.sort_unstable();
-    Ok(Gaps { gaps })
+    all.open.gaps.sort_unstable();
+    all.accepted.sort_unstable();
+    Ok(all)
 }
 
 /// The offsets that are in some replica's hole, and that no replica stores.
-fn lacked_by_all(replicas: &[StoredOffsets]) -> Vec<Range<Offset>> {
-    let ranges = replicas.iter().flat_map(|it| it.holes.iter().chain([&it.retained]));
-    let edges: BTreeSet<_> = ranges.flat_map(|&(start, end)| [start, end]).collect();
-    let mut gaps = Vec::<Range<Offset>>::new();
-    for (&start, &end) in edges.iter().zip(edges.iter().skip(1)) {
-        let has_start = |&(first, end): &(Offset, Offset)| (first..end).contains(&start);
-        let in_hole = |it: &StoredOffsets| it.holes.iter().any(has_start);
-        let lacks = |it: &StoredOffsets| in_hole(it) || !has_start(&it.retained);
-        if replicas.iter().any(in_hole) && replicas.iter().all(lacks) {
-            let start = gaps.pop_if(|last| last.end == start).map_or(start, |last| last.start);
-            gaps.push(start..end);
-        }
+fn lacked_by_all(replicas: &[StoredOffsets]) -> RangeSet<Offset> {
+    let mut lacked = RangeSet::from_iter(replicas.iter().flat_map(|it| ranges(&it.holes)));
+    for StoredOffsets { retained: (start, end), holes, .. } in replicas {
+        let holes = RangeSet::from_iter(ranges(holes));
+        holes.gaps(&(*start..*end)).for_each(|stored| lacked.remove(stored));
     }
-    gaps
+    lacked
+}
+
+fn ranges(pairs: &[(Offset, Offset)]) -> impl Iterator<Item = Range<Offset>> {
+    pairs.iter().map(|&(start, end)| start..end).filter(|it| !it.is_empty())
 }
 
 impl Trim {
@@ -132,28 +193,35 @@ impl Trim {
             }
             confirm("trimming a stream", &warning, name.as_ref())?;
         }
-        let mut keys = (0_u64..).map(|number| number.to_string());
-        let key = keys.find(|key| map.catalog.partition_of_key(key.as_bytes()) == id);
-        let key = key.expect("some key hashes there").into();
-        let done =
-            client.commit(start_offsets::delete_before(stream.id, key, Offset(before))).await;
-        done.map_err(|why| {
-            Failure::new(Kind::Failed, why).advise("It is safe to run this again.")
-        })?;
+        let key = routing_key(&map, id);
+        commit(client, start_offsets::delete_before(stream.id, key, Offset(before))).await?;
         Ok(output.print(&Trimmed { stream: name, partition, before })?)
     }
 }
 
 impl fmt::Display for Gaps {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.gaps.is_empty() {
-            return writeln!(f, "some replica has every event");
-        }
-        let row = |Gap { stream, partition, from, before }: &Gap| {
-            [stream.to_string(), partition.to_string(), from.to_string(), before.to_string()]
-        };
-        columns(f, ["STREAM", "PARTITION", "FROM", "BEFORE"], self.gaps.iter().map(row))
+        table(f, &self.gaps, &[])
     }
+}
+
+impl fmt::Display for AllGaps {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        table(f, &self.open.gaps, &self.accepted)
+    }
+}
+
+fn table(f: &mut fmt::Formatter<'_>, open: &[Gap], accepted: &[Gap]) -> fmt::Result {
+    if open.is_empty() && accepted.is_empty() {
+        return writeln!(f, "some replica has every event");
+    }
+    let row = |(Gap { stream, partition, from, before }, is_accepted): (&Gap, &str)| {
+        let [partition, from, before] =
+            [u64::from(*partition), *from, *before].map(|it| it.to_string());
+        [stream.to_string(), partition, from, before, is_accepted.into()]
+    };
+    let all = open.iter().map(|it| (it, "no")).chain(accepted.iter().map(|it| (it, "yes")));
+    columns(f, ["STREAM", "PARTITION", "FROM", "BEFORE", "ACCEPTED"], all.map(row))
 }
 
 impl fmt::Display for Trimmed {

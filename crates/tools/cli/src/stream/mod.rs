@@ -118,14 +118,15 @@ Example:
 It replays the letters that were there when it began, and that no earlier replay has sent.
 Name the events' original stream only if no other group reads it, or that group gets them twice.")]
     Replay(Replay),
-    /// List the offsets that no replica has intact, at which consumers stop
+    /// List the offsets that no replica has intact, or accept their loss
     #[command(after_help = "\
-Example:
+Examples:
   kore stream gaps payments
+  kore stream gaps payments --accept
 
-Every replica must answer. Consumers stop at a gap. To let them pass it, save the events before it
-that you still need, with `kore stream fetch`, and delete up to its end with `kore stream trim`.")]
-    Gaps { stream: Name },
+Every replica must answer. A gap makes the status unhealthy and fails backups, until you accept it.
+Consumers stop at a gap, accepted or not. `kore group reset --to-offset` takes a group past one.")]
+    Gaps(gaps::List),
     /// Delete one partition's events before an offset, for good
     #[command(after_help = "Example:\n  kore stream trim payments --partition 3 --before 1200")]
     Trim(gaps::Trim),
@@ -181,7 +182,7 @@ impl Verb {
             Self::Fetch(reading) => reading.fetch(connection, output).await,
             Self::Tail(reading) => reading.tail(connection, output).await,
             Self::Replay(replay) => replay.run(&connection.open().await?, output).await,
-            Self::Gaps { stream } => gaps::list(&connection.open().await?, &stream, output).await,
+            Self::Gaps(list) => list.run(&connection.open().await?, output).await,
             Self::Trim(trim) => trim.run(&connection.open().await?, output).await,
             Self::End(selection) => {
                 let ends = selection.ends(&connection.open().await?).await?;

@@ -467,7 +467,6 @@ async fn events_that_no_replica_has_are_named_and_can_be_passed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 2212")]
 async fn clearing_a_gap_keeps_the_events_before_it() {
     let (mut kore, store) = (Kore::start_uncompressed(Kore::options(1)).await, backup_dir());
     let value = |offset: u64| format!("{offset:010}").repeat(30_000);
@@ -490,9 +489,9 @@ async fn clearing_a_gap_keeps_the_events_before_it() {
         gap["from"].as_u64() > Some(0)
     })
     .await;
-    kore.run(&format!("stream trim {STREAM} --partition 0 --before {} --yes", gap["before"]))
-        .text();
-    assert_eq!(first_kept(&kore, STREAM).await, 0, "known issue 2212");
+    kore.run(&format!("stream gaps {STREAM} --accept --yes")).text();
+    kore.run("cluster status --wait 60s").text();
+    assert_eq!(first_kept(&kore, STREAM).await, 0);
 }
 
 /// Steps 3 to 7 of the runbook for a majority that is gone.

@@ -44,6 +44,7 @@ mod framed;
 mod freed_memory;
 mod full_connections;
 mod full_disks;
+mod gaps;
 mod generators;
 mod greed;
 mod group_memory;

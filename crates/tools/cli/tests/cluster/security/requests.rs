@@ -289,6 +289,23 @@ async fn only_an_admin_of_the_cluster_can_trim_a_stream() {
 }
 
 #[tokio::test]
+async fn only_an_admin_of_the_cluster_can_accept_a_gap() {
+    let kore = Kore::secured(1).await;
+    let stream = kore.client.stream(&STREAM.into()).await.unwrap().id;
+    let order =
+        |from, end| start_offsets::accept_gap(stream, "k".into(), Offset(from)..Offset(end));
+    let token = kore.create_user("app", "admin:table:* admin:stream:* admin:backup").await;
+    let refusal = kore.log_in(&token).await.commit(order(1, 2)).await.unwrap_err().to_string();
+    assert!(refusal.contains("admin:cluster"), "{refusal}");
+    assert!(kore.client.commit(order(2, 1)).await.is_err(), "it took a reversed range");
+
+    kore.client.commit(order(1, 2)).await.unwrap();
+    let action = format!("accept a gap in a partition of stream {STREAM} from 1 before 2");
+    let entries = kore.audit("admin.log");
+    assert!(entries.iter().any(|it| it["action"] == action && it["outcome"] == "done"));
+}
+
+#[tokio::test]
 async fn the_commands_make_users_and_the_audit_log_tells_of_it_with_no_secret() {
     let kore = Kore::secured(1).await;
     let token =
