@@ -58,6 +58,25 @@ groups:
           summary: "Group {{ $labels.group }} is {{ $value }} events behind {{ $labels.stream }}."
           runbook: docs/runbooks.md#koregrouplagging
 
+      - alert: KoreGroupRetrying
+        expr: max by (job, group, stream) (max_over_time(kore_group_partitions_retrying[1m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} is retrying an event in {{ $value }} partitions of {{ $labels.stream }}."
+          runbook: docs/runbooks.md#koregroupretrying
+
+      # `resets` counts the times that the lag fell.
+      - alert: KoreGroupStalled
+        expr: >
+          max by (job, group, stream)
+          (min_over_time(kore_group_lag_events[5m]) > 0 and resets(kore_group_lag_events[5m]) == 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} is behind {{ $labels.stream }}, and its lag does not fall."
+          runbook: docs/runbooks.md#koregroupstalled
+
       - alert: KoreStreamFull
         expr: kore_streams_full > 0
         for: 1m

@@ -138,7 +138,8 @@ Read these five first:
 | [kip-848](kip-848.md) | How are consumers with `group.protocol=consumer` served? | As a third kind of member in the one coordinator. Only a partition's owner commits its offset. | Stands. |
 | [group-start](group-start.md) | Who fixes where a new group starts? | The coordinator, in the batch that admits the first member. | Stands. |
 | [key-placement](key-placement.md) | What keeps a Kafka producer from splitting a key that native batches write? | The first writer settles who places keys, and the other kind is refused. | Stands. |
-| [dead-letters](dead-letters.md) | What does a consumer do with an event that always fails? | It finds the event by bisection, retries it in place, and commits it to a dead-letter stream with its offset. | Stands. |
+| [dead-letters](dead-letters.md) | What does a consumer do with an event that always fails? | It finds the event by bisection, retries it in place, and commits it to a dead-letter stream with its offset. | Stands, but for the limit on attempts. |
+| [only-handlers-make-dead-letters](only-handlers-make-dead-letters.md) | When does a processor give up on an event? | Only when its handler says so. Any other failure is retried for ever, and shown to operators. | Stands. |
 | [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |
 | [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. Its record batches are now pipelined. |
 | [kafka-transactions](kafka-transactions.md) | Where do an open transaction's records wait? | As rows on their own partitions. One batch commits them, and publishes them in bounded steps. | Stands. |

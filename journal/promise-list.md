@@ -324,8 +324,8 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 224. A failed `inspect` or `cancel` is never reported so that it could be taken for the batch's own outcome. *(protocol, Outcomes and retries; http, Retries)*
 225. A tail or a member never goes on in a new stream of the same name: it fails. A tail of a whole stream reads added partitions from offset 0. *(protocol, Tails; groups, Looking after groups)*
 226. After any commit of a consumer that is not "committed", even one cancelled before it was sent, the next poll rewinds to the committed offsets. Automatic commits skip no event, and a failed one is reported. *(protocol, Consumer groups; groups, At least once)*
-227. An event that crashes its processor alone, at least three times in a row, becomes a dead letter. An outage, a rebalance, an orderly stop or frequent kills make no dead letter of a healthy event. *(groups, Retries and dead letters; sdk/README, The conformance suite)*
-228. A dead letter has the original's key, value, creation time and headers, and the `kore.dead.*` headers, unless that would pass an event's limits. In Go and Java, a handler that changes an event's bytes changes neither its retries nor its letter. *(protocol, Dead letters; CHANGELOG, What you will notice)*
+227. Only a handler makes a dead letter. Any other failure is retried while only its partition waits, and shows in `kore group describe` and a metric unless it is a crash or a hang. Dead letters do not expire by default. *(groups, Retries and dead letters)*
+228. A dead letter has the original's key, value, creation time and headers, and the `kore.dead.*` headers. In Go and Java, a handler that changes an event's bytes changes neither its retries nor its letter. *(protocol, Dead letters; CHANGELOG, What you will notice)*
 229. With every library, a killed or frozen leader pauses calls, tails and members for under a second. *(protocol, opening; sdk/README, The conformance suite)*
 230. A library verifies the node's certificate, never sends a token without TLS, and names the cluster and node that it wants, so that any other node closes the connection. *(protocol, Connections)*
 

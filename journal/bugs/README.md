@@ -190,14 +190,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-193-lone-node-behind-its-map](bug-193-lone-node-behind-its-map.md) | A lone node acknowledged changes to the map that it never made. | It restores its saved map. | Fixed. |
 | [bug-220-invitations](bug-220-invitations.md) | Invitations took in a stranger at a lost seed's address, and missed the successor of a removed seed. | A member invites at every seed that is no member, and only a node with the same seeds accepts. | Fixed. |
 | [bug-271-stale-node-and-a-new-partition](bug-271-stale-node-and-a-new-partition.md) | A node that had not heard of a new partition ended processors, or made dead letters. | Check all the request's partitions against the latest map. | Fixed. |
-| [bug-270-crashing-event](bug-270-crashing-event.md) | An event that crashed its processor never became a dead letter. | The coordinator counts the handler's calls that never returned. | Fixed. |
+| [bug-270-crashing-event](bug-270-crashing-event.md) | An event that crashed its processor never became a dead letter. | The coordinator counts the handler's calls that never returned. | Superseded by [only-handlers-make-dead-letters](../only-handlers-make-dead-letters.md). |
 | [bug-273-rust-member-lags](bug-273-rust-member-lags.md) | A Rust member that committed after each poll fell several commits behind. | Bound a tail's queue in bytes. | Fixed. |
 | [bug-272-new-partition-called-unknown](bug-272-new-partition-called-unknown.md) | A node that was behind called a new partition unknown, over HTTP and in a reset. | Look partitions up as names are. | Fixed. |
-| [bug-274-blamed-for-another-processor](bug-274-blamed-for-another-processor.md) | A healthy event became a dead letter when another processor crashed its process. | An event that has crashed has the process to itself. | Fixed. |
-| [bug-275-outage-counted-as-a-crash](bug-275-outage-counted-as-a-crash.md) | Outages, rebalances and orderly stops were counted as crashes. | Say that a call has returned until the coordinator hears it. | Fixed. |
+| [bug-274-blamed-for-another-processor](bug-274-blamed-for-another-processor.md) | A healthy event became a dead letter when another processor crashed its process. | An event that has crashed has the process to itself. | Superseded by [only-handlers-make-dead-letters](../only-handlers-make-dead-letters.md). |
+| [bug-275-outage-counted-as-a-crash](bug-275-outage-counted-as-a-crash.md) | Outages, rebalances and orderly stops were counted as crashes. | Say that a call has returned until the coordinator hears it. | Superseded by [only-handlers-make-dead-letters](../only-handlers-make-dead-letters.md). |
 | [bug-276-resumed-http-tail](bug-276-resumed-http-tail.md) | An HTTP tail that was resumed missed the events of added partitions. | `*` in its list adds all other partitions. | Fixed. |
-| [bug-277-handlers-wait-for-each-other](bug-277-handlers-wait-for-each-other.md) | After a kill, a handler that hung or waited for another stopped all the processors of its process. | No wait for a turn takes over a minute. | Fixed. |
-| [bug-278-frequent-kills](bug-278-frequent-kills.md) | Frequent kills made dead letters of healthy events. | A process must live for 10 seconds before an event's last attempt. | Fixed. |
+| [bug-277-handlers-wait-for-each-other](bug-277-handlers-wait-for-each-other.md) | After a kill, a handler that hung or waited for another stopped all the processors of its process. | No wait for a turn takes over a minute. | Superseded by [only-handlers-make-dead-letters](../only-handlers-make-dead-letters.md). |
+| [bug-278-frequent-kills](bug-278-frequent-kills.md) | Frequent kills made dead letters of healthy events. | A process must live for 10 seconds before an event's last attempt. | Superseded by [only-handlers-make-dead-letters](../only-handlers-make-dead-letters.md). |
 | [bug-250-freed-memory-kept](bug-250-freed-memory-kept.md) | An idle node stayed near its memory limit after the memory had been freed. | Near the limit, the gauge has the allocator return free memory. | Fixed. |
 | [bug-251-empty-protocols](bug-251-empty-protocols.md) | A Kafka member with many empty protocols took eight times what it counted for. | Each protocol counts for its own size. | Fixed. |
 | [bug-252-abort-without-room](bug-252-abort-without-room.md) | A batch that had to abort was refused as contended, if some participants had no room for its reads. | Any vote against ends it, and the ID is prepared alone. | Fixed. |
@@ -493,7 +493,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1316-offset-past-end](bug-1316-offset-past-end.md) | A group could commit an offset past the end. | A seek stops at the end. A node refuses such an offset in a reset, and in a batch that is not `direct`. | Fixed. |
 | [bug-1317-lag-of-stopped-group](bug-1317-lag-of-stopped-group.md) | A stopped group showed no lag where it had no offset. | Lag counts every partition of a stream that the group has read, and that no member reads now. | Fixed. |
 | [bug-1318-raced-poll](bug-1318-raced-poll.md) | A TypeScript poll that lost a race skipped events. | Unless a poll is awaited directly, its events count as delivered only once the program reads its result. | Fixed. |
-| [bug-1320-kills-of-hanging-handler](bug-1320-kills-of-hanging-handler.md) | Slow kills of a hanging handler make a dead letter. | None. | Open. |
+| [bug-1320-kills-of-hanging-handler](bug-1320-kills-of-hanging-handler.md) | Slow kills of a hanging handler make a dead letter. | Only a handler makes a dead letter. | Fixed. |
 | [bug-1319-failed-commit-offsets](bug-1319-failed-commit-offsets.md) | A failed `commit_offsets` committed later. | `commit_offsets` marks offsets as committed only once they are, and never queues them. | Fixed. |
 | [bug-1321-leave-timeout](bug-1321-leave-timeout.md) | `leave`, and Rust's `join` and `tail`, outlasted their timeout. | One timeout covers all the steps of these calls. | Fixed. |
 | [bug-1322-first-sent-in-future](bug-1322-first-sent-in-future.md) | A first send in the future made a cancellation look final. | A time of the first send that is over 10 seconds ahead gives `too_old`. | Fixed. |
@@ -657,15 +657,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5350-whole-replica-dies-during-a-backup](bug-5350-whole-replica-dies-during-a-backup.md) | A backup was short if the only whole replica died while it was copied. | Only a replica's own answer shows that it lacks events. | Fixed. |
 | [bug-5351-silent-node-discards-the-last-copy](bug-5351-silent-node-discards-the-last-copy.md) | A returning node discarded the last good copy of a damaged object's events. | No eviction is logged while a replica is silent. | Fixed. |
 | [bug-3510-update-blames-a-key-that-came-and-went](bug-3510-update-blames-a-key-that-came-and-went.md) | An update reported a false abort when an absent key came and went. | The confirming read also has the blamed key, and the abort is judged again by its row. | Fixed. |
-| [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Fixed. |
+| [bug-3511-handlers-timeout-hides-an-outage](bug-3511-handlers-timeout-hides-an-outage.md) | A handler's own timeout turned an outage into dead letters. | A handler's failure is no attempt if Kore left a call unanswered meanwhile. | Superseded by [only-handlers-make-dead-letters](../only-handlers-make-dead-letters.md). |
 | [bug-3512-lost-snapshot-stops-a-processor](bug-3512-lost-snapshot-stops-a-processor.md) | A handler's lost snapshot stopped its processor. | It is an outage, so the events are tried again. | Fixed. |
 | [bug-3513-java-timed-get-forgets-first-send](bug-3513-java-timed-get-forgets-first-send.md) | Java's timed wait for a commit forgot its first send. | A timed or interrupted `get`, and a value of the application's own, leave the ID with its first send. | Fixed. |
 | [bug-3514-python-waiting-poll-sleeps-through-failed-commit](bug-3514-python-waiting-poll-sleeps-through-failed-commit.md) | A waiting Python poll slept through a failed commit. | A failed commit wakes the poll. | Fixed. |
 | [bug-3515-replay-of-omitted-event-loses-creation-time](bug-3515-replay-of-omitted-event-loses-creation-time.md) | A replay lost the creation time of an event that its letter omitted. | The replay falls back to the original's commit time. | Fixed. |
 | [bug-3516-late-join-stops-a-removed-member](bug-3516-late-join-stops-a-removed-member.md) | A dead process's late join stopped a sound static member. | A member is told that it was replaced only once its successor has sent a heartbeat after joining. | Fixed. |
-| [bug-3550-another-tasks-calls-block-a-bad-event](bug-3550-another-tasks-calls-block-a-bad-event.md) | Another task's failing calls keep a bad event from its dead letter. | Counting only the handler's own calls made dead letters of sound events. | Open. |
+| [bug-3550-another-tasks-calls-block-a-bad-event](bug-3550-another-tasks-calls-block-a-bad-event.md) | Another task's failing calls keep a bad event from its dead letter. | Only a handler makes a dead letter. | Fixed. |
 | [bug-3551-java-derived-future-pays-twice](bug-3551-java-derived-future-pays-twice.md) | Java ran a retry again after a derived future had timed out. | A chosen ID keeps its first send until `get` or `join` on the commit's own future has given the outcome. | Fixed. |
-| [bug-3552-second-client-hides-an-outage](bug-3552-second-client-hides-an-outage.md) | A handler's timeout on a second client hides an outage. | None. | Open. |
+| [bug-3552-second-client-hides-an-outage](bug-3552-second-client-hides-an-outage.md) | A handler's timeout on a second client hides an outage. | Only a handler makes a dead letter. | Fixed. |
 | [bug-5451-cancelled-call-blocks-a-bad-event](bug-5451-cancelled-call-blocks-a-bad-event.md) | An attempt at bug 3552 took a handler's cancelled call for an outage, so a bad event blocked its partition. | The attempt is undone. | Fixed. |
 | [bug-3553-update-reports-a-false-size](bug-3553-update-reports-a-false-size.md) | An update reports a false `reads_too_large`. | That abort is judged again too, by a read of any size. | Fixed. |
 | [bug-3554-go-update-omits-an-empty-value](bug-3554-go-update-omits-an-empty-value.md) | Go's update left an empty value out of its abort. | It gives an empty slice, as a commit does. | Fixed. |

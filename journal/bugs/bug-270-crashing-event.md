@@ -8,7 +8,7 @@ event did so after each restart, and held up all of its member's partitions for 
 
 **Cause.** Attempts were counted in the memory of the process that crashed.
 
-**Fix.** The rules are in `groups/src/crashes.rs`, and [the protocol](../../proto/README.md#dead-letters) has a library's part. The dead letter
+**Fix.** The coordinator counted crashes, until [only handlers made dead letters](../only-handlers-make-dead-letters.md). The dead letter
 still commits with its offset, so each event has its effects or its letter exactly once. These rules protect an innocent event:
 
 | what could be blamed on it | the rule |

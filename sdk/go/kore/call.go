@@ -81,7 +81,7 @@ func (c *Client) do(ctx context.Context, req request) (result, error) {
 	c.budget.earn()
 	c.counters.calls.Add(1)
 	call.isRepeat = c.repeats.recognize(now, &req)
-	r, err := call.runWatched()
+	r, err := call.run()
 	if err == nil {
 		c.repeats.noteServed(call.isRepeat, call.lastSent, timeout)
 	} else if refusal, ok := err.(*NotAttemptedError); !ok || invitesRepeat(refusal) {

@@ -24,7 +24,6 @@ type Client struct {
 	router   *router
 	budget   retryBudget
 	repeats  repeatPacer
-	watches  callWatches
 	counters counters
 	isClosed atomic.Bool
 	cancel   context.CancelFunc

@@ -264,12 +264,14 @@ func TestEachEventHasItsEffectOrItsDeadLetter(t *testing.T) {
 			// This must reach no retry and no dead letter.
 			clear(record.Value)
 			switch failures[text]--; {
+			case record.Attempt == 3 && errors.Is(record.LastError, kore.ErrAborted):
+				return nil, fmt.Errorf("%w: it overdraws", kore.ErrDeadLetter)
 			case text == "poison":
 				return nil, fmt.Errorf("%w: not a number", kore.ErrDeadLetter)
 			case text == "flaky" && failures[text] >= 0:
 				return nil, errors.New("not yet")
 			case text == "outage" && failures[text] >= 0:
-				return nil, kore.ErrTemporary
+				return nil, errors.New("the bank is down")
 			}
 			amount, _ := strconv.ParseInt(text, 10, 64)
 			total += amount

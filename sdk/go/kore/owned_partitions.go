@@ -31,8 +31,6 @@ type ownedPartition struct {
 	isPaused      bool
 	// sought is a seek since a commit failed. The rewind goes here, and not to the committed offset.
 	sought *uint64
-	// isPastCrashes is set once a processor has committed events here, past all that were in a crash.
-	isPastCrashes bool
 }
 
 func newOwnedPartitions() ownedPartitions {
@@ -148,6 +146,12 @@ func (o *ownedPartitions) commitsFor(records []Record) []partitionCommit {
 		commits[commit.partition] = commit
 	}
 	return slices.Collect(maps.Values(commits))
+}
+
+// awaits reports whether the member owns the partition, and does not know that this event is committed.
+func (o *ownedPartitions) awaits(partition uint32, offset uint64) bool {
+	owned := o.partitions[partition]
+	return owned != nil && owned.committed <= offset
 }
 
 // markPartlyCommitted records that a batch has committed with the result of commitsFor.

@@ -9,26 +9,23 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"example.com/kore/sdk/go/korepb"
 )
 
 const (
-	eventBytesMax      = 1 << 20
-	eventHeadersMax    = 4096
 	deadLetterRunesMax = 1000
+	reportedRunesMax   = 256
+	forEver            = 100 * 365 * 24 * time.Hour
 	joinRetryDelay     = 200 * time.Millisecond
 )
 
 // errBatchHasID stops a processor. A fenced attempt would use the ID up, and fail every later one.
 var errBatchHasID error = invalid(Malformed, "a handler's batch must have no request ID")
 
-// A [Handler] wraps one of these in its error to say how it should be treated.
-var (
-	// ErrDeadLetter means that no attempt will succeed, so the event is a dead letter at once.
-	ErrDeadLetter = errors.New("the event cannot be processed")
-	// ErrTemporary means that the fault is not the events': something that the handler needs is down.
-	// They are tried again with backoff, for as long as it takes.
-	ErrTemporary = errors.New("the handler is temporarily unavailable")
-)
+// ErrDeadLetter is what a [Handler] wraps in its error to give up on an event. Any other error is
+// retried for as long as it takes.
+var ErrDeadLetter = errors.New("the event cannot be processed")
 
 // Handler turns events into the batch of their effects, which may be nil. It may see an event many
 // times, and only what it puts in the batch happens exactly once. The batch must have no request ID.
@@ -36,30 +33,28 @@ type Handler func(ctx context.Context, records []Record) (*Batch, error)
 
 // RetryPolicy says what [Client.Process] does with an event that fails.
 type RetryPolicy struct {
-	// DeadLetters is the stream for the events that it gives up on. It is required, and must exist.
+	// DeadLetters is the stream for the events that the handler gives up on. It is required, and must
+	// exist. If it has the default retention of seven days, the processor changes that to for ever.
 	DeadLetters string
-	// Attempts is how many times an event is tried by itself. The default is 5. Failures are counted in
-	// each process. Crashes are counted by the group, which allows for at least 3 and at most 100.
-	Attempts int
 	// Backoff is the wait after the first attempt, 100 ms by default. It doubles up to BackoffMax,
 	// 30 seconds by default.
 	Backoff, BackoffMax time.Duration
 }
 
 // processor commits each event's offset together with either its effects or its dead letter.
+// Only the handler makes a dead letter: nothing here can tell a bad event from an outage.
 type processor struct {
 	consumer *Consumer
 	policy   RetryPolicy
 	handler  Handler
 	// failed has the last event that failed in each partition.
 	failed map[uint32]*failedEvent
-	// caller is the member ID under which a call was announced, until the coordinator has heard of its end.
-	caller string
 }
 
 type failedEvent struct {
 	offset   uint64
 	attempts int
+	err      error
 	// retryAt is set while the partition is paused.
 	retryAt time.Time
 }
@@ -69,14 +64,13 @@ type failedEvent struct {
 // table or right. It leaves the group before it returns, unless the member is static.
 //
 // If the handler fails or its batch is aborted, each half of the events is tried by itself, until the
-// event at fault is found. That event holds up only its own partition. After the policy's last attempt
-// it is appended to the dead-letter stream, in the same commit as its offset. An outage or a rebalance
-// never counts as an attempt. Failures are logged with [log/slog].
+// event at fault is found. That event holds up only its own partition. It is retried until it succeeds,
+// or the handler returns [ErrDeadLetter]. The handler can judge that by the record's Attempt and
+// LastError. Failures are logged with [log/slog].
 func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPolicy, handler Handler) error {
 	if policy.DeadLetters == config.Stream || config.AutoCommitInterval != 0 {
 		return invalid(Malformed, "a processor needs another stream for its dead letters, and no automatic commits")
 	}
-	policy.Attempts = cmp.Or(policy.Attempts, 5)
 	policy.Backoff, policy.BackoffMax = cmp.Or(policy.Backoff, 100*time.Millisecond), cmp.Or(policy.BackoffMax, 30*time.Second)
 	consumer, err := c.joinThroughOutage(ctx, config, policy)
 	if err != nil {
@@ -90,8 +84,7 @@ func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPo
 	p := &processor{consumer: consumer, policy: policy, handler: handler, failed: map[uint32]*failedEvent{}}
 	for interruptions := 0; ; {
 		records, err := p.poll(ctx)
-		// The last call may have ended in an outage.
-		p.endCall(ctx)
+		p.reportRetries()
 		if err == nil {
 			err = p.process(ctx, records)
 		}
@@ -105,7 +98,7 @@ func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPo
 		case err == nil:
 			interruptions = 0
 		case isTransient(err):
-			slog.Warn("kore: events will be processed again", "group", config.Group, "error", err)
+			slog.Warn("kore: events will be read again", "group", config.Group, "error", err)
 			consumer.Rewind()
 			sleep(ctx, min(firstWait<<min(interruptions, 9), policy.BackoffMax))
 			interruptions++
@@ -117,7 +110,7 @@ func (c *Client) Process(ctx context.Context, config GroupConfig, policy RetryPo
 
 func (c *Client) joinThroughOutage(ctx context.Context, config GroupConfig, policy RetryPolicy) (consumer *Consumer, err error) {
 	for ; ctx.Err() == nil; sleep(ctx, joinRetryDelay) {
-		if _, err = c.stream(ctx, policy.DeadLetters); err == nil {
+		if err = c.keepDeadLetters(ctx, policy.DeadLetters); err == nil {
 			consumer, err = c.Join(ctx, config)
 		}
 		if !isTransient(err) {
@@ -126,6 +119,26 @@ func (c *Client) joinThroughOutage(ctx context.Context, config GroupConfig, poli
 		slog.Warn("kore: a processor could not yet join", "group", config.Group, "error", err)
 	}
 	return nil, ctx.Err()
+}
+
+// keepDeadLetters makes a stream that has the default retention keep its events for ever.
+func (c *Client) keepDeadLetters(ctx context.Context, name string) error {
+	stream, err := c.stream(ctx, name)
+	if stream.GetRetention().GetAgeMs() != millis(defaultRetention) {
+		return err
+	}
+	retention := &korepb.Retention{AgeMs: millis(forEver), Bytes: stream.Retention.Bytes, Compaction: stream.Retention.Compaction}
+	alter := &korepb.AlterClusterRequest_AlterStream{Name: name, Retention: retention, IfRevision: &stream.Revision}
+	refusal := c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_AlterStream_{AlterStream: alter}})
+	if refusal == nil || isTransient(refusal) {
+		return refusal
+	}
+	// Another member may have been first.
+	if stream, err = c.stream(ctx, name); stream.GetRetention().GetAgeMs() != millis(defaultRetention) {
+		return err
+	}
+	return invalid(Malformed, "dead letters would expire after 7 days: run `kore stream alter %s --retention forever`, "+
+		"which this client could not do: %v", name, refusal)
 }
 
 // poll resumes the partitions that are due for a retry. It returns no events when the next is due.
@@ -159,15 +172,18 @@ func (p *processor) poll(ctx context.Context) ([]Record, error) {
 func (p *processor) process(ctx context.Context, records []Record) error {
 	// An event that has failed before is the first of its partition, and is tried first, by itself.
 	var runs [][]Record
+	var rest []Record
 	seen := map[uint32]bool{}
-	rest := slices.DeleteFunc(records, func(r Record) bool {
-		failed := p.failed[r.Partition]
-		isRetry := !seen[r.Partition] && failed != nil && failed.offset == r.Offset
-		if seen[r.Partition] = true; isRetry {
+	for _, r := range records {
+		if failed := p.failed[r.Partition]; !seen[r.Partition] && failed != nil && failed.offset == r.Offset {
+			r.Attempt, r.LastError = failed.attempts+1, failed.err
 			runs = append(runs, []Record{r})
+		} else {
+			r.Attempt = 1
+			rest = append(rest, r)
 		}
-		return isRetry
-	})
+		seen[r.Partition] = true
+	}
 	runs = append(runs, rest)
 	held := map[uint32]bool{}
 	for len(runs) > 0 {
@@ -175,26 +191,44 @@ func (p *processor) process(ctx context.Context, records []Record) error {
 		if runs = runs[1:]; len(run) == 0 {
 			continue
 		}
-		batch, isSuspect, err := p.handle(ctx, run)
-		if err == nil {
-			err = p.commit(ctx, run, batch)
-		}
+		failure, err := p.attempt(ctx, run)
 		switch {
-		case err == nil:
-			for _, r := range run {
-				p.consumer.owned.partitions[r.Partition].isPastCrashes = !isSuspect
-			}
-		case ctx.Err() != nil || isTransient(err) || isFatal(err):
+		case err != nil:
 			return err
+		case failure == nil:
 		case len(run) > 1:
 			runs = slices.Insert(runs, 0, run[:len(run)/2], run[len(run)/2:])
 		default:
-			if held[run[0].Partition], err = p.fail(ctx, run[0], err); err != nil {
-				return err
-			}
+			p.scheduleRetry(run[0], failure)
+			held[run[0].Partition] = true
 		}
+		p.reportRetries()
 	}
 	return nil
+}
+
+// attempt commits the events' effects, or the dead letter of a single one. If it cannot, it returns
+// either the attempt's failure, or an error that ends the work on this poll.
+func (p *processor) attempt(ctx context.Context, records []Record) (failure, err error) {
+	// The handler gets a copy, so that its changes reach no offset, retry or dead letter.
+	batch, failure := p.handler(ctx, cloneRecords(records))
+	switch {
+	case failure == nil:
+	case ctx.Err() != nil || isFatal(failure):
+		return nil, failure
+	case len(records) > 1 || !errors.Is(failure, ErrDeadLetter):
+		return failure, nil
+	default:
+		batch = NewBatch().Append(p.policy.DeadLetters, deadLetter(&p.consumer.config, records[0], failure))
+	}
+	switch err = p.commit(ctx, records, batch); {
+	case err == nil && failure != nil:
+		p.warn("kore: the handler gave up on an event", records[0], failure)
+	case ctx.Err() != nil || isOvertaken(err) || isFatal(err):
+		return nil, err
+	}
+	// If a batch of unknown outcome has committed, the next is aborted as OffsetMoved.
+	return err, nil
 }
 
 func (p *processor) commit(ctx context.Context, records []Record, batch *Batch) error {
@@ -211,64 +245,62 @@ func (p *processor) commit(ctx context.Context, records []Record, batch *Batch) 
 	return err
 }
 
-// fail counts an attempt. It either commits the event's dead letter, or holds its partition.
-func (p *processor) fail(ctx context.Context, r Record, cause error) (isHeld bool, err error) {
-	c, failed := p.consumer, p.failed[r.Partition]
-	if failed == nil || failed.offset != r.Offset {
-		failed = &failedEvent{offset: r.Offset}
-		p.failed[r.Partition] = failed
-	}
-	failed.attempts++
-	isDead := failed.attempts >= p.policy.Attempts || errors.Is(cause, ErrDeadLetter)
-	if crashed, ok := cause.(crashError); ok {
-		failed.attempts, isDead = crashed.count, true
-	}
-	slog.Warn("kore: an event failed", "group", c.config.Group, "partition", r.Partition, "offset", r.Offset,
-		"attempts", failed.attempts, "dead", isDead, "error", cause)
-	if isDead {
-		letter := deadLetter(&c.config, r, failed.attempts, cause)
-		return false, p.commit(ctx, []Record{r}, NewBatch().Append(p.policy.DeadLetters, letter))
-	}
+func (p *processor) scheduleRetry(r Record, cause error) {
+	p.warn("kore: an event failed", r, cause)
 	pause := p.policy.Backoff
-	for range failed.attempts - 1 {
+	for range min(r.Attempt-1, 64) {
 		pause = min(2*pause, p.policy.BackoffMax)
 	}
-	failed.retryAt = time.Now().Add(pause)
-	c.owned.rewindPartition(r.Partition)
-	c.Pause(r.Partition)
-	return true, nil
+	p.failed[r.Partition] = &failedEvent{offset: r.Offset, attempts: r.Attempt, err: cause, retryAt: time.Now().Add(pause)}
+	p.consumer.owned.rewindPartition(r.Partition)
+	p.consumer.Pause(r.Partition)
 }
+
+// reportRetries forgets the events that have committed or moved, and has the heartbeats report the rest.
+func (p *processor) reportRetries() {
+	retries := map[uint32]*korepb.EventRetry{}
+	for partition, it := range p.failed {
+		if p.consumer.owned.awaits(partition, it.offset) {
+			retries[partition] = &korepb.EventRetry{Offset: it.offset, Attempts: uint32(it.attempts), Error: errorText(it.err, reportedRunesMax)}
+		} else if it.retryAt.IsZero() {
+			delete(p.failed, partition)
+		}
+	}
+	p.consumer.session.retries.Store(&retries)
+}
+
+func (p *processor) warn(message string, r Record, cause error) {
+	slog.Warn(message, "group", p.consumer.config.Group, "partition", r.Partition, "offset", r.Offset, "attempts", r.Attempt, "error", cause)
+}
+
+// isOvertaken reports whether the group's offsets or owners are not as this member knew them.
+func isOvertaken(err error) bool { return errors.Is(err, Fenced) || errors.Is(err, OffsetMoved) }
 
 func isTransient(err error) bool {
-	return IsRetryable(err) || errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, ErrClosed) ||
-		errors.Is(err, Fenced) || errors.Is(err, OffsetMoved) || errors.Is(err, SnapshotExpired) || errors.Is(err, ErrTemporary)
+	return IsRetryable(err) || errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, ErrClosed) || isOvertaken(err) || errors.Is(err, SnapshotExpired)
 }
 
-// isFatal reports whether every event would meet the error.
+// isFatal reports whether every event would meet the error, at every attempt.
 func isFatal(err error) bool {
 	isOfEvent := errors.Is(err, TooLarge) || errors.Is(err, Malformed) || errors.Is(err, UnknownPartition) || errors.Is(err, IDReused)
-	return errors.Is(err, ErrNotAttempted) && !isOfEvent || errors.Is(err, Dropped) || errors.Is(err, ErrClosed) || err == errBatchHasID
+	return errors.Is(err, ErrNotAttempted) && !isOfEvent && !isTransient(err) || errors.Is(err, Dropped) || errors.Is(err, ErrClosed) || err == errBatchHasID
+}
+
+// errorText returns the start of the error's message, as valid UTF-8.
+func errorText(err error, runesMax int) string {
+	return fmt.Sprintf("%.*s", runesMax, string([]rune(err.Error())))
 }
 
 // deadLetter has the format that `kore stream replay` reads.
-func deadLetter(config *GroupConfig, r Record, attempts int, cause error) Event {
-	headers := []Header{
+func deadLetter(config *GroupConfig, r Record, cause error) Event {
+	letter := r.Event
+	letter.Headers = slices.Concat(letter.Headers, []Header{
 		{"kore.dead.stream", []byte(config.Stream)},
 		{"kore.dead.partition", strconv.AppendUint(nil, uint64(r.Partition), 10)},
 		{"kore.dead.offset", strconv.AppendUint(nil, r.Offset, 10)},
 		{"kore.dead.group", []byte(config.Group)},
-		{"kore.dead.attempts", strconv.AppendInt(nil, int64(attempts), 10)},
-		{"kore.dead.error", fmt.Appendf([]byte{}, "%.*s", deadLetterRunesMax, string([]rune(cause.Error())))},
-	}
-	letter := r.Event
-	letter.Headers = slices.Concat(letter.Headers, headers)
-	size := len(letter.Key) + len(letter.Value)
-	for _, header := range letter.Headers {
-		size += len(header.Name) + len(header.Value)
-	}
-	if size > eventBytesMax || len(letter.Headers) > eventHeadersMax {
-		committed := strconv.AppendInt(nil, r.Time.UnixMilli(), 10)
-		return Event{Headers: append(headers, Header{"kore.dead.omitted", []byte{}}, Header{"kore.dead.time", committed})}
-	}
+		{"kore.dead.attempts", strconv.AppendInt(nil, int64(r.Attempt), 10)},
+		{"kore.dead.error", []byte(errorText(cause, deadLetterRunesMax))},
+	})
 	return letter
 }

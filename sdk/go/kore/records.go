@@ -22,6 +22,11 @@ type Record struct {
 	// Time is when the event committed.
 	Time time.Time
 	Event
+	// Attempt is set for a [Handler], and counts from 1. An outage raises it too, and a restart or a
+	// rebalance resets it.
+	Attempt int
+	// LastError is what the handler returned in the last attempt, or the error of its batch.
+	LastError error
 }
 
 // cloneRecords returns records that share no memory with these.

@@ -44,6 +44,8 @@ type session struct {
 	// longestIdle is the longest time between two polls. After a removal the member asks for a release
 	// timeout that covers it, or slow members would remove each other in turn.
 	longestIdle atomic.Int64
+	// retries has the events that a processor is retrying, which each heartbeat reports.
+	retries atomic.Pointer[map[uint32]*korepb.EventRetry]
 
 	// Only the goroutine that sends the heartbeats uses these.
 	streamID uint32
@@ -156,6 +158,9 @@ func (s *session) heartbeat(ctx context.Context, known *membership, acked uint32
 	}
 	if known.generation == 0 {
 		heartbeat.StreamId, heartbeat.Start = &s.streamID, s.config.Start.position(0)
+	}
+	if retries := s.retries.Load(); retries != nil {
+		heartbeat.Retries = *retries
 	}
 	if since := s.idleSince.Load(); since != 0 {
 		heartbeat.IdleMs = uint32(min(millis(monotonic()-time.Duration(since)), 1<<31))

@@ -83,7 +83,7 @@ func (x GroupSummary_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupSummary_State.Descriptor instead.
 func (GroupSummary_State) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{9, 0}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // A request for the group's coordinator. That is the leader of the partition to which the group's
@@ -101,7 +101,6 @@ type GroupRequest struct {
 	//	*GroupRequest_ResetOffsets
 	//	*GroupRequest_Describe
 	//	*GroupRequest_Delete
-	//	*GroupRequest_HandlerCall
 	Request       isGroupRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -212,15 +211,6 @@ func (x *GroupRequest) GetDelete() *Unit {
 	return nil
 }
 
-func (x *GroupRequest) GetHandlerCall() *HandlerCall {
-	if x != nil {
-		if x, ok := x.Request.(*GroupRequest_HandlerCall); ok {
-			return x.HandlerCall
-		}
-	}
-	return nil
-}
-
 type isGroupRequest_Request interface {
 	isGroupRequest_Request()
 }
@@ -257,11 +247,6 @@ type GroupRequest_Delete struct {
 	Delete *Unit `protobuf:"bytes,8,opt,name=delete,proto3,oneof"`
 }
 
-type GroupRequest_HandlerCall struct {
-	// The response is `crashes`.
-	HandlerCall *HandlerCall `protobuf:"bytes,9,opt,name=handler_call,json=handlerCall,proto3,oneof"`
-}
-
 func (*GroupRequest_Heartbeat) isGroupRequest_Request() {}
 
 func (*GroupRequest_Leave) isGroupRequest_Request() {}
@@ -274,37 +259,32 @@ func (*GroupRequest_Describe) isGroupRequest_Request() {}
 
 func (*GroupRequest_Delete) isGroupRequest_Request() {}
 
-func (*GroupRequest_HandlerCall) isGroupRequest_Request() {}
-
-// Says that a member is about to call its handler, or that the handler has returned. If the member
-// leaves or is removed in between, the coordinator takes that call for a crash.
-type HandlerCall struct {
+// An event that a member has failed at, and will try again. Its partition waits for it.
+type EventRetry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Stream string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	// The events of the call, with one range for each partition. If empty, the handler has returned.
-	Events []*HandlerCall_Range `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
-	// No other handler of this process will run during the call. Without this, a call with an event
-	// whose `Crashes.count` is above 0 is answered but not recorded.
-	IsExclusive   bool `protobuf:"varint,4,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// How many attempts have failed.
+	Attempts uint32 `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	// Why the last one failed. The coordinator keeps 256 bytes of it.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HandlerCall) Reset() {
-	*x = HandlerCall{}
+func (x *EventRetry) Reset() {
+	*x = EventRetry{}
 	mi := &file_kore_v1_group_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HandlerCall) String() string {
+func (x *EventRetry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HandlerCall) ProtoMessage() {}
+func (*EventRetry) ProtoMessage() {}
 
-func (x *HandlerCall) ProtoReflect() protoreflect.Message {
+func (x *EventRetry) ProtoReflect() protoreflect.Message {
 	mi := &file_kore_v1_group_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -316,92 +296,30 @@ func (x *HandlerCall) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HandlerCall.ProtoReflect.Descriptor instead.
-func (*HandlerCall) Descriptor() ([]byte, []int) {
+// Deprecated: Use EventRetry.ProtoReflect.Descriptor instead.
+func (*EventRetry) Descriptor() ([]byte, []int) {
 	return file_kore_v1_group_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *HandlerCall) GetMember() string {
+func (x *EventRetry) GetOffset() uint64 {
 	if x != nil {
-		return x.Member
-	}
-	return ""
-}
-
-func (x *HandlerCall) GetStream() string {
-	if x != nil {
-		return x.Stream
-	}
-	return ""
-}
-
-func (x *HandlerCall) GetEvents() []*HandlerCall_Range {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
-func (x *HandlerCall) GetIsExclusive() bool {
-	if x != nil {
-		return x.IsExclusive
-	}
-	return false
-}
-
-// The crashes that the events of a `HandlerCall` have been in.
-type Crashes struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Some of the events were in a call that crashed. Call the handler with one at a time.
-	IsSuspect bool `protobuf:"varint,1,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
-	// For a single event, how many calls with it alone have crashed, since one last returned.
-	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Crashes) Reset() {
-	*x = Crashes{}
-	mi := &file_kore_v1_group_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Crashes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Crashes) ProtoMessage() {}
-
-func (x *Crashes) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Crashes.ProtoReflect.Descriptor instead.
-func (*Crashes) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Crashes) GetIsSuspect() bool {
-	if x != nil {
-		return x.IsSuspect
-	}
-	return false
-}
-
-func (x *Crashes) GetCount() uint32 {
-	if x != nil {
-		return x.Count
+		return x.Offset
 	}
 	return 0
+}
+
+func (x *EventRetry) GetAttempts() uint32 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *EventRetry) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
 }
 
 // Joins a group, or keeps a member in it. This is a long poll: if the member's assignment is
@@ -452,14 +370,16 @@ type GroupHeartbeat struct {
 	// Where the group starts in each partition that has no committed offset. Its `partition` is
 	// ignored. If this member is the only one that reads the stream, the coordinator commits those
 	// offsets in the write that admits it. If unset, the group starts at the oldest event.
-	Start         *ReadPosition `protobuf:"bytes,14,opt,name=start,proto3" json:"start,omitempty"`
+	Start *ReadPosition `protobuf:"bytes,14,opt,name=start,proto3" json:"start,omitempty"`
+	// The events that the member is retrying, by partition. They are only shown to operators.
+	Retries       map[uint32]*EventRetry `protobuf:"bytes,15,rep,name=retries,proto3" json:"retries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_kore_v1_group_proto_msgTypes[3]
+	mi := &file_kore_v1_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +391,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[3]
+	mi := &file_kore_v1_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +404,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupHeartbeat) GetMember() string {
@@ -585,6 +505,13 @@ func (x *GroupHeartbeat) GetStart() *ReadPosition {
 	return nil
 }
 
+func (x *GroupHeartbeat) GetRetries() map[uint32]*EventRetry {
+	if x != nil {
+		return x.Retries
+	}
+	return nil
+}
+
 // Describes a member to operators. It has no other effect.
 type ClientInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -598,7 +525,7 @@ type ClientInfo struct {
 
 func (x *ClientInfo) Reset() {
 	*x = ClientInfo{}
-	mi := &file_kore_v1_group_proto_msgTypes[4]
+	mi := &file_kore_v1_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +537,7 @@ func (x *ClientInfo) String() string {
 func (*ClientInfo) ProtoMessage() {}
 
 func (x *ClientInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[4]
+	mi := &file_kore_v1_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +550,7 @@ func (x *ClientInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientInfo.ProtoReflect.Descriptor instead.
 func (*ClientInfo) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClientInfo) GetId() string {
@@ -650,7 +577,7 @@ type CommittedOffsets struct {
 
 func (x *CommittedOffsets) Reset() {
 	*x = CommittedOffsets{}
-	mi := &file_kore_v1_group_proto_msgTypes[5]
+	mi := &file_kore_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +589,7 @@ func (x *CommittedOffsets) String() string {
 func (*CommittedOffsets) ProtoMessage() {}
 
 func (x *CommittedOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[5]
+	mi := &file_kore_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +602,7 @@ func (x *CommittedOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedOffsets.ProtoReflect.Descriptor instead.
 func (*CommittedOffsets) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommittedOffsets) GetOffsets() []*CommittedOffsets_Entry {
@@ -694,7 +621,6 @@ type GroupResponse struct {
 	//	*GroupResponse_Offsets
 	//	*GroupResponse_Description
 	//	*GroupResponse_Error
-	//	*GroupResponse_Crashes
 	Response      isGroupResponse_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -702,7 +628,7 @@ type GroupResponse struct {
 
 func (x *GroupResponse) Reset() {
 	*x = GroupResponse{}
-	mi := &file_kore_v1_group_proto_msgTypes[6]
+	mi := &file_kore_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +640,7 @@ func (x *GroupResponse) String() string {
 func (*GroupResponse) ProtoMessage() {}
 
 func (x *GroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[6]
+	mi := &file_kore_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +653,7 @@ func (x *GroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResponse.ProtoReflect.Descriptor instead.
 func (*GroupResponse) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupResponse) GetResponse() isGroupResponse_Response {
@@ -782,15 +708,6 @@ func (x *GroupResponse) GetError() *GroupError {
 	return nil
 }
 
-func (x *GroupResponse) GetCrashes() *Crashes {
-	if x != nil {
-		if x, ok := x.Response.(*GroupResponse_Crashes); ok {
-			return x.Crashes
-		}
-	}
-	return nil
-}
-
 type isGroupResponse_Response interface {
 	isGroupResponse_Response()
 }
@@ -815,10 +732,6 @@ type GroupResponse_Error struct {
 	Error *GroupError `protobuf:"bytes,5,opt,name=error,proto3,oneof"`
 }
 
-type GroupResponse_Crashes struct {
-	Crashes *Crashes `protobuf:"bytes,6,opt,name=crashes,proto3,oneof"`
-}
-
 func (*GroupResponse_Done) isGroupResponse_Response() {}
 
 func (*GroupResponse_Assigned) isGroupResponse_Response() {}
@@ -828,8 +741,6 @@ func (*GroupResponse_Offsets) isGroupResponse_Response() {}
 func (*GroupResponse_Description) isGroupResponse_Response() {}
 
 func (*GroupResponse_Error) isGroupResponse_Response() {}
-
-func (*GroupResponse_Crashes) isGroupResponse_Response() {}
 
 // The partitions that a member owns.
 type Assignment struct {
@@ -850,7 +761,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_kore_v1_group_proto_msgTypes[7]
+	mi := &file_kore_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +773,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[7]
+	mi := &file_kore_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +786,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetGeneration() uint32 {
@@ -922,7 +833,7 @@ type GroupError struct {
 
 func (x *GroupError) Reset() {
 	*x = GroupError{}
-	mi := &file_kore_v1_group_proto_msgTypes[8]
+	mi := &file_kore_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +845,7 @@ func (x *GroupError) String() string {
 func (*GroupError) ProtoMessage() {}
 
 func (x *GroupError) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[8]
+	mi := &file_kore_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +858,7 @@ func (x *GroupError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupError.ProtoReflect.Descriptor instead.
 func (*GroupError) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupError) GetReason() isGroupError_Reason {
@@ -1136,7 +1047,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_kore_v1_group_proto_msgTypes[9]
+	mi := &file_kore_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1059,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[9]
+	mi := &file_kore_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1072,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -1207,7 +1118,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_kore_v1_group_proto_msgTypes[10]
+	mi := &file_kore_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1130,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[10]
+	mi := &file_kore_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1143,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupDescription) GetSummary() *GroupSummary {
@@ -1280,7 +1191,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_kore_v1_group_proto_msgTypes[11]
+	mi := &file_kore_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1203,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[11]
+	mi := &file_kore_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1216,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListGroupsRequest) GetOptions() *CallOptions {
@@ -1327,7 +1238,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_kore_v1_group_proto_msgTypes[12]
+	mi := &file_kore_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1250,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[12]
+	mi := &file_kore_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1263,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupList) GetGroups() []*GroupSummary {
@@ -1379,7 +1290,7 @@ type GroupRequest_Partitions struct {
 
 func (x *GroupRequest_Partitions) Reset() {
 	*x = GroupRequest_Partitions{}
-	mi := &file_kore_v1_group_proto_msgTypes[13]
+	mi := &file_kore_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1302,7 @@ func (x *GroupRequest_Partitions) String() string {
 func (*GroupRequest_Partitions) ProtoMessage() {}
 
 func (x *GroupRequest_Partitions) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[13]
+	mi := &file_kore_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,67 +1325,6 @@ func (x *GroupRequest_Partitions) GetPartitions() []*StreamPartitionRef {
 	return nil
 }
 
-type HandlerCall_Range struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// The offsets of the first event and of the last.
-	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HandlerCall_Range) Reset() {
-	*x = HandlerCall_Range{}
-	mi := &file_kore_v1_group_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandlerCall_Range) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandlerCall_Range) ProtoMessage() {}
-
-func (x *HandlerCall_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandlerCall_Range.ProtoReflect.Descriptor instead.
-func (*HandlerCall_Range) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{1, 0}
-}
-
-func (x *HandlerCall_Range) GetPartition() uint32 {
-	if x != nil {
-		return x.Partition
-	}
-	return 0
-}
-
-func (x *HandlerCall_Range) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *HandlerCall_Range) GetLast() uint64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
 type CommittedOffsets_Entry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition *StreamPartitionRef    `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1488,7 +1338,7 @@ type CommittedOffsets_Entry struct {
 
 func (x *CommittedOffsets_Entry) Reset() {
 	*x = CommittedOffsets_Entry{}
-	mi := &file_kore_v1_group_proto_msgTypes[15]
+	mi := &file_kore_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1350,7 @@ func (x *CommittedOffsets_Entry) String() string {
 func (*CommittedOffsets_Entry) ProtoMessage() {}
 
 func (x *CommittedOffsets_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[15]
+	mi := &file_kore_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1363,7 @@ func (x *CommittedOffsets_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedOffsets_Entry.ProtoReflect.Descriptor instead.
 func (*CommittedOffsets_Entry) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{5, 0}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *CommittedOffsets_Entry) GetPartition() *StreamPartitionRef {
@@ -1544,14 +1394,16 @@ type GroupDescription_Member struct {
 	Instance *string     `protobuf:"bytes,2,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
 	Client   *ClientInfo `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
 	// The partitions that the member owns.
-	Partitions    []*StreamPartitionRef `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []*StreamPartitionRef `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The events that a native member is retrying, by their partition in its one stream.
+	Retries       map[uint32]*EventRetry `protobuf:"bytes,5,rep,name=retries,proto3" json:"retries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupDescription_Member) Reset() {
 	*x = GroupDescription_Member{}
-	mi := &file_kore_v1_group_proto_msgTypes[17]
+	mi := &file_kore_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1415,7 @@ func (x *GroupDescription_Member) String() string {
 func (*GroupDescription_Member) ProtoMessage() {}
 
 func (x *GroupDescription_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_group_proto_msgTypes[17]
+	mi := &file_kore_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1428,7 @@ func (x *GroupDescription_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription_Member.ProtoReflect.Descriptor instead.
 func (*GroupDescription_Member) Descriptor() ([]byte, []int) {
-	return file_kore_v1_group_proto_rawDescGZIP(), []int{10, 0}
+	return file_kore_v1_group_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *GroupDescription_Member) GetMember() string {
@@ -1607,11 +1459,18 @@ func (x *GroupDescription_Member) GetPartitions() []*StreamPartitionRef {
 	return nil
 }
 
+func (x *GroupDescription_Member) GetRetries() map[uint32]*EventRetry {
+	if x != nil {
+		return x.Retries
+	}
+	return nil
+}
+
 var File_kore_v1_group_proto protoreflect.FileDescriptor
 
 const file_kore_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x13kore/v1/group.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"\x97\x04\n" +
+	"\x13kore/v1/group.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"\xe2\x03\n" +
 	"\fGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x127\n" +
@@ -1620,27 +1479,19 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\rfetch_offsets\x18\x05 \x01(\v2 .kore.v1.GroupRequest.PartitionsH\x00R\ffetchOffsets\x12@\n" +
 	"\rreset_offsets\x18\x06 \x01(\v2\x19.kore.v1.CommittedOffsetsH\x00R\fresetOffsets\x12+\n" +
 	"\bdescribe\x18\a \x01(\v2\r.kore.v1.UnitH\x00R\bdescribe\x12'\n" +
-	"\x06delete\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\x06delete\x129\n" +
-	"\fhandler_call\x18\t \x01(\v2\x14.kore.v1.HandlerCallH\x00R\vhandlerCall\x1aI\n" +
+	"\x06delete\x18\b \x01(\v2\r.kore.v1.UnitH\x00R\x06delete\x1aI\n" +
 	"\n" +
 	"Partitions\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.kore.v1.StreamPartitionRefR\n" +
 	"partitionsB\t\n" +
-	"\arequest\"\xe5\x01\n" +
-	"\vHandlerCall\x12\x16\n" +
-	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\x122\n" +
-	"\x06events\x18\x03 \x03(\v2\x1a.kore.v1.HandlerCall.RangeR\x06events\x12!\n" +
-	"\fis_exclusive\x18\x04 \x01(\bR\visExclusive\x1aO\n" +
-	"\x05Range\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x04R\x04last\">\n" +
-	"\aCrashes\x12\x1d\n" +
+	"\arequestJ\x04\b\t\x10\n" +
+	"\"V\n" +
 	"\n" +
-	"is_suspect\x18\x01 \x01(\bR\tisSuspect\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xae\x04\n" +
+	"EventRetry\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
+	"\battempts\x18\x02 \x01(\rR\battempts\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xbf\x05\n" +
 	"\x0eGroupHeartbeat\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12+\n" +
 	"\x06client\x18\x02 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12\x16\n" +
@@ -1658,7 +1509,11 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\breplaces\x18\v \x01(\tH\x02R\breplaces\x88\x01\x01\x12\x1b\n" +
 	"\tis_rejoin\x18\f \x01(\bR\bisRejoin\x12\x17\n" +
 	"\aidle_ms\x18\r \x01(\rR\x06idleMs\x12+\n" +
-	"\x05start\x18\x0e \x01(\v2\x15.kore.v1.ReadPositionR\x05startB\v\n" +
+	"\x05start\x18\x0e \x01(\v2\x15.kore.v1.ReadPositionR\x05start\x12>\n" +
+	"\aretries\x18\x0f \x03(\v2$.kore.v1.GroupHeartbeat.RetriesEntryR\aretries\x1aO\n" +
+	"\fRetriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.kore.v1.EventRetryR\x05value:\x028\x01B\v\n" +
 	"\t_instanceB\f\n" +
 	"\n" +
 	"_stream_idB\v\n" +
@@ -1672,16 +1527,15 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\x05Entry\x129\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1b.kore.v1.StreamPartitionRefR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1a\n" +
-	"\bmetadata\x18\x03 \x01(\tR\bmetadata\"\xc4\x02\n" +
+	"\bmetadata\x18\x03 \x01(\tR\bmetadata\"\x9c\x02\n" +
 	"\rGroupResponse\x12#\n" +
 	"\x04done\x18\x01 \x01(\v2\r.kore.v1.UnitH\x00R\x04done\x121\n" +
 	"\bassigned\x18\x02 \x01(\v2\x13.kore.v1.AssignmentH\x00R\bassigned\x125\n" +
 	"\aoffsets\x18\x03 \x01(\v2\x19.kore.v1.CommittedOffsetsH\x00R\aoffsets\x12=\n" +
 	"\vdescription\x18\x04 \x01(\v2\x19.kore.v1.GroupDescriptionH\x00R\vdescription\x12+\n" +
-	"\x05error\x18\x05 \x01(\v2\x13.kore.v1.GroupErrorH\x00R\x05error\x12,\n" +
-	"\acrashes\x18\x06 \x01(\v2\x10.kore.v1.CrashesH\x00R\acrashesB\n" +
+	"\x05error\x18\x05 \x01(\v2\x13.kore.v1.GroupErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\xd9\x01\n" +
+	"\bresponseJ\x04\b\x06\x10\a\"\xd9\x01\n" +
 	"\n" +
 	"Assignment\x12\x1e\n" +
 	"\n" +
@@ -1717,7 +1571,7 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"\vSTATE_EMPTY\x10\x00\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_ASSIGNING\x10\x02\x12\x10\n" +
-	"\fSTATE_STABLE\x10\x03\"\xf4\x03\n" +
+	"\fSTATE_STABLE\x10\x03\"\x8e\x05\n" +
 	"\x10GroupDescription\x12/\n" +
 	"\asummary\x18\x01 \x01(\v2\x15.kore.v1.GroupSummaryR\asummary\x12\x1e\n" +
 	"\n" +
@@ -1725,14 +1579,18 @@ const file_kore_v1_group_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bprotocol\x18\x03 \x01(\tR\bprotocol\x12:\n" +
 	"\amembers\x18\x04 \x03(\v2 .kore.v1.GroupDescription.MemberR\amembers\x12@\n" +
-	"\astreams\x18\x05 \x03(\v2&.kore.v1.GroupDescription.StreamsEntryR\astreams\x1a\xb8\x01\n" +
+	"\astreams\x18\x05 \x03(\v2&.kore.v1.GroupDescription.StreamsEntryR\astreams\x1a\xd2\x02\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1f\n" +
 	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12+\n" +
 	"\x06client\x18\x03 \x01(\v2\x13.kore.v1.ClientInfoR\x06client\x12;\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.kore.v1.StreamPartitionRefR\n" +
-	"partitionsB\v\n" +
+	"partitions\x12G\n" +
+	"\aretries\x18\x05 \x03(\v2-.kore.v1.GroupDescription.Member.RetriesEntryR\aretries\x1aO\n" +
+	"\fRetriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.kore.v1.EventRetryR\x05value:\x028\x01B\v\n" +
 	"\t_instance\x1a:\n" +
 	"\fStreamsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1764,24 +1622,24 @@ var file_kore_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_kore_v1_group_proto_goTypes = []any{
 	(GroupSummary_State)(0),         // 0: kore.v1.GroupSummary.State
 	(*GroupRequest)(nil),            // 1: kore.v1.GroupRequest
-	(*HandlerCall)(nil),             // 2: kore.v1.HandlerCall
-	(*Crashes)(nil),                 // 3: kore.v1.Crashes
-	(*GroupHeartbeat)(nil),          // 4: kore.v1.GroupHeartbeat
-	(*ClientInfo)(nil),              // 5: kore.v1.ClientInfo
-	(*CommittedOffsets)(nil),        // 6: kore.v1.CommittedOffsets
-	(*GroupResponse)(nil),           // 7: kore.v1.GroupResponse
-	(*Assignment)(nil),              // 8: kore.v1.Assignment
-	(*GroupError)(nil),              // 9: kore.v1.GroupError
-	(*GroupSummary)(nil),            // 10: kore.v1.GroupSummary
-	(*GroupDescription)(nil),        // 11: kore.v1.GroupDescription
-	(*ListGroupsRequest)(nil),       // 12: kore.v1.ListGroupsRequest
-	(*GroupList)(nil),               // 13: kore.v1.GroupList
-	(*GroupRequest_Partitions)(nil), // 14: kore.v1.GroupRequest.Partitions
-	(*HandlerCall_Range)(nil),       // 15: kore.v1.HandlerCall.Range
-	(*CommittedOffsets_Entry)(nil),  // 16: kore.v1.CommittedOffsets.Entry
-	nil,                             // 17: kore.v1.Assignment.PartitionsEntry
-	(*GroupDescription_Member)(nil), // 18: kore.v1.GroupDescription.Member
-	nil,                             // 19: kore.v1.GroupDescription.StreamsEntry
+	(*EventRetry)(nil),              // 2: kore.v1.EventRetry
+	(*GroupHeartbeat)(nil),          // 3: kore.v1.GroupHeartbeat
+	(*ClientInfo)(nil),              // 4: kore.v1.ClientInfo
+	(*CommittedOffsets)(nil),        // 5: kore.v1.CommittedOffsets
+	(*GroupResponse)(nil),           // 6: kore.v1.GroupResponse
+	(*Assignment)(nil),              // 7: kore.v1.Assignment
+	(*GroupError)(nil),              // 8: kore.v1.GroupError
+	(*GroupSummary)(nil),            // 9: kore.v1.GroupSummary
+	(*GroupDescription)(nil),        // 10: kore.v1.GroupDescription
+	(*ListGroupsRequest)(nil),       // 11: kore.v1.ListGroupsRequest
+	(*GroupList)(nil),               // 12: kore.v1.GroupList
+	(*GroupRequest_Partitions)(nil), // 13: kore.v1.GroupRequest.Partitions
+	nil,                             // 14: kore.v1.GroupHeartbeat.RetriesEntry
+	(*CommittedOffsets_Entry)(nil),  // 15: kore.v1.CommittedOffsets.Entry
+	nil,                             // 16: kore.v1.Assignment.PartitionsEntry
+	(*GroupDescription_Member)(nil), // 17: kore.v1.GroupDescription.Member
+	nil,                             // 18: kore.v1.GroupDescription.StreamsEntry
+	nil,                             // 19: kore.v1.GroupDescription.Member.RetriesEntry
 	(*CallOptions)(nil),             // 20: kore.v1.CallOptions
 	(*Unit)(nil),                    // 21: kore.v1.Unit
 	(*ReadPosition)(nil),            // 22: kore.v1.ReadPosition
@@ -1790,48 +1648,49 @@ var file_kore_v1_group_proto_goTypes = []any{
 }
 var file_kore_v1_group_proto_depIdxs = []int32{
 	20, // 0: kore.v1.GroupRequest.options:type_name -> kore.v1.CallOptions
-	4,  // 1: kore.v1.GroupRequest.heartbeat:type_name -> kore.v1.GroupHeartbeat
-	14, // 2: kore.v1.GroupRequest.fetch_offsets:type_name -> kore.v1.GroupRequest.Partitions
-	6,  // 3: kore.v1.GroupRequest.reset_offsets:type_name -> kore.v1.CommittedOffsets
+	3,  // 1: kore.v1.GroupRequest.heartbeat:type_name -> kore.v1.GroupHeartbeat
+	13, // 2: kore.v1.GroupRequest.fetch_offsets:type_name -> kore.v1.GroupRequest.Partitions
+	5,  // 3: kore.v1.GroupRequest.reset_offsets:type_name -> kore.v1.CommittedOffsets
 	21, // 4: kore.v1.GroupRequest.describe:type_name -> kore.v1.Unit
 	21, // 5: kore.v1.GroupRequest.delete:type_name -> kore.v1.Unit
-	2,  // 6: kore.v1.GroupRequest.handler_call:type_name -> kore.v1.HandlerCall
-	15, // 7: kore.v1.HandlerCall.events:type_name -> kore.v1.HandlerCall.Range
-	5,  // 8: kore.v1.GroupHeartbeat.client:type_name -> kore.v1.ClientInfo
-	22, // 9: kore.v1.GroupHeartbeat.start:type_name -> kore.v1.ReadPosition
-	16, // 10: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
-	21, // 11: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
-	8,  // 12: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
-	6,  // 13: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
-	11, // 14: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
-	9,  // 15: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
-	3,  // 16: kore.v1.GroupResponse.crashes:type_name -> kore.v1.Crashes
-	17, // 17: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
-	23, // 18: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
-	21, // 19: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
-	21, // 20: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
-	21, // 21: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
-	21, // 22: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
-	21, // 23: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
-	21, // 24: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
-	21, // 25: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
-	21, // 26: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
-	21, // 27: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
-	0,  // 28: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
-	10, // 29: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
-	18, // 30: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
-	19, // 31: kore.v1.GroupDescription.streams:type_name -> kore.v1.GroupDescription.StreamsEntry
-	20, // 32: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
-	10, // 33: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
-	24, // 34: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
-	24, // 35: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
-	5,  // 36: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
-	24, // 37: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 6: kore.v1.GroupHeartbeat.client:type_name -> kore.v1.ClientInfo
+	22, // 7: kore.v1.GroupHeartbeat.start:type_name -> kore.v1.ReadPosition
+	14, // 8: kore.v1.GroupHeartbeat.retries:type_name -> kore.v1.GroupHeartbeat.RetriesEntry
+	15, // 9: kore.v1.CommittedOffsets.offsets:type_name -> kore.v1.CommittedOffsets.Entry
+	21, // 10: kore.v1.GroupResponse.done:type_name -> kore.v1.Unit
+	7,  // 11: kore.v1.GroupResponse.assigned:type_name -> kore.v1.Assignment
+	5,  // 12: kore.v1.GroupResponse.offsets:type_name -> kore.v1.CommittedOffsets
+	10, // 13: kore.v1.GroupResponse.description:type_name -> kore.v1.GroupDescription
+	8,  // 14: kore.v1.GroupResponse.error:type_name -> kore.v1.GroupError
+	16, // 15: kore.v1.Assignment.partitions:type_name -> kore.v1.Assignment.PartitionsEntry
+	23, // 16: kore.v1.GroupError.not_attempted:type_name -> kore.v1.NotAttempted
+	21, // 17: kore.v1.GroupError.unknown_outcome:type_name -> kore.v1.Unit
+	21, // 18: kore.v1.GroupError.invalid_name:type_name -> kore.v1.Unit
+	21, // 19: kore.v1.GroupError.unknown_group:type_name -> kore.v1.Unit
+	21, // 20: kore.v1.GroupError.unknown_member:type_name -> kore.v1.Unit
+	21, // 21: kore.v1.GroupError.incompatible:type_name -> kore.v1.Unit
+	21, // 22: kore.v1.GroupError.invalid_timeout:type_name -> kore.v1.Unit
+	21, // 23: kore.v1.GroupError.not_empty:type_name -> kore.v1.Unit
+	21, // 24: kore.v1.GroupError.instance_replaced:type_name -> kore.v1.Unit
+	21, // 25: kore.v1.GroupError.stream_replaced:type_name -> kore.v1.Unit
+	0,  // 26: kore.v1.GroupSummary.state:type_name -> kore.v1.GroupSummary.State
+	9,  // 27: kore.v1.GroupDescription.summary:type_name -> kore.v1.GroupSummary
+	17, // 28: kore.v1.GroupDescription.members:type_name -> kore.v1.GroupDescription.Member
+	18, // 29: kore.v1.GroupDescription.streams:type_name -> kore.v1.GroupDescription.StreamsEntry
+	20, // 30: kore.v1.ListGroupsRequest.options:type_name -> kore.v1.CallOptions
+	9,  // 31: kore.v1.GroupList.groups:type_name -> kore.v1.GroupSummary
+	24, // 32: kore.v1.GroupRequest.Partitions.partitions:type_name -> kore.v1.StreamPartitionRef
+	2,  // 33: kore.v1.GroupHeartbeat.RetriesEntry.value:type_name -> kore.v1.EventRetry
+	24, // 34: kore.v1.CommittedOffsets.Entry.partition:type_name -> kore.v1.StreamPartitionRef
+	4,  // 35: kore.v1.GroupDescription.Member.client:type_name -> kore.v1.ClientInfo
+	24, // 36: kore.v1.GroupDescription.Member.partitions:type_name -> kore.v1.StreamPartitionRef
+	19, // 37: kore.v1.GroupDescription.Member.retries:type_name -> kore.v1.GroupDescription.Member.RetriesEntry
+	2,  // 38: kore.v1.GroupDescription.Member.RetriesEntry.value:type_name -> kore.v1.EventRetry
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_group_proto_init() }
@@ -1850,18 +1709,16 @@ func file_kore_v1_group_proto_init() {
 		(*GroupRequest_ResetOffsets)(nil),
 		(*GroupRequest_Describe)(nil),
 		(*GroupRequest_Delete)(nil),
-		(*GroupRequest_HandlerCall)(nil),
 	}
-	file_kore_v1_group_proto_msgTypes[3].OneofWrappers = []any{}
-	file_kore_v1_group_proto_msgTypes[6].OneofWrappers = []any{
+	file_kore_v1_group_proto_msgTypes[2].OneofWrappers = []any{}
+	file_kore_v1_group_proto_msgTypes[5].OneofWrappers = []any{
 		(*GroupResponse_Done)(nil),
 		(*GroupResponse_Assigned)(nil),
 		(*GroupResponse_Offsets)(nil),
 		(*GroupResponse_Description)(nil),
 		(*GroupResponse_Error)(nil),
-		(*GroupResponse_Crashes)(nil),
 	}
-	file_kore_v1_group_proto_msgTypes[8].OneofWrappers = []any{
+	file_kore_v1_group_proto_msgTypes[7].OneofWrappers = []any{
 		(*GroupError_NotAttempted)(nil),
 		(*GroupError_UnknownOutcome)(nil),
 		(*GroupError_InvalidName)(nil),
@@ -1873,7 +1730,7 @@ func file_kore_v1_group_proto_init() {
 		(*GroupError_InstanceReplaced)(nil),
 		(*GroupError_StreamReplaced)(nil),
 	}
-	file_kore_v1_group_proto_msgTypes[17].OneofWrappers = []any{}
+	file_kore_v1_group_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

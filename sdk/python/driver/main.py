@@ -9,7 +9,6 @@ from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
-from time import monotonic
 from typing import Any
 
 from contract import Json, batch_from, error_json, id_from, key_from, receipt_json, record_json, row_json, text
@@ -141,15 +140,17 @@ class Driver:
     async def process(self, it: Json) -> None:
         async def handler(records: list[kore.Record]) -> kore.Batch:
             batch = kore.Batch()
+            if records[0].last_error and records[0].attempt == it["gives_up_at"]:
+                raise kore.DeadLetter(f"after {records[0].last_error}")
             if it["stops"]:
                 await self.mode.interrupt()
             if it["has_outage"]:
                 await result(self.client.commit(batch.add(kore.Key(it["table"], "outage"), 1)))
-                raise kore.TemporaryFailure
+                raise ConnectionError("an outage")
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
-                if record.value in (b"slow", b"hang", b"wrapped", b"impatient", b"scanning"):
+                if record.value in (b"slow", b"wrapped", b"impatient", b"scanning"):
                     with suppress(kore.KoreError):
                         await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))
                 if record.value == b"wrapped":
@@ -166,26 +167,20 @@ class Driver:
                             "scanned", from_key="a", to_key="z", reverse=True, limit=1, cursor=row.value.decode()
                         )
                     )
-                deadline = monotonic() + 0.1
-                while record.value == b"stuck":
-                    await self.mode.within(
-                        deadline - monotonic(), partial(self.client.get, kore.Key(it["table"], "never"))
-                    )
-                if record.value in (b"slow", b"hang"):
-                    await self.mode.sleep(3600 if record.value == b"hang" else 2)
+                if record.value == b"slow":
+                    await self.mode.sleep(2)
                 batch.add(kore.Key(it["table"], record.value or b""), 1)
             return batch
 
         session_timeout = it["session_timeout_ms"] / 1000
         config = kore.GroupConfig(it["group"], it["stream"], instance="only", session_timeout=session_timeout)
-        policy = kore.RetryPolicy(it["dead_letters"], attempts=it["attempts"])
+        policy = kore.RetryPolicy(it["dead_letters"], backoff_max=0.2)
         try:
             await result(self.client.process(config, policy, lambda records: self.mode.adapt(handler(records))))
         except (CancelledError, KeyboardInterrupt):
             pass
         except SystemExit:
-            if not it["survives"]:
-                os._exit(1)
+            os._exit(1)
 
 
 def main() -> None:

@@ -192,7 +192,7 @@ def test_auto_commit_skips_a_poll_that_an_exception_cut_short(client: Client, na
     assert client.committed_offsets(name, name) == {0: 2}
 
 
-def test_only_an_event_that_keeps_failing_is_a_dead_letter(client: Client, name: str) -> None:
+def test_only_an_event_that_the_handler_gives_up_on_is_a_dead_letter(client: Client, name: str) -> None:
     dead, stop = f"{name}.dead", threading.Event()
     client.create_stream(dead, partitions=1)
     batch = Batch()
@@ -202,17 +202,19 @@ def test_only_an_event_that_keeps_failing_is_a_dead_letter(client: Client, name:
     failures: Counter[bytes | None] = Counter()
 
     def handle(records: list[kore.Record]) -> Batch:
+        if records[0].value == b"bad" and records[0].attempt == 3:
+            raise kore.DeadLetter(repr(records[0].last_error))
         for value in (it.value for it in records):
             if value == b"bad" or value == b"flaky" and failures[value] < 2:
                 failures[value] += len(records) == 1
                 raise ValueError("no")
-            if value == b"down" and failures[value] < 4:
+            if value == b"down" and failures[value] < 12:
                 failures[value] += 1
-                raise kore.TemporaryFailure
+                raise ConnectionError
         return Batch().add(Key(name, "done"), len(records))
 
     with ThreadPoolExecutor() as pool:
-        policy = kore.RetryPolicy(dead, attempts=3, backoff=0.01)
+        policy = kore.RetryPolicy(dead, backoff=0.01, backoff_max=0.02)
         running = pool.submit(client.process, GroupConfig(name, name), policy, handle, stop=stop)
         try:
             eventually(lambda: running.done() or client.committed_offsets(name, name) == {0: 6})
@@ -222,7 +224,8 @@ def test_only_an_event_that_keeps_failing_is_a_dead_letter(client: Client, name:
     assert value_of(client, name, "done") == b"5" and client.end_offset(dead, 0) == 1
     with client.tail(dead) as tail:
         [letter] = read(tail, 1)
-    facts = {"stream": name, "partition": 0, "offset": 1, "group": name, "attempts": 3, "error": "ValueError: no"}
+    facts = {"stream": name, "partition": 0, "offset": 1, "group": name, "attempts": 3}
+    facts["error"] = "DeadLetter: ValueError('no')"
     headers = [("trace", b"t")] + [(f"kore.dead.{fact}", str(it).encode()) for fact, it in facts.items()]
     assert (letter.key, letter.value, letter.headers) == (b"k", b"bad", headers)
 

@@ -6,12 +6,12 @@ import {
   Batch,
   Client,
   type Consumer,
+  DeadLetter,
   type GroupConfig,
   type Handler,
   Key,
   type RequestId,
   type Tail,
-  TemporaryFailure,
 } from "kore-client";
 import { stringify } from "lossless-json";
 import {
@@ -123,9 +123,11 @@ function runProcessor(client: Client, it: Json): Promise<void> {
   const handler: Handler = async (records, signal) => {
     if (it.stops) stop.abort();
     signal.throwIfAborted();
+    const [first] = records;
+    if (first?.lastError && first.attempt === it.gives_up_at) throw new DeadLetter(`after ${first.lastError}`);
     if (it.has_outage) {
       await count("outage");
-      throw new TemporaryFailure();
+      throw new Error("an outage");
     }
     const batch = new Batch();
     for (const value of records.map((record) => String(record.value))) {
@@ -136,9 +138,9 @@ function runProcessor(client: Client, it: Json): Promise<void> {
             throw new Error("a crash");
           }),
         );
-      if (value === "slow" || value === "hang") {
+      if (value === "slow") {
         await count("calls").catch(() => {});
-        await sleep(value === "hang" ? 3_600_000 : 2000);
+        await sleep(2000);
       }
       if (value === "wrapped") {
         await count("calls").catch(() => {});
@@ -162,19 +164,12 @@ function runProcessor(client: Client, it: Json): Promise<void> {
             cursor: row.value.toString(),
           });
       }
-      if (value === "stuck") {
-        const timeout = { signal: AbortSignal.timeout(100) };
-        for (;;) await client.get(new Key(it.table, "never"), timeout);
-      }
       batch.add(new Key(it.table, value), 1);
     }
     return batch;
   };
-  const options = { ...memberFrom(it), instance: "only", deadLetters: it.dead_letters, attempts: it.attempts };
-  return new Promise((resolve, reject) => {
-    if (it.survives) process.once("uncaughtException", () => resolve());
-    client.process({ ...options, signal: stop.signal }, handler).then(resolve, reject);
-  });
+  const options = { ...memberFrom(it), instance: "only", deadLetters: it.dead_letters, backoffMaxMs: 200 };
+  return client.process({ ...options, signal: stop.signal }, handler);
 }
 
 async function respond(tag: number, result: Promise<Json>): Promise<void> {

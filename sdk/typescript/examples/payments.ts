@@ -55,7 +55,7 @@ async function ledger(client: Client): Promise<void> {
   const stop = new AbortController();
   process.once("SIGINT", () => stop.abort()).once("SIGTERM", () => stop.abort());
   const member = { group: "ledger", stream: "payments", instance: "ledger-0" };
-  await client.process({ ...member, deadLetters: "payments.dead", attempts: 3, signal: stop.signal }, post);
+  await client.process({ ...member, deadLetters: "payments.dead", signal: stop.signal }, post);
 }
 
 try {

@@ -6,7 +6,6 @@
  */
 
 import { randomBytes } from "node:crypto";
-import type { CallWatch } from "./call-watch.js";
 import { type ClusterMap, CONTROL } from "./cluster-map.js";
 import { caseOf, encodeCall, FRAME_BYTES_MAX, refusalOf, unknownReason } from "./codec.js";
 import {
@@ -62,7 +61,6 @@ export function laterDateMs(first: number, now: number, keepMs: number): number 
 export class Caller {
   readonly budget = new RetryBudget();
   readonly repeats = new RepeatPacer();
-  readonly watches = new Set<CallWatch>();
   #random = Buffer.alloc(0);
 
   constructor(readonly router: Router) {}
@@ -112,7 +110,6 @@ class Call {
   readonly #isRepeat: boolean;
   #hasTurn = false;
   #lastSent = this.#began;
-  readonly #watches: CallWatch[] = [];
 
   constructor(
     private readonly caller: Caller,
@@ -126,8 +123,6 @@ class Call {
     this.#retryCutoff = this.#deadline - limit / 8;
     this.#body = encodeCall(request);
     this.#isRepeat = caller.repeats.recognize(this.#began, request);
-    if (caller.watches.size && !options.holdMs && !options.signal?.aborted) this.#watches.push(...caller.watches);
-    for (const watch of this.#watches) watch.noteCall();
   }
 
   async run(): Promise<pb.CallResponse> {
@@ -136,10 +131,8 @@ class Call {
     try {
       const response = await this.#sendCopies();
       repeats.noteServed(this.#isRepeat, monotonic() - this.#lastSent, this.#deadline - this.#began);
-      this.#noteAnswer();
       return response;
     } catch (error) {
-      if (hasReason(error, "too_old") || (error instanceof NotAttemptedError && !error.retryable)) this.#noteAnswer();
       // A lack of room lasts whatever the load, so its repeats would take every turn.
       if (signal?.aborted || (isOutage(error) && !hasReason(error, "disk_full", "near_limit")))
         repeats.noteFailure(this.request);
@@ -150,10 +143,6 @@ class Call {
       const ending = error instanceof NotAttemptedError ? `a retry ended as ${error.reason}` : String(error);
       throw new UnknownOutcomeError(this.#unknown, ending, id);
     }
-  }
-
-  #noteAnswer(isAbandoned = false): void {
-    for (const watch of this.#watches) watch.noteAnswer(this.#began, this.#copies, isAbandoned);
   }
 
   async #sendCopies(): Promise<pb.CallResponse> {
@@ -214,11 +203,9 @@ class Call {
     }
     this.#router.hasWork.notify();
     return new Promise((settle) => {
-      // A watch still needs the answer.
-      const abort = () => (this.#watches.length ? settle("interrupted") : pipeline.finish(id, "interrupted"));
+      const abort = () => pipeline.finish(id, "interrupted");
       const resolve = (result: pb.CallResponse | UnknownReason) => {
         signal?.removeEventListener("abort", abort);
-        if (signal?.aborted && typeof result !== "string" && isFinal(result)) this.#noteAnswer(true);
         settle(result);
       };
       const id = pipeline.send(

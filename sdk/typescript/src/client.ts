@@ -41,6 +41,7 @@ import { monotonic, SILENCE_TIMEOUT, sleep } from "./waiting.js";
 
 const JOIN_RETRY_DELAY = 200;
 const WEEK_MS = 7 * 24 * 3_600_000;
+const FOR_EVER_MS = 100 * 365 * 24 * 3_600_000;
 
 export interface StreamOptions {
   /** The default is the cluster's number. */
@@ -216,11 +217,10 @@ export class Client {
    *
    * The handler turns events into the batch of their effects. It may see an event many times, and only what it puts
    * in the batch happens exactly once. If it throws or its batch is aborted, each half of the events is tried by
-   * itself, until the event at fault is found. That event holds up only its own partition. After its last attempt it
-   * becomes a dead letter, in the same commit as its offset.
+   * itself, until the event at fault is found. That event holds up only its own partition. It is retried until it
+   * succeeds, or the handler throws `DeadLetter`. The handler can judge that by the record's `attempt` and `lastError`.
    *
-   * An outage or a rebalance is never an attempt. An error that every event would meet, such as a missing table or
-   * right, is thrown.
+   * An error that every event would meet, such as a missing table or right, is thrown.
    */
   async process(
     { signal = new AbortController().signal, ...options }: ProcessOptions,
@@ -232,7 +232,7 @@ export class Client {
       throw new TypeError("a processor needs another stream as its deadLetters");
     while (!signal.aborted) {
       try {
-        await this.#requests.stream(policy.deadLetters);
+        await this.#keepDeadLetters(policy.deadLetters);
         await using consumer = await this.join({ ...options, autoCommitMs: undefined });
         await new Processor(this.#requests, consumer, policy, handler, signal).run();
       } catch (error) {
@@ -241,6 +241,21 @@ export class Client {
         await sleep(JOIN_RETRY_DELAY);
       }
     }
+  }
+
+  /** Makes a stream that has the default retention keep its events for ever. */
+  async #keepDeadLetters(name: string): Promise<void> {
+    const expires = (it: pb.StreamInfo) => it.retention?.ageMs === toMillis(WEEK_MS);
+    const { info } = await this.#requests.stream(name);
+    if (!expires(info)) return;
+    const retention = { ...info.retention, ageMs: toMillis(FOR_EVER_MS) };
+    await this.#alter({ alterStream: { name, retention, ifRevision: info.revision } }).catch(async (error) => {
+      if (isOutage(error)) throw error;
+      // Another member may have been first.
+      if (!expires((await this.#requests.stream(name)).info)) return;
+      const remedy = `run \`kore stream alter ${name} --retention forever\`, which this client could not do`;
+      throw new NotAttemptedError("malformed", `dead letters would expire after 7 days: ${remedy}: ${error}`);
+    });
   }
 
   /** A group's committed offset in each partition of the stream that has one. */

@@ -71,23 +71,21 @@ export function checkGroupConfig(config: GroupConfig): void {
 
 /** What `process` does with an event that fails. */
 export interface RetryPolicy {
-  /** The stream for the events that it gives up on. It must exist. */
-  deadLetters: string;
   /**
-   * How many times an event is tried by itself. The default is 5. Failures are counted in each process. Crashes are
-   * counted by the group, which allows for 3 to 100.
+   * The stream for the events that the handler gives up on. It must exist. If it has the default retention of seven
+   * days, the processor changes that to for ever.
    */
-  attempts?: number;
+  deadLetters: string;
   /** The wait after the first attempt, by default 100 ms. It doubles up to `backoffMaxMs`, by default 30 seconds. */
   backoffMs?: number;
   backoffMaxMs?: number;
 }
 
 export function policyWithDefaults(given: RetryPolicy): Required<RetryPolicy> {
-  const { deadLetters, attempts = 5, backoffMs = 100, backoffMaxMs = 30_000 } = given;
-  checkRange(1, { attempts });
+  const { deadLetters, backoffMs = 100, backoffMaxMs = 30_000 } = given;
+  if ("attempts" in given) throw new TypeError("there is no limit on attempts: a handler gives up with DeadLetter");
   checkRange(0, { backoffMs, backoffMaxMs });
-  return { deadLetters, attempts, backoffMs, backoffMaxMs };
+  return { deadLetters, backoffMs, backoffMaxMs };
 }
 
 export function checkRange(least: number, settings: Record<string, number | undefined>): void {

@@ -108,6 +108,11 @@ export class Consumer {
   }
 
   /** @internal */
+  reportRetries(retries: Session["retries"]): void {
+    this.#session.retries = retries;
+  }
+
+  /** @internal */
   commitWith(batch: Batch, commits: Commit[], options?: CommitOptions): Promise<Receipt> {
     return this.#alone(async () => {
       const offsets = commits.length ? offsetCommit(this.config, this.member, commits, "exact") : undefined;

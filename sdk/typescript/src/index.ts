@@ -14,7 +14,7 @@ export {
   type Reason,
   UnknownOutcomeError,
 } from "./errors.js";
-export { DeadLetter, type Handler, TemporaryFailure } from "./processor.js";
+export { DeadLetter, type HandledRecord, type Handler } from "./processor.js";
 export type { CommitOptions } from "./requests.js";
 export type { Page, RowOptions, ScanOptions } from "./scan.js";
 export type { PollOptions, Tail } from "./tail.js";

@@ -9,7 +9,7 @@ export {
   NodeState,
   StreamInfo,
 } from "./generated/kore/v1/cluster.js";
-export { Crashes, GroupRequest, GroupResponse } from "./generated/kore/v1/group.js";
+export { EventRetry, GroupRequest, GroupResponse } from "./generated/kore/v1/group.js";
 export { CallOptions } from "./generated/kore/v1/options.js";
 export { AbortReason, NotAttempted, Row, UnknownOutcome } from "./generated/kore/v1/outcome.js";
 export { Scan, Scan_Detail, Scan_Span, ScanPage } from "./generated/kore/v1/scan.js";

@@ -58,8 +58,6 @@ interface Owned {
   isPaused?: boolean;
   /** A seek since a commit failed. The rewind goes here, and not to the committed offset. */
   sought?: bigint;
-  /** Whether a processor has committed events here, past all that were in a crash. */
-  isPastCrashes?: boolean;
 }
 
 export class OwnedPartitions {
@@ -72,6 +70,12 @@ export class OwnedPartitions {
     const owned = this.partitions.get(partition);
     if (!owned) throw new RangeError(`this member does not own partition ${partition}`);
     return owned;
+  }
+
+  /** Whether the member owns the partition, and does not know that this event is committed. */
+  awaits(partition: number, offset: bigint): boolean {
+    const owned = this.partitions.get(partition);
+    return owned !== undefined && owned.committed <= offset;
   }
 
   /** A partition with a new generation may have had other owners, so it must be initialized again. */

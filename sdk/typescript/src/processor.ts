@@ -1,47 +1,49 @@
-/** Commits each event's offset together with either its effects or its dead letter. */
+/**
+ * Commits each event's offset together with either its effects or its dead letter.
+ *
+ * Only the handler makes a dead letter: nothing here can tell a bad event from an outage.
+ */
 
 import { inspect } from "node:util";
 import { Batch } from "./batch.js";
-import { CallWatch } from "./call-watch.js";
 import type { RetryPolicy } from "./config.js";
 import type { Consumer } from "./consumer.js";
-import { Announcer, Crashed } from "./crashes.js";
 import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
+import type { EventRetry } from "./messages.js";
 import { exactCreatedMs } from "./records.js";
 import type { Requests } from "./requests.js";
 import { copyOptionalBytes, type StreamRecord } from "./values.js";
 import { monotonic, Notifier } from "./waiting.js";
 
-/** Turns events into the batch of their effects, which may be empty. The signal aborts when the processor is stopped. */
-export type Handler = (records: StreamRecord[], signal: AbortSignal) => Batch | Promise<Batch>;
+/** An event as a handler gets it. One that has failed comes alone. */
+export interface HandledRecord extends StreamRecord {
+  /** It counts from 1. An outage raises it too, and a restart or a rebalance resets it. */
+  readonly attempt: number;
+  /** What the handler threw in the last attempt, or the `KoreError` of its batch. */
+  readonly lastError: unknown;
+}
 
-const EVENT_BYTES_MAX = 1 << 20;
-const EVENT_HEADERS_MAX = 4096;
+/** Turns events into the batch of their effects, which may be empty. The signal aborts when the processor is stopped. */
+export type Handler = (records: HandledRecord[], signal: AbortSignal) => Batch | Promise<Batch>;
+
 /** A poll that has only passed removed events ends after this, so that their offsets are committed. */
 const POLL_MAX = 1000;
+const REPORTED_ERROR_MAX = 256;
 
-/** A handler throws this if no attempt will succeed. The event is then a dead letter at once. */
+/** A handler throws this to give up on an event. Anything else that it throws is retried for as long as it takes. */
 export class DeadLetter extends Error {
   override name = "DeadLetter";
 }
 
-/** A handler throws this if the fault is not the events'. They are tried again for as long as it takes. */
-export class TemporaryFailure extends Error {
-  override name = "TemporaryFailure";
-}
-
-/** A forgotten `return` must neither commit offsets without their effects, nor make a dead letter of every event. */
-class NoBatchError extends TypeError {}
-
 interface Failure {
   readonly offset: bigint;
   readonly attempts: number;
+  readonly error: unknown;
   /** Set while the partition is paused. */
   retryAt?: number;
 }
 
 export class Processor {
-  readonly #announcer: Announcer;
   /** The last event that failed in each partition. */
   readonly #failures = new Map<number, Failure>();
 
@@ -51,24 +53,21 @@ export class Processor {
     private readonly policy: Required<RetryPolicy>,
     private readonly handler: Handler,
     private readonly signal: AbortSignal,
-  ) {
-    this.#announcer = new Announcer(requests, consumer, policy.attempts);
-  }
+  ) {}
 
   async run(): Promise<void> {
     for (let interruptions = 0; !this.signal.aborted;) {
       try {
         const records = await this.#poll();
-        // The last call may have ended in an outage.
-        await this.#announcer.end();
+        this.#reportRetries();
         await this.#process(records);
         // Compaction has removed the events of the offsets that remain.
         if (this.consumer.owned.uncommitted.size) await this.consumer.commit();
         interruptions = 0;
       } catch (error) {
         if (this.signal.aborted) return;
-        if (!isTransient(error)) throw error;
-        this.#warn("will process events again", error);
+        if (!isOutage(error) && !isOvertaken(error)) throw error;
+        this.#warn("will read events again", error);
         this.consumer.rewind();
         await new Notifier().wait(
           Math.min(10 * 2 ** Math.min(interruptions++, 9), this.policy.backoffMaxMs),
@@ -114,73 +113,80 @@ export class Processor {
     const run = records.filter((it) => !held.has(it.partition));
     if (!run[0]) return;
     this.signal.throwIfAborted();
-    try {
-      await this.#attempt(run);
-    } catch (error) {
-      if (this.signal.aborted || isTransient(error) || isFatal(error)) throw error;
-      if (run.length > 1) {
-        await this.#bisect(run.slice(0, run.length >> 1), held);
-        await this.#bisect(run.slice(run.length >> 1), held);
-      } else if (await this.#fail(run[0], error)) {
-        held.add(run[0].partition);
-      }
+    const failed = await this.#attempt(run, run[0]);
+    if (failed && run.length > 1) {
+      await this.#bisect(run.slice(0, run.length >> 1), held);
+      await this.#bisect(run.slice(run.length >> 1), held);
+    } else if (failed) {
+      this.#scheduleRetry(run[0], failed.error);
+      held.add(run[0].partition);
     }
+    this.#reportRetries();
   }
 
-  async #attempt(records: StreamRecord[]): Promise<void> {
+  /** Commits the events' effects, or the dead letter of a single one, or else returns why not. */
+  async #attempt(records: StreamRecord[], first: StreamRecord): Promise<{ error: unknown } | undefined> {
     const commits = this.consumer.owned.commitsFor(records);
-    const watch = new CallWatch(this.requests.watches);
-    // The handler gets copies, so that a change to them reaches no retry and no dead letter.
-    const handle = () => watch.during(() => this.handler(records.map(copyOf), this.signal));
-    const [batch, isSuspect] = await this.#announcer.call(records, this.signal, handle).catch(async (cause) => {
-      const isPlain = this.signal.aborted || cause instanceof DeadLetter || isTransient(cause) || isFatal(cause);
-      if (isPlain || !(await watch.hasSeenOutage())) throw cause;
-      throw new TemporaryFailure("Kore left a call unanswered", { cause });
-    });
-    if (!(batch instanceof Batch)) throw new NoBatchError("a handler must return a Batch, which may be empty");
-    await this.consumer.commitWith(batch, commits);
-    for (const { partition } of commits) this.consumer.owned.get(partition).isPastCrashes = !isSuspect;
+    const history = this.#historyOf(first);
+    let batch: Batch;
+    let declared: DeadLetter | undefined;
+    try {
+      // The handler gets copies, so that a change to them reaches no retry and no dead letter.
+      const copies = records.map((it) => ({ ...copyOf(it), ...history }));
+      batch = await this.handler(copies, this.signal);
+    } catch (error) {
+      if (this.signal.aborted || isFatal(error)) throw error;
+      if (records.length > 1 || !(error instanceof DeadLetter)) return { error };
+      [declared, batch] = [error, this.#deadLetter(first, history.attempt, error)];
+    }
+    // A forgotten `return` must not commit offsets without their effects.
+    if (!(batch instanceof Batch)) throw new TypeError("a handler must return a Batch, which may be empty");
+    try {
+      await this.consumer.commitWith(batch, commits);
+    } catch (error) {
+      if (isOvertaken(error) || isFatal(error)) throw error;
+      // If a batch of unknown outcome has committed, the next is aborted as `offset_moved`.
+      return { error };
+    }
+    if (declared) this.#warn(`gave up ${where(first, history.attempt)}`, declared);
+    return undefined;
   }
 
-  /** Counts an attempt. It commits the event's dead letter, or else holds its partition and says so. */
-  async #fail(record: StreamRecord, cause: unknown): Promise<boolean> {
-    const { consumer, policy } = this;
-    const { partition, offset } = record;
+  #historyOf({ partition, offset }: StreamRecord): Pick<HandledRecord, "attempt" | "lastError"> {
     const last = this.#failures.get(partition);
-    const attempts = cause instanceof Crashed ? cause.count : 1 + (last?.offset === offset ? last.attempts : 0);
-    const failure: Failure = { offset, attempts };
-    const isDead = attempts >= policy.attempts || cause instanceof DeadLetter || cause instanceof Crashed;
-    this.#failures.set(partition, failure);
-    this.#warn(
-      `${isDead ? "gives up" : "failed"} at offset ${offset} of partition ${partition}, in attempt ${attempts}`,
-      cause,
-    );
-    if (isDead) {
-      await consumer.commitWith(this.#deadLetter(record, attempts, cause), consumer.owned.commitsFor([record]));
-      return false;
+    if (last?.offset !== offset) return { attempt: 1, lastError: undefined };
+    return { attempt: last.attempts + 1, lastError: last.error };
+  }
+
+  #scheduleRetry(record: StreamRecord, error: unknown): void {
+    const { backoffMs, backoffMaxMs } = this.policy;
+    const attempts = this.#historyOf(record).attempt;
+    this.#warn(`failed ${where(record, attempts)}`, error);
+    const retryAt = monotonic() + Math.min(backoffMs * 2 ** Math.min(attempts - 1, 32), backoffMaxMs);
+    this.#failures.set(record.partition, { offset: record.offset, attempts, error, retryAt });
+    this.consumer.owned.rewind(record.partition);
+    this.consumer.pause(record.partition);
+  }
+
+  /** Forgets the events that have committed or moved, and has the heartbeats report the rest. */
+  #reportRetries(): void {
+    const retries: Record<number, EventRetry> = {};
+    for (const [partition, { offset, attempts, error, retryAt }] of this.#failures) {
+      if (this.consumer.owned.awaits(partition, offset))
+        retries[partition] = { offset, attempts, error: describe(error, REPORTED_ERROR_MAX) };
+      else if (retryAt === undefined) this.#failures.delete(partition);
     }
-    failure.retryAt = monotonic() + Math.min(policy.backoffMs * 2 ** Math.min(attempts - 1, 32), policy.backoffMaxMs);
-    consumer.owned.rewind(partition);
-    consumer.pause(partition);
-    return true;
+    this.consumer.reportRetries(retries);
   }
 
   /** It has the format that `kore stream replay` reads. */
-  #deadLetter(record: StreamRecord, attempts: number, cause: unknown): Batch {
+  #deadLetter(record: StreamRecord, attempts: number, cause: DeadLetter): Batch {
     const { stream, group } = this.consumer.config;
     const { partition, offset, key, value = null } = record;
-    const error = (cause instanceof Error ? String(cause) : inspect(cause)).slice(0, 1000);
-    const added = Object.entries({ stream, partition, offset, group, attempts, error }).map(
+    const added = Object.entries({ stream, partition, offset, group, attempts, error: describe(cause, 1000) }).map(
       ([name, fact]) => [`kore.dead.${name}`, Buffer.from(`${fact}`)] as const,
     );
-    const headers = [...record.headers, ...added];
-    const size = [key, value, ...headers.flat()].reduce((sum, it) => sum + Buffer.byteLength(it ?? ""), 0);
-    if (size > EVENT_BYTES_MAX || headers.length > EVENT_HEADERS_MAX) {
-      return new Batch().append(this.policy.deadLetters, null, {
-        headers: [...added, ["kore.dead.omitted", ""], ["kore.dead.time", `${record.timeMs}`]],
-      });
-    }
-    const letter = new Batch().append(this.policy.deadLetters, value, { key, headers });
+    const letter = new Batch().append(this.policy.deadLetters, value, { key, headers: [...record.headers, ...added] });
     // `append` refuses a time that other libraries can write, such as one before 1970.
     expected(letter.message.events[0]?.event).createdMs = BigInt.asUintN(64, exactCreatedMs(record));
     return letter;
@@ -196,28 +202,23 @@ function copyOf(record: StreamRecord): StreamRecord {
   return { ...record, key: copyOptionalBytes(record.key), value: copyOptionalBytes(record.value), headers };
 }
 
-/** The error and all that it wraps, except what the handler has declared a dead letter. */
-function causesOf(error: unknown): unknown[] {
-  const found = new Set([error]);
-  for (const it of found) {
-    if (it instanceof Error && !(it instanceof DeadLetter)) found.add(it.cause);
-    if (it instanceof AggregateError) for (const inner of it.errors) found.add(inner);
-  }
-  return [...found];
+function where({ partition, offset }: StreamRecord, attempt: number): string {
+  return `at offset ${offset} of partition ${partition}, in attempt ${attempt}`;
 }
 
-function isTransient(error: unknown): boolean {
-  return causesOf(error).some(
-    (it) =>
-      hasReason(it, "fenced", "offset_moved", "unknown_member", "snapshot_expired") ||
-      isOutage(it) ||
-      it instanceof TemporaryFailure,
-  );
+/** The start of the error's message, with no unpaired surrogate. */
+function describe(error: unknown, lengthMax: number): string {
+  return Buffer.from((error instanceof Error ? String(error) : inspect(error)).slice(0, lengthMax)).toString();
 }
 
-/** Whether every event would meet the error. */
+/** Whether the group's offsets or owners are not as this member knew them. */
+function isOvertaken(error: unknown): boolean {
+  return hasReason(error, "fenced", "offset_moved", "unknown_member");
+}
+
+/** Whether every event would meet the error, at every attempt. */
 function isFatal(error: unknown): boolean {
-  if (error instanceof NotAttemptedError)
-    return !hasReason(error, "too_large", "malformed", "unknown_partition", "id_reused");
-  return error instanceof NoBatchError || hasReason(error, "dropped");
+  if (error instanceof NotAttemptedError && !error.retryable)
+    return !hasReason(error, "too_large", "malformed", "unknown_partition", "id_reused", "snapshot_expired");
+  return hasReason(error, "dropped");
 }

@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 import { hostname } from "node:os";
 import type { GroupConfig } from "./config.js";
 import { closed, expected, hasReason, isOutage } from "./errors.js";
+import type { EventRetry } from "./messages.js";
 import type { Requests } from "./requests.js";
 import { readPosition } from "./subscriptions.js";
 import { monotonic, Notifier, sleep } from "./waiting.js";
@@ -28,6 +29,8 @@ export class Session {
   #beat = new AbortController();
   /** When the last poll ended. None during a poll. */
   idleSince: number | undefined;
+  /** The events that a processor is retrying, which each heartbeat reports. */
+  retries: Record<number, EventRetry> = {};
   #streamId = 0;
   /** The only member whose instance this one may take. */
   #replaces = "";
@@ -118,6 +121,7 @@ export class Session {
       replaces: this.#replaces,
       isRejoin: this.#removals > 0,
       idleMs: this.#idleMs(),
+      retries: this.retries,
       instance,
       partitions: [...partitions],
       sessionTimeoutMs: Math.ceil(sessionTimeoutMs),

@@ -131,14 +131,14 @@ test("leaving commits the last poll, and the end of a block does not", async () 
   assert.deepEqual([...(await client.committedOffsets(name, name))], [[0, 2n]]);
 });
 
-test("a processor gives up on only the event at fault, whatever its handler throws", async () => {
+test("a processor retries only the event at fault, whatever its handler throws", async () => {
   const [name, deadLetters, stop] = [await prepare("1", "2", "bad", "4"), await prepare(), new AbortController()];
   const sum = new Key(name, "sum");
   const running = client.process(
-    { group: name, stream: name, deadLetters, attempts: 2, signal: stop.signal },
+    { group: name, stream: name, deadLetters, backoffMs: 1, signal: stop.signal },
     (records) =>
       text(records).includes("bad")
-        ? Promise.reject()
+        ? Promise.reject(records[0]?.attempt === 8 ? new DeadLetter("no number") : undefined)
         : new Batch().add(
             sum,
             records.splice(0).reduce((total, it) => total + Number(it.value), 0),
@@ -165,11 +165,11 @@ test("a handler's changes to an event's bytes reach no retry and no dead letter"
   await client.append(name, "v", { key: "k", headers: { name: "h" } });
   const bytesOf = (records: StreamRecord[]) => records.flatMap((it) => [it.key, it.value, it.headers[0]?.[1]]);
   const seen: string[] = [];
-  const options = { group: name, stream: name, deadLetters, attempts: 2, signal: stop.signal };
+  const options = { group: name, stream: name, deadLetters, signal: stop.signal };
   const running = client.process(options, (records) => {
     seen.push(`${bytesOf(records)}`);
     for (const bytes of bytesOf(records)) bytes?.fill(0);
-    throw new Error("the card was declined");
+    throw records[0]?.lastError ? new DeadLetter("again") : new Error("the card was declined");
   });
   using dead = await client.tail(deadLetters);
   const letter = await dead.poll();

@@ -38,7 +38,7 @@ test("CommonJS can require the package", async () => {
   assert.equal(await run(["node", "--input-type=commonjs", "-p", "require('kore-client').Client.name"], dir), "Client");
 });
 
-test("the tutorial's service pays once, posts once across a kill, refunds, and replays a dead letter", async (t) => {
+test("the tutorial's service pays once, posts once across a kill, refunds, retries, and makes a dead letter", async (t) => {
   const payments = (args: string) => run(["node", "payments.js", ...args.split(" ")], dir);
   const reaches = (merchant: string, cents: string) =>
     eventually(async () => `${(await client.get(new Key("balances", merchant)))?.value}` === cents);
@@ -63,12 +63,13 @@ test("the tutorial's service pays once, posts once across a kill, refunds, and r
   await reaches("merchant-9", "0");
 
   await payments("pay click-2 order/43 merchant-4 700");
-  using dead = await client.tail("payments.dead");
-  const [letter] = await dead.poll();
-  assert.equal(`${new Map(letter?.headers).get("kore.dead.attempts")}`, "3");
+  const describe = () => run([KORE, "group", "describe", "ledger"]);
+  await eventually(async () => (await describe()).includes("retrying an event in 1 partition"));
   await client.put(new Key("balances", "merchant-4"), "0");
-  await run([KORE, "stream", "replay", "payments.dead", "--to", "payments"]);
   await reaches("merchant-4", "700");
+  await client.append("payments", "oops", { key: "merchant-4" });
+  using dead = await client.tail("payments.dead");
+  assert.equal(`${(await dead.poll())[0]?.value}`, "oops");
   second.kill("SIGINT");
   assert.deepEqual(await once(second, "exit"), [0, null]);
 });

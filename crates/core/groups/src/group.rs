@@ -49,16 +49,13 @@ pub struct Ownership<'a> {
 }
 
 impl Group {
-    /// Returns the value of the group's row. The instance names of native members and their crashed
-    /// calls, or a Kafka group's `unused_since`, follow the rest, and only if there are any. So a
+    /// Returns the value of the group's row. The instance names of native members,
+    /// or a Kafka group's `unused_since`, follow the rest, and only if there are any. So a
     /// version that does not know of them can still read the row.
     pub fn encode(&self) -> Vec<u8> {
         let row = postcard::to_stdvec(self).expect("memory has no limit");
         let extended = match (&self.members, self.unused_since) {
             (Members::Native(native), _) => match native.instances() {
-                instances if native.crashed_calls.ranges() > 0 => {
-                    postcard::to_extend(&(instances, &native.crashed_calls), row)
-                }
                 instances if instances.is_empty() => Ok(row),
                 instances => postcard::to_extend(&instances, row),
             },
@@ -74,11 +71,9 @@ impl Group {
         match &mut group.members {
             _ if rest.is_empty() => {}
             Members::Native(native) => {
-                let (instances, rest) = postcard::take_from_bytes(rest).expect(VALID);
+                // Before cluster version 8, the crashes of handlers may follow. They are ignored.
+                let (instances, _) = postcard::take_from_bytes(rest).expect(VALID);
                 native.restore_instances(instances);
-                if !rest.is_empty() {
-                    native.crashed_calls = postcard::from_bytes(rest).expect(VALID);
-                }
             }
             _ => group.unused_since = Some(postcard::from_bytes(rest).expect(VALID)),
         }
@@ -87,11 +82,6 @@ impl Group {
 
     pub fn owners(&self) -> impl Iterator<Item = Ownership<'_>> {
         self.members.owners().filter(|owner| self.metadata.streams.has(owner.stream_partition.0))
-    }
-
-    /// Whether a handler has crashed on events that the group has yet to pass.
-    pub fn has_crashes(&self) -> bool {
-        matches!(&self.members, Members::Native(it) if it.crashed_calls.any_in(&self.metadata.streams))
     }
 
     pub fn summary(&self) -> GroupSummary {
@@ -147,12 +137,6 @@ impl Members {
     ) -> Result<(), GroupError> {
         match request {
             GroupRequest::Heartbeat(heartbeat) => return self.heartbeat(caller, &heartbeat, cx),
-            GroupRequest::HandlerCall(call) => {
-                let Self::Native(native) = self else { return Err(GroupError::UnknownMember) };
-                let crashes = native.handler_call(call, cx)?;
-                cx.reply(caller, Ok(GroupResponse::Crashes(crashes)));
-                return Ok(());
-            }
             GroupRequest::IncrementalHeartbeat(heartbeat) => {
                 let response = self.incremental_heartbeat(&heartbeat, cx)?;
                 cx.reply(caller, Ok(response));
@@ -248,12 +232,6 @@ impl Members {
         let offsets = offsets.into_iter().map(locate).collect::<Result<Vec<_>, GroupError>>()?;
         cx.changes.resets.extend(offsets.iter().map(|it| it.0).filter(|_| is_reset));
         cx.changes.offsets.extend(offsets);
-        // After a reset, each event has all its attempts again.
-        if let Self::Native(native) = self
-            && take(&mut native.crashed_calls).ranges() > 0
-        {
-            cx.mark_changed();
-        }
         Ok(refused.into_iter().collect())
     }
 
@@ -404,5 +382,23 @@ impl Members {
     /// The classic members, for a request from a client that claims to be one.
     fn classic_mut(&mut self) -> Result<&mut ClassicMembers, GroupError> {
         if let Self::Classic(classic) = self { Ok(classic) } else { Err(GroupError::UnknownMember) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn a_row_from_before_cluster_version_8_opens_without_its_crashes() {
+        let members = Members::Native(NativeMembers::default());
+        let row = Group { name: "ledger".into(), members, ..Group::default() }.encode();
+        let instances = Vec::<(u32, Name, Name)>::new();
+        let crashed_calls =
+            vec![("member", 1_u32, BTreeMap::from([(0_u32, (5_u64, 5_u64))]), true)];
+        let old = postcard::to_extend(&(instances, crashed_calls), row.clone()).unwrap();
+        assert_eq!(Group::decode(&old).encode(), row);
     }
 }

@@ -42,6 +42,7 @@ pub struct OffsetExpiry {
 
 /// An input to [`crate::GroupCoordinator::step`].
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most inputs are requests")]
 pub enum Input {
     Request {
         caller: GroupCaller,

@@ -21,7 +21,6 @@
 mod classic;
 mod context;
 mod coordinator;
-mod crashes;
 mod fencing;
 mod footprint;
 mod generations;
@@ -56,5 +55,4 @@ pub use store::DORMANT_PREFIX;
 #[expect(dead_code, reason = "only the layout is wanted")]
 pub struct EncodedTypes {
     group: group::Group,
-    crashed_calls: crashes::CrashedCalls,
 }

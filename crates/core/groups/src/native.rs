@@ -18,14 +18,13 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::group::{
-    Assignment, ClientInfo, Crashes, GroupError, GroupHeartbeat, GroupResponse, GroupState,
-    HandlerCall, MemberDescription,
+    Assignment, ClientInfo, EventRetry, GroupError, GroupHeartbeat, GroupResponse, GroupState,
+    MemberDescription,
 };
 use kore_model::{Generation, Name, NotAttempted, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::context::GroupContext;
-use crate::crashes::{Call, CrashedCalls};
 use crate::footprint::Growth;
 use crate::group::Ownership;
 use crate::streams::TrackedStreams;
@@ -39,9 +38,6 @@ const IDLE_RELEASE_TIMEOUTS_MAX: u32 = 10;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct NativeMembers {
     by_stream: BTreeMap<StreamId, Subscribers>,
-    /// They are saved apart from the rest. See [`crate::group::Group::encode`].
-    #[serde(skip)]
-    pub crashed_calls: CrashedCalls,
 }
 
 /// The members that subscribe to one stream. There is at least one.
@@ -78,9 +74,9 @@ struct Member {
     /// Its heartbeat, which is a long poll for a new assignment.
     #[serde(skip)]
     parked: Option<GroupCaller>,
-    /// The call of its handler that it has announced, and that has not returned.
+    /// What its last heartbeat said it is retrying. A new coordinator learns that from the next.
     #[serde(skip)]
-    call: Option<Call>,
+    retries: BTreeMap<StreamPartition, EventRetry>,
 }
 
 impl NativeMembers {
@@ -142,11 +138,10 @@ impl NativeMembers {
         member.lists_partitions = !listed.is_empty();
         let is_outgrown = member.lists_partitions && listed.len() < subscribers.partitions.len();
         if is_hung && has_others || is_outgrown {
-            // Being slow is no crash.
-            member.call = None;
             self.leave(&heartbeat.member, cx)?;
             return Err(GroupError::UnknownMember);
         }
+        member.note_retries(&heartbeat.retries);
         member.answer(cx);
         (member.silence, member.parked) = (Duration::ZERO, Some(caller));
         if heartbeat.known_generation != member.assignment.generation {
@@ -160,27 +155,10 @@ impl NativeMembers {
         Ok(())
     }
 
-    pub fn handler_call(
-        &mut self,
-        HandlerCall { member: name, stream, events, is_exclusive }: HandlerCall,
-        cx: &mut GroupContext,
-    ) -> Result<Crashes, GroupError> {
-        let stream = cx.map.catalog.stream(&stream)?.id;
-        let member = self.by_stream.get_mut(&stream).and_then(|it| it.members.get_mut(&name));
-        let (ranges, mut crashes) = (self.crashed_calls.ranges(), Crashes::default());
-        if events.is_empty() {
-            self.crashed_calls.on_returned(&name, member.and_then(|it| it.call.take()));
-        } else {
-            let member = member.filter(|it| events.keys().all(|partition| it.holds(partition)));
-            let member = member.ok_or(GroupError::UnknownMember)?;
-            let call = Call::new(name, stream, events);
-            crashes = self.crashed_calls.before(&call);
-            member.call = call.goes_ahead(crashes, is_exclusive).then_some(call);
-        }
-        if self.crashed_calls.ranges() != ranges {
-            cx.mark_changed();
-        }
-        Ok(crashes)
+    /// About the memory that the members' retries take.
+    pub fn retry_bytes(&self) -> usize {
+        let retries = self.members().flat_map(|(.., member)| member.retries.values());
+        retries.map(|it| 2 * size_of_val(it) + it.error.len()).sum()
     }
 
     pub fn leave(&mut self, member: &Name, cx: &mut GroupContext) -> Result<(), GroupError> {
@@ -196,10 +174,6 @@ impl NativeMembers {
             member.silence += TICK;
             if !member.releasing.is_empty() {
                 member.releasing_for += TICK;
-            }
-            // It is about to be removed for being slow, which is no crash.
-            if member.releasing_for > member.release_timeout {
-                member.call = None;
             }
             if member.silence >= GroupHeartbeat::max_wait(member.session_timeout) {
                 member.answer(cx);
@@ -231,6 +205,7 @@ impl NativeMembers {
             instance: member.instance.clone(),
             client: member.client.clone(),
             partitions: member.held().filter_map(|(&p, _)| streams.name((stream, p))).collect(),
+            retries: member.retries.clone(),
             ..MemberDescription::default()
         };
         self.members().map(describe).collect()
@@ -332,10 +307,7 @@ impl NativeMembers {
         let subscribers = self.by_stream.entry(stream.id);
         let subscribers =
             subscribers.or_insert(Subscribers { partitions, members: BTreeMap::new() });
-        if let Some(mut old) = replaced.and_then(|name| subscribers.members.remove(&name)) {
-            if let Some(call) = old.call.take() {
-                self.crashed_calls.add(call, &cx.metadata.streams);
-            }
+        if let Some(old) = replaced.and_then(|name| subscribers.members.remove(&name)) {
             member.take_over(old, cx);
         }
         subscribers.members.insert(heartbeat.member.clone(), member);
@@ -353,9 +325,6 @@ impl NativeMembers {
             subscribers.members.retain(|name, member| {
                 let stays = !must_leave(name, member);
                 cx.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
-                if let Some(call) = member.call.take_if(|_| !stays) {
-                    self.crashed_calls.add(call, &cx.metadata.streams);
-                }
                 stays
             });
             if subscribers.members.len() < before {
@@ -439,8 +408,14 @@ impl Member {
         self.assignment.partitions.iter().chain(&self.releasing)
     }
 
-    fn holds(&self, partition: &StreamPartition) -> bool {
-        self.assignment.partitions.contains_key(partition) || self.releasing.contains_key(partition)
+    /// Keeps only those of its own partitions, which bounds their number.
+    fn note_retries(&mut self, retries: &BTreeMap<StreamPartition, EventRetry>) {
+        let own = retries.iter().filter(|(it, _)| self.assignment.partitions.contains_key(it));
+        let shorten = |(&partition, retry): (_, &EventRetry)| {
+            let error = limits::truncate(&retry.error, EventRetry::ERROR_BYTES);
+            (partition, EventRetry { error, ..*retry })
+        };
+        self.retries = own.map(shorten).collect();
     }
 
     fn answer(&mut self, cx: &mut GroupContext) {

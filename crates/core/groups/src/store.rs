@@ -323,11 +323,10 @@ impl GroupStore {
     }
 
     /// The next rows to read, if it is time to check whether the group has any committed offset. A check
-    /// that gets no answer is repeated. A group whose first events crash its processor has no offset, and
-    /// stays so that it can count.
+    /// that gets no answer is repeated.
     pub fn begin_offset_check(&mut self) -> Option<Vec<Key>> {
         let (due, checked) = self.offset_check?;
-        if self.idle_time()? < due || self.group.has_crashes() {
+        if self.idle_time()? < due {
             return None;
         }
         self.offset_check = Some((self.idle + IDLE_GROUP_TIMEOUT, checked));

@@ -289,6 +289,7 @@ fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
     let leave = || GroupRequest::Leave { member: "m".into(), instance: None };
     let join = |at| {
         GroupRequest::Heartbeat(GroupHeartbeat {
+            retries: Default::default(),
             member: "m".into(),
             client: Default::default(),
             subscription: GroupSubscription {

@@ -17,6 +17,11 @@ pub const VALUE_BYTES: usize = 1 << 20;
 pub const EVENT_BYTES: usize = 1 << 20;
 /// Spring's retry topics add three headers to a record at each attempt.
 pub const EVENT_HEADERS: usize = 4096;
+/// A dead letter is its event with headers added, from this one on. So that the largest event fits in
+/// a letter, that many headers of that total size do not count towards an event's limits.
+pub const DEAD_LETTER_FIRST_HEADER: &str = "kore.dead.stream";
+pub const DEAD_LETTER_HEADERS: usize = 6;
+pub const DEAD_LETTER_HEADER_BYTES: usize = 8 << 10;
 /// The total size of a batch's keys, values and events.
 pub const BATCH_BYTES: usize = 4 << 20;
 /// The total number of a batch's conditions, reads, writes, events and committed offsets.
@@ -217,8 +222,17 @@ fn check_value(value: &[u8]) -> Result<usize, Invalid> {
 
 /// Checks an event, and returns its size.
 pub fn check_event(event: &Event) -> Result<usize, Invalid> {
-    at_most("an event's number of headers", event.headers.len(), EVENT_HEADERS)?;
-    at_most("an event's size in bytes", event.size(), EVENT_BYTES)
+    let (size, mut headers) = (event.size(), &event.headers[..]);
+    let mut counted = size;
+    if let Some((original, added)) = headers.split_last_chunk::<DEAD_LETTER_HEADERS>()
+        && added[0].name == DEAD_LETTER_FIRST_HEADER
+    {
+        let bytes =
+            added.iter().map(|it| it.name.len() + it.value.as_ref().map_or(0, |it| it.len()));
+        (counted, headers) = (size - bytes.sum::<usize>().min(DEAD_LETTER_HEADER_BYTES), original);
+    }
+    at_most("an event's number of headers", headers.len(), EVENT_HEADERS)?;
+    at_most("an event's size in bytes", counted, EVENT_BYTES).map(|_| size)
 }
 
 fn check_offset_commit(

@@ -204,7 +204,8 @@ impl<'a> Fields<'a> {
 
     /// Reads the headers, and checks that they end the record.
     fn headers(mut self, mut each: impl FnMut(&'a str, Option<&'a [u8]>)) -> Option<()> {
-        let count = usize::try_from(self.number()?).ok().filter(|&n| n <= limits::EVENT_HEADERS)?;
+        let most = limits::EVENT_HEADERS + limits::DEAD_LETTER_HEADERS;
+        let count = usize::try_from(self.number()?).ok().filter(|&n| n <= most)?;
         for _ in 0..count {
             each(str::from_utf8(self.slice()??).ok()?, self.slice()?);
         }

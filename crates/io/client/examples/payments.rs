@@ -81,17 +81,17 @@ async fn refund(client: &Client, order: String) -> Result<()> {
 }
 
 async fn ledger(client: &Client) -> Result<()> {
-    let policy = RetryPolicy { attempts: 3, ..RetryPolicy::new("payments.dead") };
+    let policy = RetryPolicy::new("payments.dead");
     let member = client.consumer("ledger", "payments").instance("ledger-0");
     let mut ledger = member.join_processor(policy).await?;
     loop {
-        let progress = ledger.process(async |payments| post(payments)).await?;
+        let progress = ledger.process(async |payments, _attempt| post(payments)).await?;
         if progress.processed > 0 {
             println!("posted {}", progress.processed);
         }
-        for failure in progress.failures {
-            let next = if failure.is_dead { "giving up" } else { "will retry" };
-            println!("attempt {} failed, {next}: {}", failure.attempts, failure.error);
+        for failure in progress.failures.iter().filter(|it| it.attempts == 1) {
+            let next = if failure.is_dead { "dead letter" } else { "will retry" };
+            println!("{next}: {}", failure.error);
         }
     }
 }

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::ClientBuilder;
-use crate::call_watch::{CallWatch, CancellableCall, OpenCallWatch, WatchedCall};
 use crate::policy::{ClientTask, Dispatcher, Effect, Input};
 use crate::small_map::SmallMap;
 use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkOwner, LinkReport};
@@ -30,7 +29,7 @@ const REBOOTSTRAP_INTERVAL: Duration = Duration::from_secs(1);
 /// In a large cluster, a link is closed when it has not been used for this many of those intervals.
 const IDLE_INTERVALS_MAX: u32 = 10;
 
-type Waiter = (oneshot::Sender<Response>, Option<Box<WatchedCall>>);
+type Waiter = oneshot::Sender<Response>;
 
 thread_local! {
     /// It is empty between steps, and is kept only to reuse its allocation.
@@ -57,7 +56,6 @@ struct State {
     seeds: Option<(ClientBuilder, Vec<String>)>,
     /// The timer's current deadline, and the channel that tells the timer's task of a new one.
     timer: (Option<Instant>, watch::Sender<Option<Instant>>),
-    call_watches: Vec<Arc<CallWatch>>,
 }
 
 #[derive(Debug)]
@@ -102,7 +100,6 @@ impl Driver {
             failed: BTreeSet::new(),
             seeds: None,
             timer: (None, timer),
-            call_watches: Vec::new(),
         };
         let origin = tokio::time::Instant::now();
         Arc::new_cyclic(|weak_self| Self {
@@ -132,25 +129,12 @@ impl Driver {
     /// Submits a task to the dispatcher, and waits for its response.
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
         prefetch(self);
-        let (caller, response) = oneshot::channel();
+        let (waiter, response) = oneshot::channel();
         {
             let state = &mut *self.state.lock();
-            let waiter = (caller, WatchedCall::begin(&mut state.call_watches));
             self.step(state, Input::Submit { waiter, task, timeout, wall_time: wall_time() });
         }
         response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
-    }
-
-    pub fn watch_calls(&self) -> OpenCallWatch {
-        let (watches, watch) = (&mut self.state.lock().call_watches, Arc::<CallWatch>::default());
-        watches.retain(|it| it.is_open());
-        watches.push(watch.clone());
-        OpenCallWatch(watch)
-    }
-
-    /// Shows the open watches a call that bypasses the dispatcher.
-    pub fn begin_watched_call(&self) -> CancellableCall {
-        CancellableCall(WatchedCall::begin(&mut self.state.lock().call_watches))
     }
 
     pub fn expire(&self, groups: Arc<BTreeSet<kore_control::GroupId>>) {
@@ -225,16 +209,8 @@ impl Driver {
                 }
                 return None;
             }
-            Effect::Finish { waiter: (caller, watched), response, attempts } => {
-                let answered = watched.filter(|_| match &response {
-                    Response::NotAttempted(why) => !why.is_retryable(),
-                    Response::Unknown(why) => *why == UnknownOutcome::TooOld,
-                    _ => true,
-                });
-                if let Some(call) = answered {
-                    call.note_answer(attempts, caller.is_closed());
-                }
-                let _caller_may_have_left = caller.send(response);
+            Effect::Finish { waiter, response } => {
+                let _caller_may_have_left = waiter.send(response);
                 return None;
             }
         };

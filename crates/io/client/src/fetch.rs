@@ -27,13 +27,8 @@ impl Client {
         let partition = raft_partition(&self.map(), &fetch)?;
         let mut failure = NotAttempted::Unavailable { partition: Some(partition) };
         let page = self.fetch_anywhere(&fetch, &mut failure);
-        let watched = fetch.wait.is_zero().then(|| self.driver.begin_watched_call());
         let page = timeout(self.timeout.saturating_add(fetch.wait), page).await;
-        let page = page.unwrap_or_else(|_| Err(failure.into()));
-        if let Some(call) = watched {
-            call.end(!page.as_ref().is_err_and(Error::is_retryable));
-        }
-        page
+        page.unwrap_or_else(|_| Err(failure.into()))
     }
 
     /// Fetches from one node's own replica, with no retry. Returns `None` if the node cannot be

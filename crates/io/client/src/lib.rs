@@ -24,7 +24,6 @@ mod admin;
 mod advertised;
 mod backup;
 mod builder;
-mod call_watch;
 mod client;
 mod commit;
 mod credential_files;
@@ -53,14 +52,15 @@ pub use error::Error;
 pub use futures::{StreamExt, TryStreamExt};
 pub use group::UnnamedOffsets;
 pub use group::{
-    Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure, GroupPartitionStatus,
-    GroupStatus, Polled, Processor, Progress, RetryPolicy,
+    Attempt, AttemptError, Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure,
+    GroupPartitionStatus, GroupStatus, Polled, Processor, Progress, RetryPolicy,
 };
 pub use kore_control::{ClusterMap, NodeState, StreamChange};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_model::changes::{Change, ChangeKind};
 pub use kore_model::group::{
-    GroupDescription, GroupError, GroupState, GroupSummary, MemberDescription, StreamPartitionRef,
+    EventRetry, GroupDescription, GroupError, GroupState, GroupSummary, MemberDescription,
+    StreamPartitionRef,
 };
 pub use kore_model::{
     AbortReason, Add, Append, Batch, Condition, Event, EventOffset, Expect, FinalOutcome,

@@ -1,11 +1,12 @@
 //! Translates native clients' requests for a group's coordinator, and its responses.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_model::group::{
-    Assignment, ClientInfo, Crashes, GroupDescription, GroupError, GroupHeartbeat, GroupRequest,
-    GroupResponse, GroupResult, GroupState, GroupSubscription, GroupSummary, HandlerCall,
-    MemberDescription, StreamPartitionRef,
+    Assignment, ClientInfo, EventRetry, GroupDescription, GroupError, GroupHeartbeat, GroupRequest,
+    GroupResponse, GroupResult, GroupState, GroupSubscription, GroupSummary, MemberDescription,
+    StreamPartitionRef,
 };
 use kore_model::{
     CommittedOffset, Generation, Invalid, Name, Offset, PartitionId, StreamId, StreamPartition,
@@ -27,9 +28,9 @@ pub struct GroupCall {
 
 /// The [`GroupRequest`]s that a native client can make. The others come only from Kafka's clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are heartbeats")]
 pub enum NativeGroupRequest {
     Heartbeat(GroupHeartbeat),
-    HandlerCall(HandlerCall),
     Leave(Name),
     /// Reads the committed offsets of these partitions, or of all if the list is empty.
     FetchOffsets(Vec<StreamPartitionRef>),
@@ -57,7 +58,6 @@ impl From<NativeGroupRequest> for GroupRequest {
     fn from(request: NativeGroupRequest) -> Self {
         match request {
             NativeGroupRequest::Heartbeat(heartbeat) => Self::Heartbeat(heartbeat),
-            NativeGroupRequest::HandlerCall(call) => Self::HandlerCall(call),
             NativeGroupRequest::Leave(member) => Self::Leave { member, instance: None },
             NativeGroupRequest::FetchOffsets(of) => {
                 Self::FetchOffsets(Some(of).filter(|of| !of.is_empty()))
@@ -76,7 +76,6 @@ impl From<GroupCall> for pb::GroupRequest {
         use group_request::{Partitions, Request};
         let request = match request {
             NativeGroupRequest::Heartbeat(heartbeat) => Request::Heartbeat(heartbeat.into()),
-            NativeGroupRequest::HandlerCall(call) => Request::HandlerCall(call.into()),
             NativeGroupRequest::Leave(member) => Request::Leave(member.into()),
             NativeGroupRequest::FetchOffsets(of) => {
                 Request::FetchOffsets(Partitions { partitions: each(of) })
@@ -96,7 +95,6 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
         use group_request::Request;
         let request = match required(call.request, "the request")? {
             Request::Heartbeat(heartbeat) => NativeGroupRequest::Heartbeat(heartbeat.try_into()?),
-            Request::HandlerCall(call) => NativeGroupRequest::HandlerCall(call.into()),
             Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
             Request::FetchOffsets(of) => NativeGroupRequest::FetchOffsets(each(of.partitions)),
             Request::ResetOffsets(offsets) => NativeGroupRequest::ResetOffsets(offsets.try_into()?),
@@ -128,6 +126,7 @@ impl From<GroupHeartbeat> for pb::GroupHeartbeat {
             replaces: heartbeat.replaces.map(Into::into),
             is_rejoin: heartbeat.is_rejoin,
             idle_ms: short_millis(heartbeat.idle),
+            retries: encode_retries(heartbeat.retries),
             start: Some(
                 ReadPosition { partition: StreamPartition(0), start: heartbeat.start }.into(),
             ),
@@ -156,6 +155,7 @@ impl TryFrom<pb::GroupHeartbeat> for GroupHeartbeat {
             replaces: heartbeat.replaces.map(Into::into),
             is_rejoin: heartbeat.is_rejoin,
             idle: Duration::from_millis(heartbeat.idle_ms.into()),
+            retries: decode_retries(heartbeat.retries),
             instance: heartbeat.instance.map(Into::into),
             start: start.map_or(Start::OLDEST, |it| it.start),
             start_offsets: Default::default(),
@@ -163,24 +163,23 @@ impl TryFrom<pb::GroupHeartbeat> for GroupHeartbeat {
     }
 }
 
-impl From<HandlerCall> for pb::HandlerCall {
-    fn from(HandlerCall { member, stream, events, is_exclusive }: HandlerCall) -> Self {
-        let range = |(StreamPartition(partition), (Offset(first), Offset(last)))| {
-            pb::handler_call::Range { partition, first, last }
-        };
-        let events = events.into_iter().map(range).collect();
-        Self { member: member.into(), stream: stream.into(), events, is_exclusive }
-    }
+fn encode_retries<M: FromIterator<(u32, pb::EventRetry)>>(
+    retries: BTreeMap<StreamPartition, EventRetry>,
+) -> M {
+    let encode = |(StreamPartition(partition), EventRetry { offset, attempts, error })| {
+        (partition, pb::EventRetry { offset: offset.0, attempts, error: error.into() })
+    };
+    retries.into_iter().map(encode).collect()
 }
 
-impl From<pb::HandlerCall> for HandlerCall {
-    fn from(pb::HandlerCall { member, stream, events, is_exclusive }: pb::HandlerCall) -> Self {
-        let range = |pb::handler_call::Range { partition, first, last }| {
-            (StreamPartition(partition), (Offset(first), Offset(last)))
-        };
-        let events = events.into_iter().map(range).collect();
-        Self { member: member.into(), stream: stream.into(), events, is_exclusive }
-    }
+fn decode_retries(
+    retries: impl IntoIterator<Item = (u32, pb::EventRetry)>,
+) -> BTreeMap<StreamPartition, EventRetry> {
+    let decode = |(partition, pb::EventRetry { offset, attempts, error })| {
+        let retry = EventRetry { offset: Offset(offset), attempts, error: error.into() };
+        (StreamPartition(partition), retry)
+    };
+    retries.into_iter().map(decode).collect()
 }
 
 impl From<ClientInfo> for pb::ClientInfo {
@@ -258,9 +257,6 @@ impl From<GroupResult> for pb::GroupResponse {
                 Response::Offsets(offsets.into())
             }
             Ok(GroupResponse::Described(description)) => Response::Description(description.into()),
-            Ok(GroupResponse::Crashes(Crashes { is_suspect, count })) => {
-                Response::Crashes(pb::Crashes { is_suspect, count })
-            }
             Ok(
                 GroupResponse::Joined(_)
                 | GroupResponse::Synced(_)
@@ -283,9 +279,6 @@ impl TryFrom<pb::GroupResponse> for GroupResult {
         use group_response::Response;
         Ok(Ok(match required(message.response, "the response")? {
             Response::Done(_) => GroupResponse::Done,
-            Response::Crashes(pb::Crashes { is_suspect, count }) => {
-                GroupResponse::Crashes(Crashes { is_suspect, count })
-            }
             Response::Assigned(it) if !it.instance_holder.is_empty() => {
                 GroupResponse::InstanceHeld(it.instance_holder.into())
             }
@@ -393,6 +386,7 @@ impl From<GroupDescription> for pb::GroupDescription {
             instance: member.instance.map(Into::into),
             client: Some(member.client.into()),
             partitions: each(member.partitions),
+            retries: encode_retries(member.retries),
         };
         Self {
             summary: Some(summary.into()),
@@ -413,6 +407,7 @@ impl TryFrom<pb::GroupDescription> for GroupDescription {
             instance: member.instance.map(Into::into),
             client: member.client.unwrap_or_default().into(),
             partitions: each(member.partitions),
+            retries: decode_retries(member.retries),
             ..MemberDescription::default()
         };
         Ok(Self {

@@ -277,8 +277,8 @@ fn every_kind_of_message_survives_the_wire() {
 #[test]
 fn group_requests_and_responses_survive_the_wire() {
     use kore_model::group::{
-        Assignment, ClientInfo, Crashes, GroupDescription, GroupError, GroupHeartbeat,
-        GroupResponse, GroupState, GroupSubscription, GroupSummary, HandlerCall, MemberDescription,
+        Assignment, ClientInfo, EventRetry, GroupDescription, GroupError, GroupHeartbeat,
+        GroupResponse, GroupState, GroupSubscription, GroupSummary, MemberDescription,
         StreamPartitionRef,
     };
 
@@ -286,7 +286,9 @@ fn group_requests_and_responses_survive_the_wire() {
     let partition_ref = StreamPartitionRef { stream: "s".into(), partition };
     let offsets =
         vec![(partition_ref.clone(), CommittedOffset { offset: Offset(2), metadata: "n".into() })];
+    let retry = EventRetry { offset: Offset(5), attempts: 7, error: "no".into() };
     let heartbeat = GroupHeartbeat {
+        retries: [(partition, retry.clone())].into(),
         replaces: Some("old".into()),
         is_rejoin: true,
         start: Start::End,
@@ -307,12 +309,6 @@ fn group_requests_and_responses_survive_the_wire() {
     };
     let requests = [
         NativeGroupRequest::Heartbeat(heartbeat),
-        NativeGroupRequest::HandlerCall(HandlerCall {
-            member: "m".into(),
-            stream: "s".into(),
-            events: [(partition, (Offset(5), Offset(7)))].into(),
-            is_exclusive: true,
-        }),
         NativeGroupRequest::Leave("m".into()),
         NativeGroupRequest::FetchOffsets(vec![partition_ref.clone()]),
         NativeGroupRequest::ResetOffsets(offsets.clone()),
@@ -335,6 +331,7 @@ fn group_requests_and_responses_survive_the_wire() {
         instance: Some("i".into()),
         client,
         partitions: vec![partition_ref],
+        retries: [(partition, retry)].into(),
         ..MemberDescription::default()
     }];
     let (generation, partitions) = (Generation(4), [(partition, Generation(3))].into());
@@ -344,7 +341,6 @@ fn group_requests_and_responses_survive_the_wire() {
     }]);
     survives::<pb::GroupResponse, _>([
         Ok(GroupResponse::Done),
-        Ok(GroupResponse::Crashes(Crashes { is_suspect: true, count: 2 })),
         Ok(GroupResponse::Assigned(Assignment { generation, partitions })),
         Ok(GroupResponse::Offsets(offsets)),
         Ok(GroupResponse::Described(GroupDescription {

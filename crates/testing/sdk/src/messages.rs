@@ -320,10 +320,10 @@ pub struct ProcessorJob {
     pub group: String,
     pub table: String,
     pub dead_letters: String,
-    pub attempts: u32,
+    /// The handler declares an event a dead letter at this attempt, or never if it is 0.
+    pub gives_up_at: u32,
     pub session_timeout_ms: u64,
     pub has_outage: bool,
-    pub survives: bool,
     pub stops: bool,
 }
 

@@ -40,9 +40,8 @@ type request struct {
 	FromEnd          bool   `json:"from_end"`
 	WaitMs           int64  `json:"wait_ms"`
 	DeadLetters      string `json:"dead_letters"`
-	Attempts         int
-	HasOutage        bool `json:"has_outage"`
-	Survives         bool
+	GivesUpAt        int    `json:"gives_up_at"`
+	HasOutage        bool   `json:"has_outage"`
 	Stops            bool
 	Workers          int
 	Groups           int
@@ -214,20 +213,20 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 	return nil, errors.ErrUnsupported
 }
 
-// pauses has the values of events at which the handler waits.
-var pauses = map[string]time.Duration{"slow": 2 * time.Second, "hang": time.Hour}
-
 func (d *driver) process(ctx context.Context, r request) error {
 	defer func() {
-		if recover() != nil && !r.Survives {
+		if recover() != nil {
 			os.Exit(1)
 		}
 	}()
 	config := kore.GroupConfig{Group: r.Group, Stream: r.Stream, Instance: "only", SessionTimeout: contract.Millis(r.SessionTimeoutMs)}
-	policy := kore.RetryPolicy{DeadLetters: r.DeadLetters, Attempts: r.Attempts}
+	policy := kore.RetryPolicy{DeadLetters: r.DeadLetters, BackoffMax: 200 * time.Millisecond}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	err := d.client.Process(ctx, config, policy, func(ctx context.Context, records []kore.Record) (*kore.Batch, error) {
+		if first := records[0]; first.LastError != nil && first.Attempt == r.GivesUpAt {
+			return nil, fmt.Errorf("%w: after %v", kore.ErrDeadLetter, first.LastError)
+		}
 		if r.Stops {
 			stop()
 			return nil, ctx.Err()
@@ -235,7 +234,7 @@ func (d *driver) process(ctx context.Context, r request) error {
 		batch := kore.NewBatch()
 		if r.HasOutage {
 			_, err := d.client.Commit(ctx, batch.Add(kore.Key{Table: r.Table, Name: "outage"}, 1))
-			return nil, errors.Join(err, kore.ErrTemporary)
+			return nil, errors.Join(err, errors.New("an outage"))
 		}
 		for _, record := range records {
 			if string(record.Value) == "crash" {
@@ -266,12 +265,9 @@ func (d *driver) process(ctx context.Context, r request) error {
 					return nil, err
 				}
 			}
-			if string(record.Value) == "stuck" {
-				return nil, d.getUntilTimeout(ctx, kore.Key{Table: r.Table, Name: "never"})
-			}
-			if pause, ok := pauses[string(record.Value)]; ok {
+			if string(record.Value) == "slow" {
 				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))
-				time.Sleep(pause)
+				time.Sleep(2 * time.Second)
 			}
 			batch.Add(kore.Key{Table: r.Table, Name: string(record.Value)}, 1)
 		}
@@ -294,15 +290,5 @@ func (d *driver) getImpatiently(ctx context.Context, key kore.Key) error {
 		return err
 	case <-time.After(time.Second):
 		return errors.New("the lookup timed out")
-	}
-}
-
-func (d *driver) getUntilTimeout(ctx context.Context, key kore.Key) error {
-	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer cancel()
-	for ; ; time.Sleep(30 * time.Millisecond) {
-		if _, err := d.client.Get(ctx, key); err != nil {
-			return err
-		}
 	}
 }

@@ -6,7 +6,7 @@ from ._client import AsyncClient
 from ._config import Config, GroupConfig, RetryPolicy, trust_file
 from ._consumer import AsyncConsumer
 from ._errors import AbortedError, DamagedPageError, KoreError, NotAttemptedError, Reason, UnknownOutcomeError
-from ._processor import DeadLetter, TemporaryFailure
+from ._processor import DeadLetter
 from ._tail import AsyncTail
 from ._values import (
     Change,
@@ -55,7 +55,6 @@ __all__ = [
     "Page",
     "TableSize",
     "Tail",
-    "TemporaryFailure",
     "UnknownOutcomeError",
     "WriteResult",
     "trust_file",

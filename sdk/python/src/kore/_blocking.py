@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import queue
-import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -16,7 +15,6 @@ from ._batch import Batch, Headers
 from ._client import DEFAULT_RETENTION, AsyncClient, scan_message
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
-from ._crashes import HandlerExited
 from ._errors import KoreError, NotAttemptedError
 from ._loop_thread import LoopThread
 from ._tail import AsyncTail
@@ -187,13 +185,13 @@ class Client:
             jobs.put((records, result))
             return await asyncio.wrap_future(result)
 
-        async def run(outer: BaseException | None) -> None:
-            task = asyncio.create_task(self._client._process(config, policy, hand_over, outer))
+        async def run() -> None:
+            task = asyncio.create_task(self._client.process(config, policy, hand_over))
             asyncio.wrap_future(stopping).add_done_callback(lambda _: task.cancel())
-            with suppress(asyncio.CancelledError, HandlerExited):
+            with suppress(asyncio.CancelledError):
                 await task
 
-        running = self._loop.submit(run(sys.exception()))
+        running = self._loop.submit(run())
         try:
             while not running.done() and not (stop and stop.is_set()):
                 try:
@@ -207,13 +205,6 @@ class Client:
                     result.set_exception(RuntimeError(repr(error)))
                 except Exception as error:
                     result.set_exception(error)
-                except KeyboardInterrupt:
-                    raise
-                except BaseException:
-                    # Stopping the processor instead would say that the handler has not crashed.
-                    result.set_exception(HandlerExited())
-                    running.result()
-                    raise
         finally:
             stopping.set_result(None)
             running.result()

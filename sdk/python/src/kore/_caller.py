@@ -11,7 +11,6 @@ import secrets
 from collections.abc import Callable
 from time import monotonic
 
-from ._call_watch import CallWatch
 from ._cluster_map import CONTROL, ClusterMap
 from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
 from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
@@ -52,7 +51,6 @@ class Caller:
         self.timeout = to_seconds(router.config.timeout)
         self.budget = RetryBudget()
         self.repeats = RepeatPacer()
-        self.watches: set[CallWatch] = set()
 
     async def call(
         self, request: Call, route: Route, *, id: RequestId | None = None, hold: float = 0, timeout: float | None = None
@@ -105,9 +103,6 @@ class _Call:
         # Each copy of a call that repeats one which has just failed needs a turn.
         self.is_repeat = caller.repeats.recognize(self.began, request)
         self.last_sent = self.began
-        self.watches = () if hold else tuple(caller.watches)
-        for watch in self.watches:
-            watch.note_call()
 
     async def run(self) -> CallResponse:
         repeats = self.caller.repeats
@@ -117,8 +112,6 @@ class _Call:
             repeats.note_failure(self.request)
             raise
         except NotAttemptedError as refusal:
-            if not refusal.retryable:
-                self._note_answer()
             # A lack of room lasts whatever the load, so its repeats would take every turn.
             if refusal.retryable and refusal.reason not in (Reason.DISK_FULL, Reason.NEAR_LIMIT):
                 repeats.note_failure(self.request)
@@ -128,17 +121,7 @@ class _Call:
                 raise UnknownOutcomeError(self.unknown, f"a retry ended as {refusal.reason}", id=self.id) from None
             raise
         repeats.note_served(self.is_repeat, monotonic() - self.last_sent, self.deadline - self.began)
-        self._note_answer()
         return response
-
-    def _note_answer(self, is_abandoned: bool = False) -> None:
-        for watch in self.watches:
-            watch.note_answer(self.began, self.copies, is_abandoned)
-
-    def _note_abandoned_copy(self, ended: asyncio.Future[CallResponse | Reason]) -> None:
-        result = ended.result()
-        if isinstance(result, CallResponse) and result.WhichOneof("response") not in ("not_attempted", "unknown"):
-            self._note_answer(is_abandoned=True)
 
     async def _run(self) -> CallResponse:
         router, has_turn = self.router, False
@@ -202,12 +185,6 @@ class _Call:
         attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
         correlation_id = pipeline.send(attempt, now, timeout_ms, body, date_ms)
         self.router.has_work.notify()
-        if self.watches:
-            try:
-                return await asyncio.shield(attempt.result)
-            except asyncio.CancelledError:
-                attempt.result.add_done_callback(self._note_abandoned_copy)
-                raise
         try:
             return await attempt.result
         finally:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from datetime import datetime
@@ -48,6 +47,7 @@ from .v1.cluster_pb2 import AlterClusterRequest, Retention
 from .v1.scan_pb2 import Scan, ScanPage
 
 DEFAULT_RETENTION = 7 * 24 * 3600.0
+_FOR_EVER = 100 * 365 * 24 * 3600.0
 _JOIN_RETRY_DELAY = 0.2
 
 
@@ -257,31 +257,44 @@ class AsyncClient:
         The handler turns events into the batch of their effects. It may see an event many times, and only
         what it puts in the batch happens exactly once. If it raises or its batch is aborted, each half of the
         events is tried by itself, until the event at fault is found. That event holds up only its own
-        partition. After its last attempt it becomes a dead letter, in the same commit as its offset.
+        partition, and is retried until it succeeds or the handler raises `DeadLetter`. The handler can judge
+        that by the record's `attempt` and `last_error`.
 
-        An outage or a rebalance is never an attempt. An error that every event would meet, such as a missing
-        table or right, is raised.
+        An error that every event would meet, such as a missing table or right, is raised.
         """
-        await self._process(config, policy, handler, sys.exception())
-
-    async def _process(
-        self, config: GroupConfig, policy: RetryPolicy, handler: AsyncHandler, outer: BaseException | None
-    ) -> NoReturn:
         if policy.dead_letters == config.stream or config.auto_commit is not None:
             raise ValueError("a processor needs another stream for its dead letters, and no auto_commit")
         async with await self._join_through_outage(config, policy) as consumer:
-            await Processor(consumer, policy, handler, outer).run()
+            await Processor(consumer, policy, handler).run()
 
     async def _join_through_outage(self, config: GroupConfig, policy: RetryPolicy) -> AsyncConsumer:
         while True:
             try:
-                await self._requests.stream(policy.dead_letters)
+                await self._keep_dead_letters(policy.dead_letters)
                 return await self.join(config)
             except KoreError as error:
                 if not is_outage(error):
                     raise
                 log.warning("a processor could not yet join group %s: %s", config.group, error)
             await asyncio.sleep(_JOIN_RETRY_DELAY)
+
+    async def _keep_dead_letters(self, name: str) -> None:
+        """Makes a stream that has the default retention keep its events for ever."""
+        stream, default_ms = await self._requests.stream(name), to_millis(DEFAULT_RETENTION)
+        if stream.retention.age_ms != default_ms:
+            return
+        alter = AlterClusterRequest.AlterStream(name=name, retention=stream.retention, if_revision=stream.revision)
+        alter.retention.age_ms = to_millis(_FOR_EVER)
+        try:
+            await self._alter(AlterClusterRequest(alter_stream=alter))
+        except NotAttemptedError as error:
+            if error.retryable:
+                raise
+            # Another member may have been first.
+            if (await self._requests.stream(name)).retention.age_ms == default_ms:
+                remedy = f"run `kore stream alter {name} --retention forever`, which this client could not do"
+                detail = f"dead letters would expire after 7 days: {remedy}: {error}"
+                raise NotAttemptedError(Reason.MALFORMED, detail) from error
 
     async def committed_offsets(self, group: str, stream: str) -> dict[int, int]:
         """A group's committed offset in each partition of the stream that has one."""

@@ -85,12 +85,10 @@ class RetryPolicy:
     """What `process` does with an event that fails."""
 
     dead_letters: str
-    """The stream for the events that it gives up on. It must exist."""
-    attempts: int = 5
-    """How many times an event is tried by itself.
+    """The stream for the events that the handler gives up on. It must exist.
 
-    Failures are counted in each process. Crashes are counted by the group, which allows for 3 to 100.
+    If it has the default retention of seven days, the processor changes that to for ever.
     """
-    backoff: Duration = 0.1
+    backoff: Duration = field(default=0.1, kw_only=True)
     """The wait after the first attempt. It doubles up to `backoff_max`."""
-    backoff_max: Duration = 30.0
+    backoff_max: Duration = field(default=30.0, kw_only=True)

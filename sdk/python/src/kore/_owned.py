@@ -50,8 +50,6 @@ class Owned:
     is_paused: bool = False
     sought: int | None = None
     """A seek since a commit failed. The rewind goes here, and not to the committed offset."""
-    is_past_crashes: bool = False
-    """Whether a processor has committed events here, past all that were in a crash."""
 
 
 class OwnedPartitions:
@@ -86,6 +84,10 @@ class OwnedPartitions:
                     owned.sought = None
                     self.uncommitted.pop(partition, None)
                     self.deliver(partition, offset)
+
+    def awaits(self, partition: int, offset: int) -> bool:
+        """Whether the member owns the partition, and does not know that this event is committed."""
+        return partition in self.partitions and self.partitions[partition].committed <= offset
 
     def positions(self) -> dict[int, Start]:
         return {

@@ -1,78 +1,76 @@
-"""Commits each event's offset together with either its effects or its dead letter."""
+"""Commits each event's offset together with either its effects or its dead letter.
+
+Only the handler makes a dead letter: nothing here can tell a bad event from an outage.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import inspect
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, replace
 from time import monotonic
 from typing import NoReturn, TypeAlias
 
 from ._batch import Batch
-from ._call_watch import CallWatch
 from ._config import GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
-from ._crashes import Announcer, Crashed
 from ._errors import KoreError, NotAttemptedError, Reason, is_outage
 from ._session import log
 from ._values import Record, to_seconds
+from .v1.group_pb2 import EventRetry
 
 AsyncHandler: TypeAlias = Callable[[list[Record]], Awaitable[Batch | None] | Batch | None]
 
-_EVENT_BYTES_MAX = 1 << 20
-_EVENT_HEADERS_MAX = 4096
 # A poll that has only passed removed events ends after this, so that their offsets are committed.
 _POLL_SECONDS_MAX = 1.0
-_FAULTS_OF_AN_EVENT = (Reason.TOO_LARGE, Reason.MALFORMED, Reason.UNKNOWN_PARTITION, Reason.ID_REUSED)
-_PASSING_REASONS = (Reason.FENCED, Reason.OFFSET_MOVED, Reason.UNKNOWN_MEMBER, Reason.SNAPSHOT_EXPIRED)
+_REPORTED_ERROR_MAX = 256
+# The refusals that one event or one attempt can cause. Every event would meet any other that is not retryable.
+_FAULTS_OF_AN_ATTEMPT = (
+    Reason.TOO_LARGE,
+    Reason.MALFORMED,
+    Reason.UNKNOWN_PARTITION,
+    Reason.ID_REUSED,
+    Reason.SNAPSHOT_EXPIRED,
+)
 
 
 class DeadLetter(Exception):
-    """A handler raises this if no attempt will succeed. The event is then a dead letter at once."""
-
-
-class TemporaryFailure(Exception):
-    """A handler raises this if the fault is not the events'. They are tried again for as long as it takes."""
+    """A handler raises this to give up on an event. Any other exception is retried for as long as it takes."""
 
 
 @dataclass
 class _Failure:
     offset: int
-    attempts: int = 0
-    retry_at: float | None = None
+    attempts: int
+    error: Exception
+    retry_at: float | None
     """Set while the partition is paused."""
 
 
 class Processor:
-    def __init__(
-        self, consumer: AsyncConsumer, policy: RetryPolicy, handler: AsyncHandler, outer: BaseException | None
-    ) -> None:
+    def __init__(self, consumer: AsyncConsumer, policy: RetryPolicy, handler: AsyncHandler) -> None:
         self._consumer, self._policy, self._handler = consumer, policy, handler
         self._config = consumer._config
-        self._announcer = Announcer(consumer, policy)
         # The last event that failed in each partition.
         self._failures: dict[int, _Failure] = {}
-        # What the caller was handling when it started the processor. Python chains every later error to it.
-        self._outer = outer
 
     async def run(self) -> NoReturn:
         interruptions = 0
         while True:
             try:
                 records = await self._poll()
-                # The last call may have ended in an outage.
-                await self._announcer.end()
+                self._report_retries()
                 await self._process(records)
                 if self._consumer._owned.uncommitted:
                     # Compaction has removed the events of the offsets that remain.
                     await self._consumer.commit()
                 interruptions = 0
-            except Exception as error:
-                if not _is_transient(error, self._outer):
+            except KoreError as error:
+                if not is_outage(error) and not _is_overtaken(error):
                     raise
-                log.warning("group %s will process events again: %s", self._config.group, error)
+                log.warning("group %s will read events again: %s", self._config.group, error)
                 self._consumer.rewind()
                 await asyncio.sleep(min(0.01 * (1 << min(interruptions, 9)), to_seconds(self._policy.backoff_max)))
                 interruptions += 1
@@ -95,7 +93,7 @@ class Processor:
             # An event that has failed before is the first of its partition, and is tried by itself.
             failure = self._failures.get(record.partition)
             if failure and failure.offset == record.offset and record.partition not in seen:
-                runs.append([record])
+                runs.append([replace(record, attempt=failure.attempts + 1, last_error=failure.error)])
             else:
                 rest.append(record)
             seen.add(record.partition)
@@ -104,105 +102,91 @@ class Processor:
             run = [it for it in runs.popleft() if it.partition not in held]
             if not run:
                 continue
-            try:
-                await self._attempt(run)
-            except Exception as error:
-                if _is_transient(error, self._outer) or _is_fatal(error):
-                    raise
-                if len(run) > 1:
-                    runs.extendleft([run[len(run) // 2 :], run[: len(run) // 2]])
-                elif await self._fail(run[0], error):
-                    held.add(run[0].partition)
+            error = await self._attempt(run)
+            if error is not None and len(run) > 1:
+                runs.extendleft([run[len(run) // 2 :], run[: len(run) // 2]])
+            elif error is not None:
+                self._schedule_retry(run[0], error)
+                held.add(run[0].partition)
+            self._report_retries()
 
-    async def _attempt(self, records: list[Record]) -> None:
-        watch = CallWatch(self._consumer._requests.watches)
+    async def _attempt(self, records: list[Record]) -> Exception | None:
+        """Commits the events' effects, or the dead letter of a single one, or else returns why not."""
+        declared = None
         try:
-            async with self._announcer.call(records) as is_suspect:
-                with watch:
-                    # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-                    result = self._handler(list(records))
-                    batch = await result if inspect.isawaitable(result) else result
+            # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
+            result = self._handler(list(records))
+            batch = await result if inspect.isawaitable(result) else result
         except Exception as error:
-            is_plain = isinstance(error, DeadLetter) or _is_transient(error, self._outer) or _is_fatal(error)
-            if not is_plain and await watch.has_seen_outage():
-                raise TemporaryFailure(f"Kore left a call unanswered: {error!r}") from error
-            raise
-        await self._commit(records, batch)
-        for partition in {it.partition for it in records}:
-            self._consumer._owned.partitions[partition].is_past_crashes = not is_suspect
+            if _is_fatal(error):
+                raise
+            if not isinstance(error, DeadLetter) or len(records) > 1:
+                return error
+            declared, batch = error, _dead_letter(self._config, self._policy, records[0], error)
+        try:
+            await self._consumer._commit(batch or Batch(), self._consumer._owned.commits_for(records))
+        except KoreError as error:
+            if _is_overtaken(error) or _is_fatal(error):
+                raise
+            # If a batch of unknown outcome has committed, the next is aborted as `OFFSET_MOVED`.
+            return error
+        if declared is not None:
+            self._warn("gave up", records[0], declared)
+        return None
 
-    async def _commit(self, records: list[Record], batch: Batch | None) -> None:
-        commits = self._consumer._owned.commits_for(records)
-        await self._consumer._commit(batch or Batch(), commits)
-
-    async def _fail(self, record: Record, cause: Exception) -> bool:
-        """Counts an attempt. It commits the event's dead letter, or else holds its partition and says so."""
-        failure, policy = self._failures.get(record.partition), self._policy
-        if failure is None or failure.offset != record.offset:
-            failure = self._failures[record.partition] = _Failure(record.offset)
-        failure.attempts = cause.count if isinstance(cause, Crashed) else failure.attempts + 1
-        is_dead = failure.attempts >= policy.attempts or isinstance(cause, DeadLetter | Crashed)
-        log.warning(
-            "group %s failed at offset %d of partition %d, in attempt %d%s",
-            *(self._config.group, record.offset, record.partition, failure.attempts),
-            ", and gives up on it" if is_dead else "",
-            exc_info=cause,
-        )
-        if is_dead:
-            await self._commit([record], _dead_letter(self._config, policy, record, failure.attempts, cause))
-            return False
-        pause = to_seconds(policy.backoff) * (1 << min(failure.attempts - 1, 32))
-        failure.retry_at = monotonic() + min(pause, to_seconds(policy.backoff_max))
+    def _schedule_retry(self, record: Record, error: Exception) -> None:
+        self._warn("failed", record, error)
+        pause = to_seconds(self._policy.backoff) * (1 << min(record.attempt - 1, 32))
+        retry_at = monotonic() + min(pause, to_seconds(self._policy.backoff_max))
+        self._failures[record.partition] = _Failure(record.offset, record.attempt, error, retry_at)
         self._consumer._owned.rewind([record.partition])
         self._consumer.pause(record.partition)
-        return True
+
+    def _report_retries(self) -> None:
+        """Forgets the events that have committed or moved, and has the heartbeats report the rest."""
+        retries = {}
+        for partition, it in list(self._failures.items()):
+            if self._consumer._owned.awaits(partition, it.offset):
+                error = _describe(it.error)[:_REPORTED_ERROR_MAX]
+                retries[partition] = EventRetry(offset=it.offset, attempts=it.attempts, error=error)
+            elif it.retry_at is None:
+                del self._failures[partition]
+        self._consumer._session.retries = retries
+
+    def _warn(self, what: str, record: Record, error: Exception) -> None:
+        where = (self._config.group, what, record.offset, record.partition, record.attempt)
+        log.warning("group %s %s at offset %d of partition %d, in attempt %d", *where, exc_info=error)
 
 
-def _causes(error: BaseException, outer: BaseException | None) -> Iterator[BaseException]:
-    """The error and all that it wraps, even by `from None`, except what the handler has declared a dead letter."""
-    found = [error]
-    for it in found:
-        yield it
-        if not isinstance(it, DeadLetter):
-            inner = [it.__cause__ or it.__context__, *(it.exceptions if isinstance(it, BaseExceptionGroup) else ())]
-            found += [cause for cause in inner if cause is not None and cause is not outer and cause not in found]
-
-
-def _is_transient(error: Exception, outer: BaseException | None) -> bool:
-    return any(
-        is_outage(it)
-        or isinstance(it, TemporaryFailure)
-        or (isinstance(it, KoreError) and it.reason in _PASSING_REASONS)
-        for it in _causes(error, outer)
-    )
+def _is_overtaken(error: KoreError) -> bool:
+    """Whether the group's offsets or owners are not as this member knew them."""
+    return error.reason in (Reason.FENCED, Reason.OFFSET_MOVED, Reason.UNKNOWN_MEMBER)
 
 
 def _is_fatal(error: Exception) -> bool:
-    """Whether every event would meet the error."""
+    """Whether every event would meet the error, at every attempt."""
     if isinstance(error, ExceptionGroup):
         return any(map(_is_fatal, error.exceptions))
     if isinstance(error, NotAttemptedError):
-        return error.reason not in _FAULTS_OF_AN_EVENT
+        return not error.retryable and error.reason not in _FAULTS_OF_AN_ATTEMPT
     return isinstance(error, KoreError) and error.reason is Reason.DROPPED
 
 
-def _dead_letter(config: GroupConfig, policy: RetryPolicy, record: Record, attempts: int, cause: Exception) -> Batch:
+def _describe(error: Exception) -> str:
+    return f"{type(error).__name__}: {error}"[:1000].encode(errors="replace").decode()
+
+
+def _dead_letter(config: GroupConfig, policy: RetryPolicy, record: Record, cause: Exception) -> Batch:
     """It has the format that `kore stream replay` reads."""
     facts = {
         "stream": config.stream,
         "partition": record.partition,
         "offset": record.offset,
         "group": config.group,
-        "attempts": attempts,
-        "error": f"{type(cause).__name__}: {cause}"[:1000],
+        "attempts": record.attempt,
+        "error": _describe(cause),
     }
-    added = [(f"kore.dead.{name}", str(value).encode(errors="replace")) for name, value in facts.items()]
-    headers = [*record.headers, *added]
-    size = len(record.key or b"") + len(record.value or b"")
-    size += sum(len(name.encode()) + len(value or b"") for name, value in headers)
-    if size > _EVENT_BYTES_MAX or len(headers) > _EVENT_HEADERS_MAX:
-        added += [("kore.dead.omitted", b""), ("kore.dead.time", b"%d" % record.time_ms)]
-        return Batch().append(policy.dead_letters, None, headers=added)
+    headers = [*record.headers, *((f"kore.dead.{name}", str(value).encode()) for name, value in facts.items())]
     return Batch().append(
         policy.dead_letters, record.value, key=record.key, headers=headers, created_ms=record.created_ms % 2**64
     )

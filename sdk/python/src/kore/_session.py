@@ -18,7 +18,7 @@ from ._requests import Requests
 from ._subscriptions import read_position
 from ._values import to_millis, to_seconds
 from ._waiting import Signal
-from .v1.group_pb2 import ClientInfo, GroupHeartbeat, GroupRequest
+from .v1.group_pb2 import ClientInfo, EventRetry, GroupHeartbeat, GroupRequest
 
 log = logging.getLogger("kore")
 
@@ -52,6 +52,8 @@ class Session:
         self._was_removed = False
         self.idle_since: float | None = None
         """When the last poll ended. None during a poll."""
+        self.retries: dict[int, EventRetry] = {}
+        """The events that a processor is retrying, which each heartbeat reports."""
         # After a removal it asks for the release timeout that its polls need, or slow members would remove each other.
         self._longest_idle = 0.0
         self._release_timeout_max = to_seconds(config.release_timeout)
@@ -130,6 +132,7 @@ class Session:
             replaces=self._replaces,
             is_rejoin=self._was_removed,
             idle_ms=min(to_millis(self._idle()), 1 << 31),
+            retries=self.retries,
         )
         hold = min(to_seconds(config.session_timeout) / 4, _HEARTBEAT_HOLD_MAX)
         response = await self._requests.group(GroupRequest(group=config.group, heartbeat=heartbeat), "assigned", hold)

@@ -148,6 +148,10 @@ class Record:
     key: bytes | None
     value: bytes | None
     headers: Sequence[tuple[str, bytes | None]]
+    attempt: int = 1
+    """Which attempt of a processor this is. An outage raises it too, and a restart or a rebalance resets it."""
+    last_error: Exception | None = None
+    """What the handler raised in the last attempt, or the `KoreError` of its batch."""
 
 
 @dataclass(frozen=True, slots=True)

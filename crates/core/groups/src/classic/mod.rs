@@ -214,7 +214,7 @@ impl ClassicMembers {
                 .collect(),
             metadata: member.metadata(&self.protocol).cloned().unwrap_or_default(),
             assignment: member.assignment.clone(),
-            incremental: None,
+            ..MemberDescription::default()
         };
         self.members.iter().map(describe).collect()
     }

@@ -12,13 +12,12 @@ pub use incremental::{
     PatternMatches, SessionTiming, StreamPattern,
 };
 pub use request::{
-    ClientInfo, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription, HandlerCall,
-    JoinGroup, MemberAssignment, MemberIdentity, OffsetRanges, Start, StreamPartitionRef,
-    SyncGroup,
+    ClientInfo, EventRetry, GroupHeartbeat, GroupProtocol, GroupRequest, GroupSubscription,
+    JoinGroup, MemberAssignment, MemberIdentity, Start, StreamPartitionRef, SyncGroup,
 };
 pub use response::{
-    Assignment, Crashes, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState,
-    GroupSummary, JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
+    Assignment, GroupDescription, GroupError, GroupResponse, GroupResult, GroupState, GroupSummary,
+    JoinGroupResult, JoinedMember, MemberDescription, SyncGroupResult,
 };
 pub use settings::{GroupSettings, GroupSettingsRow};
 

@@ -16,7 +16,6 @@ use crate::{CommittedOffset, Generation, Name, Offset, StreamId, StreamPartition
 pub enum GroupRequest {
     /// A native member's heartbeat.
     Heartbeat(GroupHeartbeat),
-    HandlerCall(HandlerCall),
     /// Kafka's ConsumerGroupHeartbeat.
     IncrementalHeartbeat(Box<super::IncrementalHeartbeat>),
     /// Kafka's JoinGroup. The response waits until the other members have joined too.
@@ -96,6 +95,7 @@ pub struct GroupHeartbeat {
     pub is_rejoin: bool,
     /// For how long its application has been outside a poll.
     pub idle: Duration,
+    pub retries: BTreeMap<StreamPartition, EventRetry>,
     /// Where the group starts in each partition that has no committed offset, if the member joins
     /// while no other reads the stream.
     pub start: Start,
@@ -125,21 +125,20 @@ impl GroupHeartbeat {
     }
 }
 
-/// Says that a native member is about to call its handler, or that the handler has returned. If the
-/// member leaves or is removed in between, the coordinator takes that call for a crash.
+/// An event that a native member has failed at, and will try again. It is only shown to operators.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HandlerCall {
-    pub member: Name,
-    pub stream: Name,
-    /// If empty, the handler has returned.
-    pub events: OffsetRanges,
-    /// No other handler of the process will run during the call. Without this, a call with an event
-    /// that has crashed one by itself is answered but not recorded.
-    pub is_exclusive: bool,
+pub struct EventRetry {
+    pub offset: Offset,
+    /// How many attempts have failed.
+    pub attempts: u32,
+    /// Why the last one failed.
+    pub error: Name,
 }
 
-/// The offsets of the first and the last of some events, in each of their partitions.
-pub type OffsetRanges = BTreeMap<StreamPartition, (Offset, Offset)>;
+impl EventRetry {
+    /// How much of the error the coordinator keeps.
+    pub const ERROR_BYTES: usize = 256;
+}
 
 /// The partitions that a native member wants its group to read. All members that subscribe to one
 /// stream must give the same partitions.

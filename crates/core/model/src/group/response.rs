@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{ClientInfo, HeartbeatResult, IncrementalDetails, StreamPartitionRef, StreamPattern};
+use super::{
+    ClientInfo, EventRetry, HeartbeatResult, IncrementalDetails, StreamPartitionRef, StreamPattern,
+};
 use crate::{Catalog, CommittedOffset, Generation, Invalid, Name, NotAttempted, StreamPartition};
 
 /// The result of a [`super::GroupRequest`].
@@ -29,19 +31,9 @@ pub enum GroupResponse {
     Offsets(Vec<(StreamPartitionRef, CommittedOffset)>),
     Described(GroupDescription),
     Listed(Vec<GroupSummary>),
-    Crashes(Crashes),
     /// A Kafka member's offsets are committed, but for those of these partitions, which are another's.
     /// The error is the one that its protocol has for them.
     CommittedExcept(Vec<StreamPartitionRef>, GroupError),
-}
-
-/// The crashes that the events of a [`super::HandlerCall`] have been in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Crashes {
-    /// Some of the events were in a call that crashed, so the handler must get one at a time.
-    pub is_suspect: bool,
-    /// For a single event, how many calls with it alone have crashed, since one last returned.
-    pub count: u32,
 }
 
 /// Why a [`super::GroupRequest`] failed.
@@ -162,6 +154,13 @@ pub struct GroupDescription {
 }
 
 impl GroupDescription {
+    /// The partitions that wait for an event which their owner is retrying.
+    pub fn retries(&self) -> impl Iterator<Item = (&StreamPartitionRef, &EventRetry)> {
+        self.members.iter().flat_map(|member| {
+            member.partitions.iter().filter_map(|it| Some((it, member.retries.get(&it.partition)?)))
+        })
+    }
+
     /// Every partition of each stream that the group has read, and that no member reads now.
     pub fn unread_partitions(&self, catalog: &Catalog) -> Vec<StreamPartitionRef> {
         let owned = self.members.iter().flat_map(|it| &it.partitions);
@@ -186,6 +185,8 @@ pub struct MemberDescription {
     pub instance: Option<Name>,
     pub client: ClientInfo,
     pub partitions: Vec<StreamPartitionRef>,
+    /// The events that a native member is retrying, by their partition in its one stream.
+    pub retries: BTreeMap<StreamPartition, EventRetry>,
     /// A Kafka member's encoded subscription.
     pub metadata: Bytes,
     /// A Kafka member's encoded assignment.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_model::group::{GroupDescription, GroupResponse, GroupSummary, StreamPartitionRef};
+use kore_model::group::{
+    EventRetry, GroupDescription, GroupResponse, GroupSummary, StreamPartitionRef,
+};
 use kore_model::{
     CommittedOffset, Name, NotAttempted, Offset, PartitionId, StreamPartition, UnknownOutcome,
 };
@@ -33,6 +35,8 @@ pub struct GroupPartitionStatus {
     pub oldest: Option<Offset>,
     /// The member that owns the partition.
     pub member: Option<Name>,
+    /// The event that the partition waits for, if that member is retrying one.
+    pub retry: Option<EventRetry>,
 }
 
 impl GroupPartitionStatus {
@@ -81,6 +85,9 @@ impl Client {
                 partitions.entry(partition_ref.clone()).or_default().member =
                     Some(member.member.clone());
             }
+        }
+        for (partition_ref, retry) in description.retries() {
+            partitions.entry(partition_ref.clone()).or_default().retry = Some(retry.clone());
         }
         for partition_ref in description.unread_partitions(&self.map().catalog) {
             partitions.entry(partition_ref).or_default();

@@ -25,7 +25,7 @@ use super::committer::OffsetCommitter;
 use super::coordinator::RETRY_DELAY;
 use super::read_ahead::ReadAhead;
 use super::rebalance::Notices;
-use super::session::{GroupSession, IdleClock, MemberState};
+use super::session::{GroupSession, IdleClock, MemberState, ReportedRetries};
 use crate::policy::OwnedPartitions;
 use crate::transport::AbortOnDrop;
 use crate::{CommitError, CommitFailure, Committed, ConsumerRecord, Error};
@@ -65,6 +65,7 @@ pub struct Consumer {
     /// Fetches the committed offsets of the partitions that are not yet initialized.
     start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
     idle: IdleClock,
+    pub(super) retries: ReportedRetries,
     /// The tail of the partitions that are initialized.
     pages: BoxStream<'static, Result<Page, Error>>,
     /// The partitions that `pages` has. Some may have been paused since.
@@ -102,6 +103,7 @@ impl Consumer {
             config,
             stream: stream.id,
             idle: session.idle.clone(),
+            retries: session.retries.clone(),
             member: Name::default(),
             owned: OwnedPartitions::default(),
             start_offsets: pending().boxed(),

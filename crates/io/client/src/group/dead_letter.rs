@@ -6,13 +6,13 @@ use std::str::FromStr;
 
 use kore_model::{Event, Header, Name, Offset, StreamPartition, Timestamp, limits};
 
-const STREAM: &str = "kore.dead.stream";
+const STREAM: &str = limits::DEAD_LETTER_FIRST_HEADER;
 const PARTITION: &str = "kore.dead.partition";
 const OFFSET: &str = "kore.dead.offset";
 const GROUP: &str = "kore.dead.group";
 const ATTEMPTS: &str = "kore.dead.attempts";
 const ERROR: &str = "kore.dead.error";
-/// Its presence says that the original event is left out.
+/// Its presence says that the original event is left out, as a large one was before 0.3.0.
 const OMITTED: &str = "kore.dead.omitted";
 /// When an omitted original committed. That tells it from a later event with its stream's name and its offset.
 const TIME: &str = "kore.dead.time";
@@ -29,7 +29,7 @@ pub struct DeadLetter {
     pub attempts: u32,
     /// Why the last attempt failed.
     pub error: String,
-    /// The original, unless it was so near the limits of an event that it left no room for the rest.
+    /// The original. Only a letter from before 0.3.0 may lack it, if it was near the limits of an event.
     pub event: Option<Event>,
 }
 
@@ -38,37 +38,17 @@ impl DeadLetter {
     pub fn encode(&self) -> Event {
         let header =
             |(name, value): (&str, String)| Header { name: name.into(), value: Some(value.into()) };
-        let mut headers = Vec::from(
-            [
-                (STREAM, self.stream.to_string()),
-                (PARTITION, self.partition.0.to_string()),
-                (OFFSET, self.offset.0.to_string()),
-                (GROUP, self.group.to_string()),
-                (ATTEMPTS, self.attempts.to_string()),
-                (ERROR, self.error.chars().take(ERROR_CHARS_MAX).collect()),
-            ]
-            .map(header),
-        );
-        if let Some(mut whole) = self.event.clone() {
-            whole.headers.extend(headers.iter().cloned());
-            if whole.size() <= limits::EVENT_BYTES && whole.headers.len() <= limits::EVENT_HEADERS {
-                return whole;
-            }
-        }
-        headers.push(header((OMITTED, String::new())));
-        Event { headers, ..Event::default() }
-    }
-
-    /// Like [`Self::encode`], for an original that committed at this time.
-    pub(super) fn encode_at(&self, time: Timestamp) -> Event {
-        let mut letter = self.encode();
-        if letter.headers.last().is_some_and(|it| it.name == OMITTED) {
-            letter
-                .headers
-                .push(Header { name: TIME.into(), value: Some(time.0.to_string().into()) });
-        } else {
-            letter.created.get_or_insert(time);
-        }
+        let added = [
+            (STREAM, self.stream.to_string()),
+            (PARTITION, self.partition.0.to_string()),
+            (OFFSET, self.offset.0.to_string()),
+            (GROUP, self.group.to_string()),
+            (ATTEMPTS, self.attempts.to_string()),
+            (ERROR, self.error.chars().take(ERROR_CHARS_MAX).collect()),
+        ];
+        let omitted = self.event.is_none().then_some((OMITTED, String::new()));
+        let mut letter = self.event.clone().unwrap_or_default();
+        letter.headers.extend(added.into_iter().chain(omitted).map(header));
         letter
     }
 
@@ -125,8 +105,22 @@ mod tests {
     }
 
     #[test]
-    fn an_event_at_the_size_limit_is_left_out() {
-        let large = letter(Event::new("k", vec![0; limits::EVENT_BYTES - 1]));
-        assert_eq!(DeadLetter::decode(large.encode()), Some(DeadLetter { event: None, ..large }));
+    fn an_event_at_the_limits_fits_in_its_letter_and_no_larger_one_does() {
+        let header = Header { name: "".into(), value: None };
+        let of = |bytes, headers| DeadLetter {
+            stream: "s".repeat(limits::NAME_BYTES).into(),
+            group: "g".repeat(limits::NAME_BYTES).into(),
+            error: "\u{10000}".repeat(2 * ERROR_CHARS_MAX),
+            ..letter(Event {
+                headers: vec![header.clone(); headers],
+                ..Event::new("", vec![0; bytes])
+            })
+        };
+        let (bytes, headers) = (limits::EVENT_BYTES, limits::EVENT_HEADERS);
+        let largest = of(bytes, headers).encode();
+        assert_eq!(limits::check_event(&largest), Ok(largest.size()));
+        assert_eq!(DeadLetter::decode(largest).unwrap().event, of(bytes, headers).event);
+        assert!(limits::check_event(&of(bytes + 1, headers).encode()).is_err());
+        assert!(limits::check_event(&of(bytes, headers + 1).encode()).is_err());
     }
 }

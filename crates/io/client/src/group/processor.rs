@@ -1,34 +1,37 @@
-//! Processes each event exactly once, retries those that fail, and then moves them to a dead-letter
-//! stream. See `journal/dead-letters.md`.
+//! Processes each event exactly once, and retries one that fails until it succeeds or its handler
+//! declares it a dead letter. See `journal/only-handlers-make-dead-letters.md`.
 //!
 //! - An event's offset commits together with either its effects or its dead letter. So exactly one
 //!   of the two happens, whatever fails.
 //! - The events of a partition are processed in order. One that waits for a retry holds up its own
 //!   partition, and no other.
-//! - An outage or a rebalance never counts as an attempt.
+//! - No number or kind of failures makes a dead letter: nothing here can tell a bad event from an
+//!   outage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
-use kore_model::{AbortReason, Batch, Invalid, Name, NotAttempted, Offset, StreamPartition};
+use kore_control::StreamChange;
+use kore_model::group::EventRetry;
+use kore_model::{
+    AbortReason, Batch, Invalid, Name, NotAttempted, Offset, Retention, StreamPartition,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 
 use super::consumer::is_transient;
-use super::crashes::{Announcer, Verdict};
 use super::{Consumer, ConsumerBuilder, DeadLetter};
-use crate::{CommitError, CommitFailure, ConsumerRecord, Error};
+use crate::{Client, CommitError, CommitFailure, ConsumerRecord, Error};
 
 const JOIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// What a [`Processor`] does with an event that fails.
 #[derive(Clone, Debug)]
 pub struct RetryPolicy {
-    /// The stream for the events that it gives up on.
+    /// The stream for the events that the handler gives up on. If it has the default retention of
+    /// seven days, the processor changes that to for ever.
     pub dead_letters: Name,
-    /// How many times an event is tried by itself. Failures are counted in each process. Crashes are
-    /// counted by the group, which allows for at least 3 and at most 100.
-    pub attempts: u32,
     /// The wait after the first attempt, which doubles after each further one.
     pub backoff: Duration,
     pub backoff_max: Duration,
@@ -37,15 +40,30 @@ pub struct RetryPolicy {
 /// Why a handler could not make a batch of its events.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EventError {
-    /// Another attempt may succeed. After the policy's last attempt, the event is a dead letter.
+    /// The event is tried again with backoff, for as long as it takes.
     Retry(String),
-    /// No attempt will succeed, so the event is a dead letter at once.
+    /// The handler gives up, so the event is a dead letter at once.
     DeadLetter(String),
-    /// The fault is not the events': something that the handler needs is down. They are tried again
-    /// with backoff, for as long as it takes.
-    Unavailable(String),
     /// The processor stops, and returns this error.
     Stop(Error),
+}
+
+/// What a handler is told of its earlier calls. An event that has failed comes alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attempt {
+    /// It counts from 1, and starts again when the process restarts or the partition moves. An
+    /// outage raises it too, so give up only if `last_error` blames the event.
+    pub number: u32,
+    pub last_error: Option<AttemptError>,
+}
+
+/// Why an attempt failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AttemptError {
+    /// The handler returned this.
+    Handler(String),
+    /// The handler's batch, or its dead letter, is not known to have committed.
+    Commit(CommitError),
 }
 
 /// What one call of [`Processor::process`] did.
@@ -54,7 +72,7 @@ pub struct Progress {
     /// How many events are known to have had their effects committed.
     pub processed: usize,
     pub failures: Vec<EventFailure>,
-    /// Why the remaining events were left for later, if they were.
+    /// Why the remaining events will be read again, if they will: they may have a new owner.
     pub interrupted_by: Option<String>,
 }
 
@@ -73,18 +91,70 @@ pub struct EventFailure {
 pub struct Processor {
     consumer: Consumer,
     policy: RetryPolicy,
-    announcer: Announcer,
-    /// The last event that failed in each partition, and its number of attempts.
-    failed: BTreeMap<StreamPartition, (Offset, u32)>,
+    /// The event that each partition waits for, and its next attempt.
+    failed: BTreeMap<StreamPartition, (Offset, Attempt)>,
     /// When each paused partition is due for its retry.
     retries: BTreeMap<StreamPartition, Instant>,
 }
 
+/// What became of some events that were tried together.
+enum Tried {
+    Committed,
+    /// This is the one event's dead letter, which has committed.
+    Dead(String),
+    Failed(AttemptError),
+    /// The group's offsets or owners are not as this member knew them.
+    Overtaken(CommitError),
+}
+
 impl RetryPolicy {
-    /// Five attempts, over a second and a half.
+    /// Waits from 100 ms up to 30 seconds between attempts.
     pub fn new(dead_letters: impl Into<Name>) -> Self {
         let (backoff, backoff_max) = (Duration::from_millis(100), Duration::from_secs(30));
-        Self { dead_letters: dead_letters.into(), attempts: 5, backoff, backoff_max }
+        Self { dead_letters: dead_letters.into(), backoff, backoff_max }
+    }
+}
+
+impl Attempt {
+    pub const FIRST: Self = Self { number: 1, last_error: None };
+}
+
+impl fmt::Display for AttemptError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Handler(why) => f.write_str(why),
+            Self::Commit(error) => match &error.failure {
+                CommitFailure::Aborted(why) => f.write_str(&why.describe(error.key())),
+                _ => error.fmt(f),
+            },
+        }
+    }
+}
+
+impl Client {
+    /// Makes a stream that has the default retention keep its events for ever.
+    async fn keep_dead_letters(&self, name: &Name) -> Result<(), Error> {
+        let expiring = async || {
+            self.describe().await?;
+            let stream = self.stream_with(name, StreamPartition(0)).await?;
+            Ok::<_, Error>((stream.retention.age == Retention::default().age).then_some(stream))
+        };
+        let Some(stream) = expiring().await? else { return Ok(()) };
+        let change = StreamChange {
+            retention: Some(Retention { age: Retention::FOR_EVER.age, ..stream.retention }),
+            if_revision: Some(stream.revision),
+            ..StreamChange::default()
+        };
+        match self.alter_stream(name.clone(), change).await {
+            Err(error) if error.is_retryable() => Err(error),
+            // Another member may have been first.
+            Err(error) if expiring().await?.is_some() => Err(Invalid::Malformed(format!(
+                "dead letters would expire after 7 days: run `kore stream alter {name} --retention \
+                 forever`, which this client could not do: {error}"
+            ))
+            .into()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -97,8 +167,7 @@ impl ConsumerBuilder {
             return Err(Invalid::Malformed(why.into()).into());
         }
         let join = || async {
-            self.client.describe().await?;
-            self.client.stream_with(&policy.dead_letters, StreamPartition(0)).await?;
+            self.client.keep_dead_letters(&policy.dead_letters).await?;
             // Under one timeout for all its steps, every join could fail, and leave a member behind.
             Self { auto_commit_interval: None, ..self.clone() }.join_latest_stream().await
         };
@@ -111,13 +180,7 @@ impl ConsumerBuilder {
             }
             sleep(JOIN_RETRY_DELAY).await;
         };
-        Ok(Processor {
-            consumer,
-            policy,
-            announcer: Announcer::default(),
-            failed: BTreeMap::new(),
-            retries: BTreeMap::new(),
-        })
+        Ok(Processor { consumer, policy, failed: BTreeMap::new(), retries: BTreeMap::new() })
     }
 }
 
@@ -126,58 +189,55 @@ impl Processor {
     /// is safe to cancel.
     ///
     /// If the handler fails or its batch is aborted, each half of the events is tried by itself,
-    /// until the event at fault is found. So the handler may see an event many times, and only what
-    /// it puts in the batch happens exactly once.
+    /// until the event at fault is found. That is retried until it succeeds, or the handler returns
+    /// [`EventError::DeadLetter`]. So the handler may see an event many times, and only what it puts
+    /// in the batch happens exactly once.
     ///
     /// It returns an error only for a mistake that every event would meet, such as a missing table
     /// or a missing right, or a batch that has a request ID.
     pub async fn process(
         &mut self,
-        mut handler: impl AsyncFnMut(&[ConsumerRecord]) -> Result<Batch, EventError>,
+        mut handler: impl AsyncFnMut(&[ConsumerRecord], &Attempt) -> Result<Batch, EventError>,
     ) -> Result<Progress, Error> {
         let (mut progress, mut held) = (Progress::default(), BTreeSet::new());
-        // The last call may have been cancelled inside its handler, or have ended in an outage.
-        self.announcer.end(&mut self.consumer).await;
         let mut pending = self.poll().await?;
+        self.report_retries();
         while let Some(mut events) = pending.pop() {
             events.retain(|event| !held.contains(&event.partition));
-            if events.is_empty() {
-                continue;
-            }
-            let (error, is_retryable) = match self.attempt(&events, &mut handler).await {
-                Ok(()) => {
+            let Some(first) = events.first() else { continue };
+            let (partition, offset) = (first.partition, first.record.offset);
+            let attempt = self.next_attempt(first).cloned().unwrap_or(Attempt::FIRST);
+            let failed = match self.attempt(&events, &attempt, &mut handler).await? {
+                Tried::Committed => {
                     progress.processed += events.len();
+                    None
+                }
+                Tried::Overtaken(why) => {
+                    // The remaining events stay uncommitted, so the next poll rewinds to them.
+                    warn!(group = %self.consumer.config.group, %why, "events will be read again");
+                    self.consumer.back_off();
+                    return Ok(Progress { interrupted_by: Some(why.to_string()), ..progress });
+                }
+                Tried::Failed(_) if events.len() > 1 => {
+                    pending.push(events.split_off(events.len() / 2));
+                    pending.push(events);
                     continue;
                 }
-                Err(EventError::Retry(error)) => (error, true),
-                Err(EventError::DeadLetter(error)) => (error, false),
-                Err(EventError::Unavailable(why)) => return Ok(self.interrupt(progress, why)),
-                Err(EventError::Stop(error)) => return Err(error),
-            };
-            if events.len() > 1 {
-                pending.push(events.split_off(events.len() / 2));
-                pending.push(events);
-                continue;
-            }
-            let failure = self.count_failure(&events[0], error, is_retryable);
-            if failure.is_dead {
-                match self
-                    .consumer
-                    .commit_events(&events, self.dead_letter(&events[0], &failure))
-                    .await
-                {
-                    Ok(()) => {}
-                    Err(error) if is_transient(&error.failure) => {
-                        return Ok(self.interrupt(progress, error.to_string()));
-                    }
-                    Err(error) => return Err(error.into()),
+                Tried::Failed(error) => {
+                    held.insert(partition);
+                    let why = error.to_string();
+                    self.schedule_retry(first, attempt.number, error);
+                    Some((why, false))
                 }
-            } else {
-                self.schedule_retry(&failure);
-                held.insert(failure.partition);
+                Tried::Dead(why) => Some((why, true)),
+            };
+            if let Some((error, is_dead)) = failed {
+                let attempts = attempt.number;
+                let failure = EventFailure { partition, offset, attempts, error, is_dead };
+                warn!(group = %self.consumer.config.group, ?failure, "an event failed");
+                progress.failures.push(failure);
             }
-            warn!(group = %self.consumer.config.group, ?failure, "an event failed");
-            progress.failures.push(failure);
+            self.report_retries();
         }
         self.consumer.finish_events().await?;
         Ok(progress)
@@ -188,15 +248,8 @@ impl Processor {
     }
 
     /// Leaves the group, so that the other members get its partitions at once.
-    pub async fn leave(mut self) -> Result<(), Error> {
-        self.announcer.end(&mut self.consumer).await;
+    pub async fn leave(self) -> Result<(), Error> {
         self.consumer.leave().await
-    }
-
-    /// Stops without leaving the group, as a static member does to restart. If the processor were only
-    /// dropped, a call that was cancelled inside its handler would count as a crash.
-    pub async fn close(mut self) {
-        self.announcer.end(&mut self.consumer).await;
     }
 
     /// Returns a stack of the runs of events to try. An event that has failed before is a run of its
@@ -217,119 +270,109 @@ impl Processor {
         let mut seen = BTreeSet::new();
         let (failed, rest): (Vec<_>, Vec<_>) = events
             .into_iter()
-            .partition(|event| seen.insert(event.partition) && self.attempts_at(event) > 0);
+            .partition(|event| seen.insert(event.partition) && self.next_attempt(event).is_some());
         Ok([rest].into_iter().chain(failed.into_iter().map(|event| vec![event])).collect())
     }
 
     async fn attempt(
         &mut self,
         events: &[ConsumerRecord],
-        handler: &mut impl AsyncFnMut(&[ConsumerRecord]) -> Result<Batch, EventError>,
-    ) -> Result<(), EventError> {
-        match self.announcer.begin(&mut self.consumer, &self.policy, events).await? {
-            Verdict::Split => Err(EventError::Retry("the events were in a crash".into())),
-            Verdict::Dead(crashes) => {
-                self.failed.insert(events[0].partition, (events[0].record.offset, crashes - 1));
-                Err(EventError::DeadLetter(format!("the handler crashed {crashes} times")))
+        attempt: &Attempt,
+        handler: &mut impl AsyncFnMut(&[ConsumerRecord], &Attempt) -> Result<Batch, EventError>,
+    ) -> Result<Tried, Error> {
+        let (batch, outcome) = match handler(events, attempt).await {
+            // A fenced attempt would use the ID up, and fail every later one.
+            Ok(batch) if batch.id.is_some() => {
+                let why = "a handler's batch must have no request ID";
+                return Err(Invalid::Malformed(why.into()).into());
             }
-            Verdict::Call { is_suspect, turn } => {
-                let watch = self.consumer.config.client.driver.watch_calls();
-                let batch = handler(events).await;
-                let watch = watch.close();
-                self.announcer.end(&mut self.consumer).await;
-                drop(turn);
-                if let Err(EventError::Retry(error)) = &batch
-                    && watch.has_seen_outage().await
-                {
-                    return Err(EventError::Unavailable(format!(
-                        "Kore left a call unanswered: {error}"
-                    )));
-                }
-                self.commit(events, batch?).await?;
-                for run in
-                    events.chunk_by(|a, b| a.partition == b.partition).filter(|_| !is_suspect)
-                {
-                    self.consumer.owned.set_past_crashes(run[0].partition);
-                }
-                Ok(())
+            Ok(batch) => (batch, Tried::Committed),
+            Err(EventError::DeadLetter(why)) if events.len() == 1 => {
+                (self.dead_letter(&events[0], attempt.number, why.clone()), Tried::Dead(why))
             }
+            Err(EventError::Retry(why) | EventError::DeadLetter(why)) => {
+                return Ok(Tried::Failed(AttemptError::Handler(why)));
+            }
+            Err(EventError::Stop(error)) => return Err(error),
+        };
+        let Err(error) = self.consumer.commit_events(events, batch).await else {
+            return Ok(outcome);
+        };
+        match &error.failure {
+            CommitFailure::Aborted(AbortReason::Dropped) => Err(error.into()),
+            CommitFailure::Aborted(_) if is_transient(&error.failure) => {
+                Ok(Tried::Overtaken(error))
+            }
+            CommitFailure::NotAttempted(why) if is_fatal(why) => Err(error.into()),
+            // If a batch of unknown outcome has committed, the next is aborted as `OffsetMoved`.
+            _ => Ok(Tried::Failed(AttemptError::Commit(error))),
         }
     }
 
-    async fn commit(&mut self, events: &[ConsumerRecord], batch: Batch) -> Result<(), EventError> {
-        // A fenced attempt would use the ID up, and fail every later one.
-        if batch.id.is_some() {
-            let why = Invalid::Malformed("a handler's batch must have no request ID".into());
-            return Err(EventError::Stop(why.into()));
-        }
-        self.consumer.commit_events(events, batch).await.map_err(|error| match &error.failure {
-            failure if is_transient(failure) => EventError::Unavailable(error.to_string()),
-            CommitFailure::Aborted(why) if *why != AbortReason::Dropped => {
-                EventError::Retry(why.describe(error.key()))
-            }
-            _ => Error::from(error).into(),
-        })
+    /// Returns `None` unless the event has failed before.
+    fn next_attempt(&self, event: &ConsumerRecord) -> Option<&Attempt> {
+        let (offset, attempt) = self.failed.get(&event.partition)?;
+        (*offset == event.record.offset).then_some(attempt)
     }
 
-    fn attempts_at(&self, event: &ConsumerRecord) -> u32 {
-        let failed = self.failed.get(&event.partition);
-        failed.filter(|(offset, _)| *offset == event.record.offset).map_or(0, |it| it.1)
-    }
-
-    fn count_failure(
-        &mut self,
-        event: &ConsumerRecord,
-        error: String,
-        is_retryable: bool,
-    ) -> EventFailure {
-        let (partition, offset) = (event.partition, event.record.offset);
-        let attempts = self.attempts_at(event).saturating_add(1);
-        self.failed.insert(partition, (offset, attempts));
-        let is_dead = !is_retryable || attempts >= self.policy.attempts;
-        EventFailure { partition, offset, attempts, error, is_dead }
-    }
-
-    fn dead_letter(&self, event: &ConsumerRecord, failure: &EventFailure) -> Batch {
+    fn dead_letter(&self, event: &ConsumerRecord, attempts: u32, error: String) -> Batch {
+        let ConsumerRecord { partition, record } = event;
+        let mut original = record.event.clone();
+        original.created.get_or_insert(record.time);
         let letter = DeadLetter {
             stream: self.consumer.config.subscription.stream.clone(),
-            partition: failure.partition,
-            offset: failure.offset,
+            partition: *partition,
+            offset: record.offset,
             group: self.consumer.config.group.clone(),
-            attempts: failure.attempts,
-            error: failure.error.clone(),
-            event: Some(event.record.event.clone()),
+            attempts,
+            error,
+            event: Some(original),
         };
-        Batch::new().append(self.policy.dead_letters.clone(), letter.encode_at(event.record.time))
+        Batch::new().append(self.policy.dead_letters.clone(), letter.encode())
     }
 
-    fn schedule_retry(&mut self, failure: &EventFailure) {
+    fn schedule_retry(&mut self, event: &ConsumerRecord, attempts: u32, error: AttemptError) {
         let RetryPolicy { backoff, backoff_max, .. } = self.policy;
-        let pause = backoff.saturating_mul(1 << (failure.attempts - 1).min(30)).min(backoff_max);
-        self.retries.insert(failure.partition, Instant::now() + pause);
-        self.consumer.hold(failure.partition, failure.offset);
+        let pause = backoff.saturating_mul(1 << (attempts - 1).min(30)).min(backoff_max);
+        let next = Attempt { number: attempts.saturating_add(1), last_error: Some(error) };
+        self.failed.insert(event.partition, (event.record.offset, next));
+        self.retries.insert(event.partition, Instant::now() + pause);
+        self.consumer.hold(event.partition, event.record.offset);
     }
 
-    /// Leaves the remaining events uncommitted, so the next poll rewinds to them.
-    fn interrupt(&mut self, progress: Progress, why: String) -> Progress {
-        warn!(group = %self.consumer.config.group, why, "events will be processed again");
-        self.consumer.back_off();
-        Progress { interrupted_by: Some(why), ..progress }
+    /// Forgets the events that have committed or moved, and has the heartbeats report the rest.
+    fn report_retries(&mut self) {
+        self.failed
+            .retain(|&partition, (offset, _)| self.consumer.owned.awaits(partition, *offset));
+        let retries = self.failed.iter().filter_map(|(&partition, (offset, next))| {
+            let error = next.last_error.as_ref()?.to_string();
+            let error = error.chars().take(EventRetry::ERROR_BYTES).collect();
+            Some((partition, EventRetry { offset: *offset, attempts: next.number - 1, error }))
+        });
+        *self.consumer.retries.lock() = retries.collect();
     }
 }
 
-/// Only an error that one event's contents can cause counts against the event.
+/// Whether every event would meet the refusal, at every attempt.
+fn is_fatal(why: &NotAttempted) -> bool {
+    match why {
+        NotAttempted::Invalid(
+            Invalid::TooLarge { .. }
+            | Invalid::Malformed(_)
+            | Invalid::UnknownPartition { .. }
+            | Invalid::SnapshotExpired,
+        ) => false,
+        _ => !why.is_retryable(),
+    }
+}
+
+/// An error stops the processor only if every event would meet it.
 impl From<Error> for EventError {
     fn from(error: Error) -> Self {
-        match error {
-            Error::NotAttempted(NotAttempted::Invalid(
-                why @ (Invalid::TooLarge { .. }
-                | Invalid::Malformed(_)
-                | Invalid::UnknownPartition { .. }),
-            )) => Self::Retry(why.to_string()),
-            Error::NotAttempted(NotAttempted::Invalid(Invalid::SnapshotExpired)) => {
-                Self::Unavailable(error.to_string())
-            }
-            _ if error.is_retryable() => Self::Unavailable(error.to_string()),
+        match &error {
+            Error::NotAttempted(why) if !is_fatal(why) => Self::Retry(error.to_string()),
+            Error::Aborted(why) if *why != AbortReason::Dropped => Self::Retry(error.to_string()),
+            _ if error.is_retryable() => Self::Retry(error.to_string()),
             _ => Self::Stop(error),
         }
     }

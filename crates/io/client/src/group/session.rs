@@ -4,13 +4,15 @@
 //! its next poll, so that a hung one gets no partitions. It has a new ID, so that its earlier requests are fenced.
 //! It also asks for as long a release timeout as its polls have needed, or slow members would remove each other in turn.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::group::{
-    Assignment, ClientInfo, GroupError, GroupHeartbeat, GroupResponse, GroupSubscription,
+    Assignment, ClientInfo, EventRetry, GroupError, GroupHeartbeat, GroupResponse,
+    GroupSubscription,
 };
-use kore_model::{Generation, Name, StreamId};
+use kore_model::{Generation, Name, StreamId, StreamPartition};
 use kore_wire::NativeGroupRequest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -31,6 +33,7 @@ pub struct GroupSession {
     config: Arc<ConsumerBuilder>,
     pub state: MemberState,
     pub idle: IdleClock,
+    pub retries: ReportedRetries,
     stream: StreamId,
     /// The only member whose instance this one may take.
     replaces: Name,
@@ -38,6 +41,9 @@ pub struct GroupSession {
     /// The most that it may ask for as its release timeout.
     release_timeout_max: Duration,
 }
+
+/// The events that a processor is retrying, which each heartbeat reports.
+pub type ReportedRetries = Arc<Mutex<BTreeMap<StreamPartition, EventRetry>>>;
 
 /// Times the gaps between a consumer's polls.
 #[derive(Clone, Default)]
@@ -87,8 +93,16 @@ impl GroupSession {
         let (state, idle) = (MemberState::new_member(), IdleClock::default());
         let _joining = idle.begin_poll();
         let (replaces, release_timeout_max) = (Name::default(), config.release_timeout);
-        let mut session =
-            Self { config, state, idle, stream, replaces, was_removed: false, release_timeout_max };
+        let mut session = Self {
+            config,
+            state,
+            idle,
+            retries: Arc::default(),
+            stream,
+            replaces,
+            was_removed: false,
+            release_timeout_max,
+        };
         while session.known_generation() == Generation(0) {
             session.state.assignment = session.heartbeat(Generation(0)).await?;
         }
@@ -155,6 +169,7 @@ impl GroupSession {
             replaces: Some(self.replaces.clone()),
             is_rejoin: self.was_removed,
             idle: self.idle.elapsed(),
+            retries: self.retries.lock().clone(),
             start: self.config.start,
             start_offsets: Default::default(),
         };

@@ -635,7 +635,7 @@ impl<W> Dispatcher<W> {
             }
             let WaitingCall { waiter, pending: PendingCall { task, attempts, .. } } = *call;
             self.stats.record(&task, attempts);
-            return effects.push(Effect::Finish { waiter, response, attempts });
+            return effects.push(Effect::Finish { waiter, response });
         }
         self.last_correlation_id += 1;
         let wake = match call.pending.stage {

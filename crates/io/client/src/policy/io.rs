@@ -80,11 +80,10 @@ pub enum Effect<W> {
     },
     /// Close the connection. The next message to the node opens a new one.
     Disconnect(NodeId),
-    /// Give the caller its response. `attempts` is the number of copies that were sent.
+    /// Give the caller its response.
     Finish {
         waiter: W,
         response: Response,
-        attempts: u32,
     },
 }
 

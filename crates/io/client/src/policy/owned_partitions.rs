@@ -31,8 +31,6 @@ struct OwnedPartition {
     is_paused: bool,
     /// A seek since a commit failed. The rewind goes here, and not to the committed offset.
     sought: Option<Offset>,
-    /// A processor has committed events here, past all that were in a crash.
-    is_past_crashes: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,13 +46,7 @@ impl OwnedPartitions {
         self.partitions
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
         for (&partition, &generation) in &assignment.partitions {
-            let new = OwnedPartition {
-                generation,
-                cursor: None,
-                is_paused: false,
-                sought: None,
-                is_past_crashes: false,
-            };
+            let new = OwnedPartition { generation, cursor: None, is_paused: false, sought: None };
             self.partitions.entry(partition).or_insert(new);
         }
     }
@@ -102,12 +94,10 @@ impl OwnedPartitions {
         self.partitions.get(&partition).is_some_and(|owned| owned.is_paused)
     }
 
-    pub fn set_past_crashes(&mut self, partition: StreamPartition) {
-        self.partitions.entry(partition).and_modify(|owned| owned.is_past_crashes = true);
-    }
-
-    pub fn is_past_crashes(&self, partition: StreamPartition) -> bool {
-        self.partitions.get(&partition).is_some_and(|owned| owned.is_past_crashes)
+    /// Whether the member owns the partition, and does not know that this event is committed.
+    pub fn awaits(&self, partition: StreamPartition, offset: Offset) -> bool {
+        let owned = self.partitions.get(&partition);
+        owned.is_some_and(|it| it.cursor.is_none_or(|cursor| cursor.committed <= offset))
     }
 
     /// Moves the position, and with it the offset that the next commit has. That is never less than

@@ -299,9 +299,6 @@ impl Api {
                 let last = beat.subscription.partitions.iter().max();
                 named.insert((&beat.subscription.stream, last.copied().unwrap_or_default()));
             }
-            NativeGroupRequest::HandlerCall(call) => {
-                named.insert((&call.stream, Default::default()));
-            }
             NativeGroupRequest::ResetOffsets(offsets) => {
                 offsets.iter().for_each(|(of, it)| highest.add(of.clone(), it.offset));
                 named.extend(offsets.iter().map(|(it, _)| (&it.stream, it.partition)))

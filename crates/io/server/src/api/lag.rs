@@ -39,6 +39,8 @@ pub struct GroupLag {
     /// Events beyond the committed offsets, in the partitions that answered.
     pub events: u64,
     pub partitions_unanswered: u32,
+    /// The partitions that wait for an event which a member is retrying.
+    pub partitions_retrying: u32,
 }
 
 /// The last measurement.
@@ -55,6 +57,9 @@ struct Measurement {
 
 /// Where a group goes on in each partition of each of its streams. A partition that does not count has none.
 type Offsets = BTreeMap<Name, Vec<Option<Start>>>;
+
+/// How many partitions of each stream a group is retrying.
+type Retrying = BTreeMap<Name, u32>;
 
 impl Api {
     pub(super) async fn group_lags(&self) -> Arc<[GroupLag]> {
@@ -81,7 +86,7 @@ impl Api {
 
         // Read the ends after the committed offsets, so that no end is older than its offset.
         let mut partitions = BTreeMap::new();
-        for (stream, offsets) in committed.iter().flat_map(|(_, it)| it) {
+        for (stream, offsets) in committed.iter().flat_map(|(_, it, _)| it) {
             for (partition, start) in counted(stream, offsets) {
                 *partitions.entry(partition).or_default() |= start == Start::OLDEST;
             }
@@ -93,7 +98,7 @@ impl Api {
         let waiting = BTreeSet::from_iter(groups[begun..].iter().map(|it| &it.group));
         let mut lags =
             Vec::from_iter(last.lags.iter().filter(|it| waiting.contains(&it.group)).cloned());
-        for (GroupSummary { group, members, .. }, streams) in committed {
+        for (GroupSummary { group, members, .. }, streams, retrying) in committed {
             for (stream, offsets) in streams {
                 let (mut events, mut partitions_unanswered) = (0, 0);
                 for (partition, start) in counted(&stream, &offsets) {
@@ -106,7 +111,15 @@ impl Api {
                     }
                 }
                 let group = group.clone();
-                lags.push(GroupLag { group, stream, members, events, partitions_unanswered });
+                let partitions_retrying = retrying.get(&stream).copied().unwrap_or(0);
+                lags.push(GroupLag {
+                    group,
+                    stream,
+                    members,
+                    events,
+                    partitions_unanswered,
+                    partitions_retrying,
+                });
             }
         }
         let last_group = groups[..begun].last().map_or(&last.last_group, |it| &it.group).clone();
@@ -115,7 +128,10 @@ impl Api {
 
     /// Returns the group's committed offsets. An assigned or unread partition that has none counts from
     /// its oldest event.
-    async fn committed_offsets(&self, group: GroupSummary) -> Option<(GroupSummary, Offsets)> {
+    async fn committed_offsets(
+        &self,
+        group: GroupSummary,
+    ) -> Option<(GroupSummary, Offsets, Retrying)> {
         let ask = |request| {
             let name = group.group.clone();
             timeout(STEP_TIMEOUT, self.groups.request(&Principal::UNCHECKED, name, request))
@@ -136,6 +152,10 @@ impl Api {
                 *it = Some(offset);
             }
         };
+        let mut retrying = Retrying::new();
+        for (of, _) in description.retries() {
+            *retrying.entry(of.stream.clone()).or_default() += 1;
+        }
         let unread = description.unread_partitions(&map.catalog);
         let assigned = description.members.into_iter().flat_map(|member| member.partitions);
         assigned.chain(unread).for_each(|it| set(it, Start::OLDEST));
@@ -146,7 +166,7 @@ impl Api {
                 .into_iter()
                 .for_each(|(of, committed)| set(of, Start::Offset(committed.offset)));
         }
-        Some((group, offsets))
+        Some((group, offsets, retrying))
     }
 
     /// The start takes a read of an event, so it is left at 0 unless some group has no offset here.

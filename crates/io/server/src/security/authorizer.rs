@@ -213,9 +213,7 @@ impl Authorizer {
         let (right, streams): (_, Vec<&Name>) = match request {
             Heartbeat(beat) => (Right::Write, vec![&beat.subscription.stream]),
             IncrementalHeartbeat(beat) => (Right::Write, beat.streams.iter().flatten().collect()),
-            Join(_) | Sync(_) | ClassicHeartbeat(_) | HandlerCall(_) | Leave { .. } => {
-                (Right::Write, Vec::new())
-            }
+            Join(_) | Sync(_) | ClassicHeartbeat(_) | Leave { .. } => (Right::Write, Vec::new()),
             CommitOffsets { offsets, .. } => {
                 (Right::Write, offsets.iter().map(|(it, _)| &it.stream).collect())
             }

@@ -62,7 +62,10 @@ pub async fn run(
         "a processor commits past what compaction has removed",
         processors.compacted_end().await,
     )?;
-    report("an event that crashes its processor is a dead letter", processors.crashes().await)?;
+    report("crashes make no dead letter", processors.crashes().await)?;
+    report("kills and stops make no dead letter", processors.kills().await)?;
+    report("only the handler makes a dead letter", processors.retries().await)?;
+    report("a processor refuses to let dead letters expire", processors.expiry().await)?;
     report("restarts during an outage make no dead letter", processors.restarts().await)?;
     report("a static member that has been replaced stops", processors.replaced().await)?;
     println!("{} passes the fixed cases", library.name);

@@ -1,7 +1,6 @@
 //! Runs every library at once against one secured cluster: first through fixed cases, and then under
 //! load while leaders are killed and frozen. The checker judges the history of that load.
 
-mod bystanders;
 mod cases;
 mod fast_clock;
 mod faults;
@@ -103,7 +102,6 @@ impl Args {
         fast_clock::run(&self.kore, &self.libraries).await?;
         late_copy::run(&self.kore, &self.libraries).await?;
         slow_node::run(&self.kore, &self.libraries).await?;
-        bystanders::run(&self.kore, &self.libraries).await?;
         _ = std::fs::remove_dir_all(self.out.join("cluster"));
         let mut cluster = Cluster::start(Options {
             partitions: PARTITIONS,

@@ -1,16 +1,15 @@
 //! The cases of a library's processor. Each process is a new driver, and the same static member.
 
 use anyhow::{Context, Result, bail, ensure};
-use kore_client::{Client, DeadLetter, Fetch, Start};
-use kore_model::{Append, Batch, Event, Key, Retention, StreamPartition};
+use kore_client::{Client, DeadLetter, EventRetry, Fetch, Start};
+use kore_model::{Append, Batch, Event, Key, Offset, Retention, StreamPartition};
 use kore_sdk_tests::messages::{Done, Op, ProcessorJob};
 
 use super::cases::{create_with_purged_end, until};
 use crate::driver::{Access, Driver, Library};
 
-/// One crash comes unannounced, one or two among other events, and three with the event alone. A
-/// busy machine may also move the coordinator, which then forgets the call in progress.
-const CRASHES_MAX: usize = 10;
+/// How often a case repeats a failure that must make no dead letter.
+const STRIKES: u32 = 7;
 
 pub struct Processors<'a> {
     pub library: &'a Library,
@@ -26,24 +25,99 @@ impl Processors<'_> {
         self.check(&job, &["kept"], &[]).await
     }
 
-    /// The first process is under way when the event comes, among others.
+    /// The event waits for an operator.
     pub async fn crashes(&self) -> Result<()> {
         let job = self.prepare("crashes").await?;
-        self.admin.create_stream(&*job.stream, Some(2), Retention::default()).await?;
-        self.append(&job, &[(0, "a"), (1, "b")]).await?;
-        let first = async {
-            self.catch_up(&job).await?;
-            let events = [(0, "c"), (0, "d"), (0, "crash"), (0, "e"), (1, "f"), (1, "g")];
-            self.append(&job, &events).await?;
-            self.catch_up(&job).await
-        };
-        ensure!(self.run(&job, first).await?.is_none(), "it did not crash");
-        let mut crashes = 1;
-        while self.run(&job, self.catch_up(&job)).await?.is_none() {
-            crashes += 1;
-            ensure!(crashes <= CRASHES_MAX, "it has crashed {crashes} times");
+        self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        self.append(&job, &[(0, "crash"), (0, "a")]).await?;
+        for _ in 0..STRIKES {
+            ensure!(self.run(&job, self.catch_up(&job)).await?.is_none(), "it did not crash");
         }
-        self.check(&job, &["a", "b", "c", "d", "e", "f", "g"], &[("crash", 3)]).await
+        let past = [(StreamPartition(0), Offset(1))].into();
+        let reset = async || {
+            let stream = job.stream.as_str().into();
+            Ok(self.admin.set_committed_offsets(&*job.group, stream, &past).await.is_ok())
+        };
+        until("the group has no member, and is reset", reset).await?;
+        self.run(&job, self.catch_up(&job)).await?.context("it crashed")?;
+        self.check(&job, &["a"], &[]).await
+    }
+
+    /// Each process is stopped or killed inside its handler.
+    pub async fn kills(&self) -> Result<()> {
+        let job = self.prepare("kills").await?;
+        self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        self.append(&job, &[(0, "slow")]).await?;
+        let driver = Driver::start(self.library, self.access).await?;
+        driver.ok::<Done>(Op::Process(ProcessorJob { stops: true, ..job.clone() })).await?;
+        let calls = || counter(self.admin, &job.table, "calls");
+        for _ in 0..STRIKES {
+            let before = calls().await?;
+            // On a busy machine the event may get through before a kill.
+            let is_called = async || Ok(calls().await? > before || self.has_passed(&job).await?);
+            self.run(&job, until("the handler is called", is_called))
+                .await?
+                .context("it crashed")?;
+        }
+        self.run(&job, self.catch_up(&job)).await?.context("it crashed")?;
+        self.check(&job, &["slow"], &[]).await
+    }
+
+    /// Two batches abort, since their keys hold no counters. One key is mended while the processor
+    /// runs, and the next process gives up on the other.
+    pub async fn retries(&self) -> Result<()> {
+        let (job, admin) = (self.prepare("retries").await?, self.admin);
+        admin.create_stream(&*job.stream, Some(3), Retention::default()).await?;
+        for key in ["mended", "broken"] {
+            admin.put(Key::new(&*job.table, key), "no number").await?;
+        }
+        self.append(&job, &[(0, "a"), (0, "mended"), (0, "b"), (1, "broken"), (1, "c")]).await?;
+        // The partitions and offsets of the events that have failed again and again.
+        let stuck = async || {
+            let Ok(status) = admin.describe_group(&*job.group).await else { return Vec::new() };
+            let is_stuck = |it: &EventRetry| it.attempts >= STRIKES && !it.error.is_empty();
+            let retries = status.description.retries().filter(|(_, it)| is_stuck(it));
+            Vec::from_iter(retries.map(|(of, it)| (of.partition.0, it.offset.0)))
+        };
+        let work = async {
+            until("both retries show", async || Ok(stuck().await == [(0, 1), (1, 0)])).await?;
+            self.append(&job, &[(2, "d")]).await?;
+            let goes_on = async || Ok(counter(admin, &job.table, "d").await? == 1);
+            until("another partition goes on", goes_on).await?;
+            ensure!(counter(admin, &job.table, "b").await? == 0, "an event has overtaken another");
+            admin.delete(Key::new(&*job.table, "mended")).await?;
+            until("one retry is left", async || Ok(stuck().await == [(1, 0)])).await
+        };
+        self.run(&job, work).await?.context("it crashed")?;
+        let job = ProcessorJob { gives_up_at: 3, ..job };
+        self.run(&job, self.catch_up(&job)).await?.context("it crashed")?;
+        admin.delete(Key::new(&*job.table, "broken")).await?;
+        self.check(&job, &["a", "mended", "b", "c", "d"], &[("broken", 3)]).await
+    }
+
+    /// The dead-letter stream has the default retention, which a user who logs in has no right to change.
+    pub async fn expiry(&self) -> Result<()> {
+        let (mut job, admin) = (self.prepare("expiry").await?, self.admin);
+        job.dead_letters += ".default";
+        let limited = |retention| Retention { bytes: Some(1 << 30), ..retention };
+        admin.create_stream(&*job.dead_letters, Some(1), limited(Retention::default())).await?;
+        admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
+        self.append(&job, &[(0, "a")]).await?;
+        if self.access.login.is_some() {
+            let driver = Driver::start(self.library, self.access).await?;
+            let reply = driver.ask::<Done>(Op::Process(job.clone())).await?;
+            ensure!(reply.as_ref().is_err_and(|it| it.reason == "malformed"), "it got {reply:?}");
+            return self.check(&job, &[], &[]).await;
+        }
+        self.run(&job, self.catch_up(&job)).await?.context("it crashed")?;
+        let map = admin.describe().await?;
+        let retention = map.catalog.stream(&job.dead_letters.as_str().into())?.retention;
+        ensure!(retention == limited(Retention::FOR_EVER), "its dead letters have {retention:?}");
+        Ok(())
+    }
+
+    pub async fn has_passed(&self, job: &ProcessorJob) -> Result<bool> {
+        Ok(self.admin.committed_offsets(&*job.group).await?.values().any(|it| it.0 > 0))
     }
 
     /// Each process is killed at any point after its handler has returned once.
@@ -84,22 +158,21 @@ impl Processors<'_> {
         Ok(())
     }
 
-    /// Creates all but the stream. Any failure makes a dead letter.
+    /// Creates all but the stream.
     pub async fn prepare(&self, case: &str) -> Result<ProcessorJob> {
         let name = format!("app.{}.{case}", self.library.name);
         let (table, dead_letters) = (name.clone(), format!("{name}.dead"));
         self.admin.create_table(&*table).await?;
-        self.admin.create_stream(&*dead_letters, Some(1), Retention::default()).await?;
+        self.admin.create_stream(&*dead_letters, Some(1), Retention::FOR_EVER).await?;
         let (stream, group) = (name.clone(), name);
         Ok(ProcessorJob {
             stream,
             group,
             table,
             dead_letters,
-            attempts: 1,
+            gives_up_at: 0,
             session_timeout_ms: 10_000,
             has_outage: false,
-            survives: false,
             stops: false,
         })
     }
@@ -156,7 +229,7 @@ impl Processors<'_> {
         let end = self.admin.end_offset(&*job.dead_letters, StreamPartition(0)).await?.0;
         ensure!(end == dead.len() as u64, "there are {end} dead letters");
         for (offset, &(value, attempts)) in (0..).zip(dead) {
-            let from = Start::Offset(kore_model::Offset(offset));
+            let from = Start::Offset(Offset(offset));
             let page =
                 self.admin.fetch(Fetch::new(&*job.dead_letters, StreamPartition(0), from)).await?;
             let record = page.records().next().context("the page is empty")??;

@@ -67,8 +67,11 @@ async fn failures(
     // These mostly wait for a timeout, so they run beside the others.
     let slow = vec![
         ("an update ends within its timeout", it.slow_update().boxed_local()),
-        ("a wrapped outage is no attempt", it.hidden_outage("wrapped").boxed_local()),
-        ("a handler's own timeout hides no outage", it.hidden_outage("impatient").boxed_local()),
+        ("a wrapped outage makes no dead letter", it.hidden_outage("wrapped").boxed_local()),
+        (
+            "a handler's own timeout makes no dead letter",
+            it.hidden_outage("impatient").boxed_local(),
+        ),
         ("a processor joins through an outage", it.outage_at_join().boxed_local()),
     ];
     let of_members = vec![
@@ -93,10 +96,10 @@ async fn failures(
             "an update confirms the size of its reads",
             updates::size_comes_and_goes(it).boxed_local(),
         ),
-        ("a handler's timeout with no outage counts", it.stuck_handler().boxed_local()),
-        ("a handler's lost snapshot is an outage", it.lost_snapshot().boxed_local()),
+        ("a handler's lost snapshot is retried", it.lost_snapshot().boxed_local()),
         ("a handler's request ID makes no dead letter", it.batch_with_id().boxed_local()),
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
+        ("dead letters do not expire by default", it.processors.expiry().boxed_local()),
         ("a dead letter keeps its event's time", it.undated_dead_letter().boxed_local()),
         ("a clock set back hides no age", late_retries::after_clock_is_set_back(it).boxed_local()),
     ];
@@ -161,9 +164,9 @@ impl Relayed<'_> {
         let job = self.job_with(value).await?;
         let outage = self.relay.cut("unreachable");
         let work = async {
-            until("the handler has failed twice", async || {
-                Ok(counter(self.admin, &job.table, "calls").await? > 2
-                    || self.has_passed(&job).await?)
+            until("the handler has failed six times", async || {
+                Ok(counter(self.admin, &job.table, "calls").await? > 6
+                    || self.processors.has_passed(&job).await?)
             })
             .await?;
             drop(outage);
@@ -171,13 +174,6 @@ impl Relayed<'_> {
         };
         self.processors.run(&job, work).await?.context("it crashed")?;
         self.processors.check(&job, &[value], &[]).await
-    }
-
-    /// The handler's timeout cuts a call to Kore short, but Kore is not what it has waited for.
-    async fn stuck_handler(&self) -> Result<()> {
-        let job = self.job_with("stuck").await?;
-        self.processors.run(&job, self.processors.catch_up(&job)).await?.context("it crashed")?;
-        self.processors.check(&job, &[], &[("stuck", 1)]).await
     }
 
     /// The handler goes on with a scan whose snapshot has gone with an earlier table of that name.
@@ -235,11 +231,12 @@ impl Relayed<'_> {
         self.processors.check(&job, done, &[]).await
     }
 
-    /// Each value is too long for a key, so the handler's batch is refused. The last leaves no room for
-    /// a letter's headers.
+    /// Each value is too long for a key, so the handler's batch is refused. The last is of the
+    /// largest size.
     async fn odd_events(&self) -> Result<()> {
-        let (job, admin) = (self.processors.prepare("odd").await?, self.admin);
-        let events = [(5000, Some(-1000)), (5000, Some(i64::MIN)), ((1 << 20) - 10, None)].map(
+        let (job, admin) =
+            (ProcessorJob { gives_up_at: 2, ..self.processors.prepare("odd").await? }, self.admin);
+        let events = [(5000, Some(-1000)), (5000, Some(i64::MIN)), ((1 << 20) - 3, None)].map(
             |(bytes, ms)| Event {
                 created: ms.map(|it| Timestamp(it.cast_unsigned())),
                 ..Event::new("key", "x".repeat(bytes))
@@ -271,19 +268,18 @@ impl Relayed<'_> {
             let last = page.records().next().context("the page is empty")??;
             times.push(last.event.created.unwrap_or(last.time));
         }
-        ensure!(times[0] == times[1], "an omitted event's creation time has changed: {times:?}");
+        ensure!(times[0] == times[1], "the largest event's creation time has changed: {times:?}");
 
         admin.drop_stream(&*job.stream).await?;
-        admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
-        self.processors.append(&job, &[(0, "another"); 3]).await?;
-        let replayed = replay("second").await;
-        let end = admin.end_offset("retries", StreamPartition(0)).await?;
-        ensure!(replayed.is_err() && end == Offset(5), "another event was replayed: {replayed:?}");
+        ensure!(replay("second").await? == 3, "a letter needs its original");
         Ok(())
     }
 
     async fn undated_dead_letter(&self) -> Result<()> {
-        let (job, admin) = (self.processors.prepare("undated").await?, self.admin);
+        let (job, admin) = (
+            ProcessorJob { gives_up_at: 2, ..self.processors.prepare("undated").await? },
+            self.admin,
+        );
         admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
         admin.append(&*job.stream, Event::new("key", "x".repeat(5000))).await?;
         self.processors.run(&job, self.processors.catch_up(&job)).await?.context("it crashed")?;
@@ -302,10 +298,6 @@ impl Relayed<'_> {
         self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
         self.processors.append(&job, &[(0, value)]).await?;
         Ok(job)
-    }
-
-    async fn has_passed(&self, job: &ProcessorJob) -> Result<bool> {
-        Ok(!self.admin.committed_offsets(&*job.group).await?.is_empty())
     }
 }
 

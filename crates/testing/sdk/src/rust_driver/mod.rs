@@ -166,11 +166,9 @@ impl RustDriver {
             Op::Process(job) => {
                 // The future of a handler that borrows its events cannot be shown to be `Send`.
                 let (client, runtime) = (client.clone(), tokio::runtime::Handle::current());
-                let survives = job.survives;
                 let run = move || runtime.block_on(processor::run(client, job));
                 match tokio::task::spawn_blocking(run).await {
                     Ok(stopped) => stopped?,
-                    Err(_) if survives => {}
                     Err(_) => std::process::exit(1),
                 }
                 json!(Done {})

@@ -2,34 +2,38 @@
 
 use std::time::Duration;
 
-use kore_client::{Client, ConsumerRecord, Error, EventError, RetryPolicy};
+use kore_client::{Attempt, Client, ConsumerRecord, Error, EventError, RetryPolicy};
 use kore_model::{Add, Batch, Key, RequestId, Scan};
 use kore_sdk_tests::messages::ProcessorJob;
 use tokio::time::timeout;
 
 pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
-    let ProcessorJob { stream, group, table, dead_letters, attempts, has_outage, .. } = job;
-    let policy = RetryPolicy { attempts, ..RetryPolicy::new(dead_letters) };
+    let ProcessorJob { stream, group, table, dead_letters, gives_up_at, has_outage, .. } = job;
+    let policy =
+        RetryPolicy { backoff_max: Duration::from_millis(200), ..RetryPolicy::new(dead_letters) };
     let session_timeout = Duration::from_millis(job.session_timeout_ms);
     let member = client.consumer(group, stream).instance("only").session_timeout(session_timeout);
     let mut processor = member.join_processor(policy).await?;
     let stop = &tokio::sync::Notify::new();
-    let mut handler = async move |events: &[ConsumerRecord]| {
+    let mut handler = async move |events: &[ConsumerRecord], attempt: &Attempt| {
+        if let Some(error) = attempt.last_error.as_ref().filter(|_| attempt.number == gives_up_at) {
+            return Err(EventError::DeadLetter(format!("after {error}")));
+        }
         let count = |batch: Batch, key| batch.add(Key::new(&*table, key), Add::unbounded(1));
         if job.stops {
             stop.notify_one();
             return std::future::pending().await;
         } else if has_outage {
             client.commit(count(Batch::new(), "outage".into())).await.map_err(Error::from)?;
-            return Err(EventError::Unavailable("an outage".into()));
+            return Err(EventError::Retry("an outage".into()));
         }
         let values = events.iter().map(|it| it.record.event.value.clone().unwrap_or_default());
         if values.clone().any(|value| value == "crash") {
             std::panic::resume_unwind(Box::new("a crash"));
         }
-        if let Some(value) = values.clone().find(|value| value == "slow" || value == "hang") {
+        if values.clone().any(|value| value == "slow") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
-            tokio::time::sleep(Duration::from_secs(if value == "hang" { 3600 } else { 2 })).await;
+            tokio::time::sleep(Duration::from_secs(2)).await;
         }
         if values.clone().any(|value| value == "wrapped") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
@@ -49,13 +53,6 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
             let lookup = client.get(Key::new(&*table, "unreachable"));
             timeout(Duration::from_secs(1), lookup).await.map_err(too_late)??;
         }
-        if values.clone().any(|value| value == "stuck") {
-            let lookups = async {
-                while client.get(Key::new(&*table, "never")).await?.is_none() {}
-                Ok::<_, Error>(())
-            };
-            timeout(Duration::from_millis(100), lookups).await.map_err(too_late)??;
-        }
         let id = values.clone().any(|value| value == "named");
         let id = id.then(|| RequestId::chosen("named".into(), Duration::from_secs(600)));
         Ok(values.fold(Batch { id, ..Batch::new() }, count))
@@ -66,6 +63,5 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
             () = stop.notified() => break,
         }
     }
-    processor.close().await;
     Ok(())
 }

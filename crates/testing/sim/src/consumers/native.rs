@@ -113,6 +113,7 @@ impl NativeMember {
             instance: self.instance.clone(),
             replaces: None,
             is_rejoin: false,
+            retries: Default::default(),
             start: Start::OLDEST,
             start_offsets: Default::default(),
             idle: Duration::ZERO,

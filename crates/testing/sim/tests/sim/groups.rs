@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use kore_groups::GroupCaller;
 use kore_model::group::{
-    ClientInfo, Crashes, GroupError, GroupHeartbeat, GroupProtocol, GroupRequest, GroupResponse,
-    GroupResult, GroupState, GroupSubscription, HandlerCall, JoinGroup, JoinGroupResult,
-    MemberAssignment, MemberIdentity, Start, StreamPartitionRef, SyncGroup,
+    ClientInfo, EventRetry, GroupError, GroupHeartbeat, GroupProtocol, GroupRequest, GroupResponse,
+    GroupResult, GroupState, GroupSubscription, JoinGroup, JoinGroupResult, MemberAssignment,
+    MemberIdentity, Start, StreamPartitionRef, SyncGroup,
 };
 use kore_model::{
     AbortReason, Append, Batch, CommittedOffset, Event, Generation, Name, Offset, OffsetCommit,
@@ -77,29 +77,6 @@ impl Story {
             Ok(GroupResponse::Joined(joined)) => Ok(joined),
             other => panic!("{other:?}"),
         }
-    }
-
-    /// Announces a call of the handler with these offsets or, with none, that it has returned.
-    fn call(&mut self, member: &str, offsets: &[u64], is_exclusive: bool) -> Judgement<Crashes> {
-        let range = offsets.first().zip(offsets.last());
-        let events = range.map(|(&first, &last)| (FIRST, (Offset(first), Offset(last))));
-        let (member, stream, events) = (member.into(), STREAM.into(), events.into_iter().collect());
-        match self.ask(GroupRequest::HandlerCall(HandlerCall {
-            member,
-            stream,
-            events,
-            is_exclusive,
-        }))? {
-            Ok(GroupResponse::Crashes(crashes)) => Ok(crashes),
-            other => panic!("{other:?}"),
-        }
-    }
-
-    /// A new process of a static member starts, and announces a call. Returns the count of crashes.
-    fn restart_and_call(&mut self, member: &str, offsets: &[u64]) -> Judgement<Option<u32>> {
-        self.ask(heartbeat_as(member, Some("only"), Generation(0)))?.unwrap();
-        let crashes = self.call(member, offsets, true)?;
-        Ok(crashes.is_suspect.then_some(crashes.count))
     }
 
     /// A batch of the member `old` passes the fence, and its home does not hear so.
@@ -180,6 +157,7 @@ fn heartbeat_as(
         instance: instance.map(Into::into),
         replaces: None,
         is_rejoin: false,
+        retries: Default::default(),
         start: Start::OLDEST,
         start_offsets: Default::default(),
         idle: Duration::ZERO,
@@ -468,77 +446,20 @@ fn a_native_group_becomes_a_kafka_group_only_by_admitting_a_member() -> Judgemen
 }
 
 #[test]
-fn a_crash_counts_only_against_an_event_that_was_alone() -> Judgement {
+fn a_group_shows_only_what_its_members_last_said_of_their_own_partitions() -> Judgement {
     let mut story = Story::new()?;
-    assert_eq!(story.restart_and_call("a", &[5, 9])?, None);
-    assert_eq!(story.restart_and_call("b", &[5, 9])?, Some(0));
-    assert_eq!(story.restart_and_call("c", &[5])?, Some(0));
-    story.call("c", &[], false)?;
-    assert_eq!(story.call("c", &[6], false)?, Crashes { is_suspect: true, count: 0 });
-    assert_eq!(story.restart_and_call("d", &[6])?, Some(1));
-    assert_eq!(story.restart_and_call("e", &[6])?, Some(2));
-    assert_eq!(story.call("e", &[7], false)?, Crashes { is_suspect: true, count: 0 });
-    assert_eq!(story.call("e", &[10, 20], false)?, Crashes::default());
-    Ok(())
-}
-
-#[test]
-fn a_call_that_returns_or_is_not_made_is_no_crash() -> Judgement {
-    let mut story = Story::new()?;
-    story.restart_and_call("a", &[5])?;
-    story.call("a", &[], false)?;
-    assert_eq!(story.restart_and_call("b", &[5])?, None);
-
-    // This process waits until no other of its handlers has such an event.
-    story.ask(heartbeat_as("c", Some("only"), Generation(0)))?.unwrap();
-    assert_eq!(story.call("c", &[5], false)?.count, 1);
-    assert_eq!(story.restart_and_call("d", &[5])?, Some(1));
-
-    // This handler was only slow, and returns after its member has been replaced.
-    assert_eq!(story.restart_and_call("e", &[5])?, Some(2));
-    story.call("d", &[], false)?;
-    assert_eq!(story.call("e", &[5], true)?, Crashes::default());
-    Ok(())
-}
-
-/// The member goes on sending heartbeats, so its process has not crashed.
-#[test]
-fn a_member_that_is_too_slow_to_release_its_partitions_has_not_crashed() -> Judgement {
-    let mut story = Story::new()?;
-    let beat = |story: &mut Story, member, known| {
-        let GroupRequest::Heartbeat(mut beat) = heartbeat_as(member, None, known) else { panic!() };
-        beat.subscription.partitions = vec![FIRST, StreamPartition(1)];
-        story.ask(GroupRequest::Heartbeat(beat))
-    };
-    beat(&mut story, "slow", Generation(0))?.unwrap();
-    story.call("slow", &[5], false)?;
-    let Ok(GroupResponse::Assigned(mut known)) = beat(&mut story, "next", Generation(0))? else {
-        panic!("it was not admitted")
-    };
-    while !known.partitions.contains_key(&FIRST) {
-        _ = beat(&mut story, "slow", known.generation)?;
-        let Ok(GroupResponse::Assigned(next)) = beat(&mut story, "next", known.generation)? else {
-            panic!("it was removed")
+    let Ok(GroupResponse::Assigned(known)) = story.ask(heartbeat("a"))? else { panic!() };
+    let retry = |error: &str| EventRetry { offset: Offset(5), attempts: 2, error: error.into() };
+    let mut report = |partitions: &[StreamPartition]| -> Judgement<_> {
+        let GroupRequest::Heartbeat(mut beat) = heartbeat_as("a", None, known.generation) else {
+            panic!()
         };
-        known = next;
-    }
-    assert_eq!(story.call("next", &[5], false)?, Crashes::default());
-    Ok(())
-}
-
-#[test]
-fn crashes_outlast_their_coordinator_and_an_idle_group_but_not_a_reset() -> Judgement {
-    let mut story = Story::new()?;
-    story.restart_and_call("a", &[0])?;
-    story.0.run_for(Duration::from_secs(90))?;
-    let coordinator = story.coordinator();
-    story.0.cluster.kill(coordinator);
-    story.0.run_for(Duration::from_secs(5))?;
-    assert_eq!(story.restart_and_call("b", &[0])?, Some(1));
-
-    story.ask(GroupRequest::Leave { member: "b".into(), instance: None })?.unwrap();
-    let offsets = vec![(partition_ref(), CommittedOffset::at(Offset(0)))];
-    story.ask(GroupRequest::CommitOffsets { identity: None, offsets })?.unwrap();
-    assert_eq!(story.restart_and_call("c", &[0])?, None);
+        beat.retries = partitions.iter().map(|&it| (it, retry(&"é".repeat(1000)))).collect();
+        story.ask(GroupRequest::Heartbeat(beat))?.unwrap();
+        let Ok(GroupResponse::Described(it)) = story.ask(GroupRequest::Describe)? else { panic!() };
+        Ok(it.members[0].retries.clone())
+    };
+    assert_eq!(report(&[FIRST, StreamPartition(999)])?, [(FIRST, retry(&"é".repeat(128)))].into());
+    assert_eq!(report(&[])?, [].into());
     Ok(())
 }

@@ -19,7 +19,7 @@ pub enum Verb {
     /// List the groups, both native and Kafka's
     #[command(after_help = "Example:\n  kore group list --json")]
     List,
-    /// Show a group's members, and its committed offset and lag in each partition
+    /// Show a group's members, its committed offset and lag in each partition, and its retries
     #[command(after_help = "\
 Examples:
   kore group describe ledger

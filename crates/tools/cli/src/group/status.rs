@@ -3,7 +3,7 @@
 use std::fmt;
 
 use kore_client::{
-    GroupPartitionStatus, GroupState, GroupStatus, GroupSummary, MemberDescription,
+    EventRetry, GroupPartitionStatus, GroupState, GroupStatus, GroupSummary, MemberDescription,
     StreamPartitionRef, UnnamedOffsets,
 };
 use kore_model::group::GroupSettings;
@@ -64,6 +64,15 @@ struct Partition {
     end: Option<Offset>,
     lag: Option<u64>,
     member: Option<Name>,
+    retry: Option<Retry>,
+}
+
+/// The event that a partition waits for.
+#[derive(Serialize)]
+struct Retry {
+    offset: Offset,
+    attempts: u32,
+    error: Name,
 }
 
 impl From<Vec<GroupSummary>> for Groups {
@@ -98,9 +107,14 @@ impl From<GroupStatus> for Described {
         };
         let partition =
             |(StreamPartitionRef { stream, partition }, status): (_, GroupPartitionStatus)| {
-                let (lag, GroupPartitionStatus { committed, end, member, .. }) =
+                let (lag, GroupPartitionStatus { committed, end, member, retry, .. }) =
                     (status.lag(), status);
-                Partition { stream, partition, committed, end, lag, member }
+                let retry = retry.map(|EventRetry { offset, attempts, error }| Retry {
+                    offset,
+                    attempts,
+                    error,
+                });
+                Partition { stream, partition, committed, end, lag, member, retry }
             };
         let members = description.members.into_iter().map(member).collect();
         let (generation, partitions) =
@@ -168,20 +182,32 @@ impl fmt::Display for Described {
             columns(f, ["MEMBER", "CLIENT", "HOST", "PARTITIONS"], members.iter().map(row))?;
         }
         if !partitions.is_empty() {
-            let row = |Partition { stream, partition, committed, end, lag, member }: &Partition| {
-                let (stream, partition) = (stream.to_string(), partition.to_string());
-                [
-                    stream,
-                    partition,
-                    or_dash(*committed),
-                    or_dash(*end),
-                    or_dash(*lag),
-                    or_dash(member.as_ref()),
-                ]
-            };
+            let row =
+                |Partition { stream, partition, committed, end, lag, member, .. }: &Partition| {
+                    let (stream, partition) = (stream.to_string(), partition.to_string());
+                    [
+                        stream,
+                        partition,
+                        or_dash(*committed),
+                        or_dash(*end),
+                        or_dash(*lag),
+                        or_dash(member.as_ref()),
+                    ]
+                };
             let heading = ["STREAM", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER"];
             writeln!(f)?;
             columns(f, heading, partitions.iter().map(row))?;
+        }
+        let retrying = Vec::from_iter(partitions.iter().filter_map(|it| {
+            let Retry { offset, attempts, error } = it.retry.as_ref()?;
+            let (stream, partition) = (it.stream.to_string(), it.partition.to_string());
+            let error = error.replace(char::is_control, " ");
+            Some([stream, partition, offset.to_string(), attempts.to_string(), error])
+        }));
+        if !retrying.is_empty() {
+            writeln!(f, "\nretrying an event in {}:", count(retrying.len(), "partition"))?;
+            let heading = ["STREAM", "PARTITION", "OFFSET", "ATTEMPTS", "LAST ERROR"];
+            columns(f, heading, retrying)?;
         }
         Ok(())
     }

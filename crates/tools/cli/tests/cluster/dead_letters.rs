@@ -1,4 +1,4 @@
-//! A processor retries an event that fails, moves it to a dead-letter stream, and goes on.
+//! A processor retries an event that fails, until its handler declares it a dead letter.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::process::Stdio;
@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use kore_client::{
-    Add, Batch, ConsumerRecord, DeadLetter, Event, EventError, Expect, Fetch, Invalid, Key, Offset,
-    Processor, Retention, RetryPolicy, Start, StreamPartition, TryStreamExt, limits,
+    Add, Attempt, AttemptError, Batch, CommitFailure, ConsumerRecord, DeadLetter, Event,
+    EventError, Expect, Fetch, Invalid, Key, Offset, Processor, Retention, RetryPolicy, Start,
+    StreamPartition, TryStreamExt, limits,
 };
 use kore_model::Compaction;
 use tokio::task::JoinSet;
@@ -19,16 +20,26 @@ use crate::support::{Kore, STREAM, key, soon, until};
 
 const DEAD: &str = "payments.dead";
 
-fn policy(attempts: u32, backoff: Duration) -> RetryPolicy {
-    RetryPolicy { attempts, backoff, backoff_max: Duration::MAX, ..RetryPolicy::new(DEAD) }
+fn policy(backoff: Duration) -> RetryPolicy {
+    RetryPolicy { backoff, backoff_max: Duration::MAX, ..RetryPolicy::new(DEAD) }
 }
 
 fn text(event: &Event) -> &str {
     str::from_utf8(event.value.as_deref().unwrap_or_default()).unwrap_or("junk")
 }
 
-/// Counts the events, unless one of them says how to fail.
-async fn count(events: &[ConsumerRecord]) -> Result<Batch, EventError> {
+/// Counts the events, unless one of them says how to fail. It gives up on an event that has failed
+/// twice, if that was the event's own fault.
+async fn count(events: &[ConsumerRecord], attempt: &Attempt) -> Result<Batch, EventError> {
+    if let Some(error) = attempt.last_error.as_ref().filter(|_| attempt.number >= 3) {
+        let is_own = match error {
+            AttemptError::Handler(why) => why == "it is flaky",
+            AttemptError::Commit(it) => matches!(it.failure, CommitFailure::Aborted(_)),
+        };
+        if is_own {
+            return Err(EventError::DeadLetter(error.to_string()));
+        }
+    }
     events.iter().try_fold(counting(events), |batch, it| match text(&it.record.event) {
         "junk" => Err(EventError::DeadLetter("it is junk".into())),
         "flaky" => Err(EventError::Retry("it is flaky".into())),
@@ -79,7 +90,7 @@ async fn a_failing_event_holds_up_only_its_own_partition_and_does_not_spin() {
     kore.append(0, &["ok", "aborts", "ok"]).await;
     kore.append(1, &["ok", "ok"]).await;
     let mut processor =
-        kore.member().join_processor(policy(5, Duration::from_secs(3600))).await.unwrap();
+        kore.member().join_processor(policy(Duration::from_secs(3600))).await.unwrap();
     kore.process_up_to(&mut processor, 3).await;
     kore.append(1, &["ok"]).await;
     let mut seen = Vec::new();
@@ -97,10 +108,10 @@ async fn an_event_waits_while_the_dead_letter_stream_is_full_and_then_goes_there
     until("it is full", async || kore.run("cluster status").stdout.contains("reached its quota"))
         .await;
     kore.append(0, &["junk", "ok"]).await;
-    let mut processor = kore.member().join_processor(policy(1, Duration::ZERO)).await.unwrap();
+    let mut processor = kore.member().join_processor(policy(Duration::ZERO)).await.unwrap();
     until("the processor is held up", async || {
         let progress = processor.process(count).await.unwrap();
-        progress.interrupted_by.is_some_and(|why| why.contains("quota"))
+        progress.failures.iter().any(|it| !it.is_dead && it.error.contains("quota"))
     })
     .await;
     assert_eq!(kore.positions().await.iter().sum::<u64>(), 0);
@@ -118,7 +129,7 @@ async fn failing_events_become_dead_letters_and_are_replayed_once() {
     huge.value = Some(vec![0xff; limits::EVENT_BYTES - huge.size()].into());
     kore.client.append(STREAM, huge.clone()).await.unwrap();
     let (backoff, began) = (Duration::from_millis(50), Instant::now());
-    let mut processor = kore.member().join_processor(policy(3, backoff)).await.unwrap();
+    let mut processor = kore.member().join_processor(policy(backoff)).await.unwrap();
     kore.process_up_to(&mut processor, 8).await;
     assert!(began.elapsed() >= 3 * backoff);
     assert_eq!(kore.count().await, 4);
@@ -127,15 +138,16 @@ async fn failing_events_become_dead_letters_and_are_replayed_once() {
         Vec::from_iter(letters.iter().map(|it| (it.partition.0, it.offset.0, it.attempts)));
     assert_eq!(summary, [(0, 1, 3), (0, 3, 1), (1, 0, 3), (2, 0, 1)]);
     assert!(letters[0].error.contains("`account` in orders"), "{letters:?}");
+    huge.created = Some(kore.replay(2).await[0].time);
     let junk = Event { created: Some(kore.replay(0).await[3].time), ..kore.event_on(0, "junk") };
-    assert_eq!((&letters[1].event, &letters[3].event), (&Some(junk), &None));
+    assert_eq!((&letters[1].event, &letters[3].event), (&Some(junk), &Some(huge.clone())));
 
     kore.client.put(key("account"), "opened").await.unwrap();
     let replay = || kore.run("stream replay payments.dead --to payments");
     assert_eq!(replay().text(), "replayed 4 dead letters to payments\n");
     assert_eq!(replay().text(), "replayed 0 dead letters to payments\n");
     let copies = kore.replay(2).await;
-    assert_eq!(copies[1].event, Event { created: Some(copies[0].time), ..huge });
+    assert_eq!(copies[1].event, huge);
     kore.process_up_to(&mut processor, 12).await;
     assert_eq!((kore.count().await, kore.dead_letters().await.len()), (5, 7));
     kore.run("stream replay payments --to payments.dead").failed(1, &["not a dead letter"]);
@@ -186,12 +198,13 @@ async fn a_replay_that_is_killed_again_and_again_replays_each_letter_once() {
 async fn an_outage_or_a_missing_table_makes_no_dead_letter() {
     let kore = Kore::with_dead_letters(1).await;
     kore.append(0, &["ok", "ok"]).await;
-    let mut processor = kore.member().join_processor(policy(1, Duration::ZERO)).await.unwrap();
-    for _ in 0..3 {
-        let down = async |_: &[_]| Err(EventError::Unavailable("the bank is down".into()));
-        while soon(processor.process(down)).await.unwrap().interrupted_by.is_none() {}
+    let mut processor = kore.member().join_processor(policy(Duration::ZERO)).await.unwrap();
+    let down = async |_: &[_], _: &_| Err(EventError::Retry("the bank is down".into()));
+    for _ in 0..10 {
+        while soon(processor.process(down)).await.unwrap().failures.is_empty() {}
     }
-    let mistyped = async |_: &[_]| Ok(Batch::new().add(Key::new("ordres", "n"), Add::unbounded(1)));
+    let mistyped =
+        async |_: &[_], _: &_| Ok(Batch::new().add(Key::new("ordres", "n"), Add::unbounded(1)));
     let error = loop {
         if let Err(error) = soon(processor.process(mistyped)).await {
             break error;
@@ -200,6 +213,92 @@ async fn an_outage_or_a_missing_table_makes_no_dead_letter() {
     assert_eq!(error, Invalid::UnknownTable("ordres".into()).into());
     kore.process_up_to(&mut processor, 2).await;
     assert_eq!((kore.count().await, kore.dead_letters().await), (2, vec![]));
+}
+
+#[tokio::test]
+async fn only_the_handler_makes_a_dead_letter_and_operators_see_the_retries() {
+    let kore = Kore::start_with_http(1).await;
+    kore.client.create_stream(DEAD, None, Retention::default()).await.unwrap();
+    kore.append(0, &["ok", "flaky", "ok"]).await;
+    kore.append(1, &["aborts"]).await;
+    kore.append(2, &["ok"]).await;
+    let mut processor = kore.member().join_processor(policy(Duration::ZERO)).await.unwrap();
+    let mut told = Vec::new();
+    let mut patient = async |events: &[ConsumerRecord], attempt: &Attempt| {
+        if events.len() == 1 && text(&events[0].record.event) == "flaky" {
+            told.push((attempt.number, attempt.last_error.clone()));
+        }
+        count(events, &Attempt::FIRST).await
+    };
+    let mut attempts = [0; 2];
+    while attempts.iter().any(|&it| it < 20) {
+        for failure in soon(processor.process(&mut patient)).await.unwrap().failures {
+            assert!(!failure.is_dead, "{failure:?}");
+            attempts[failure.partition.0 as usize] = failure.attempts;
+        }
+    }
+    let flaky = Some(AttemptError::Handler("it is flaky".into()));
+    assert_eq!(told[..3], [(1, None), (2, flaky.clone()), (3, flaky)]);
+    assert_eq!((kore.count().await, kore.dead_letters().await), (2, vec![]));
+
+    let described = || {
+        let described = kore.run("group describe ledger");
+        Vec::from_iter(described.text().split_whitespace()).join(" ")
+    };
+    let rows = format!(
+        "OFFSET ATTEMPTS LAST ERROR payments 0 1 {} it is flaky payments 1 0 {} aborted by `account`",
+        attempts[0], attempts[1]
+    );
+    until("both retries show", async || described().contains(&rows)).await;
+    let retrying = async || kore.http(0).metric("kore_group_partitions_retrying").await;
+    until("the metric has both", async || retrying().await == 2.0).await;
+
+    kore.client.put(key("account"), "opened").await.unwrap();
+    let mended = async |events: &[ConsumerRecord], _: &_| Ok(counting(events));
+    while kore.count().await < 5 {
+        soon(processor.process(mended)).await.unwrap();
+    }
+    until("no retry shows", async || !described().contains("retrying")).await;
+    until("the metric has none", async || retrying().await == 0.0).await;
+}
+
+#[tokio::test]
+async fn dead_letters_expire_only_by_a_retention_that_was_chosen() {
+    let kore = Kore::with_dead_letters(1).await;
+    let month = Retention { age: Duration::from_secs(30 * 24 * 3600), ..Retention::default() };
+    kore.client.create_stream("chosen", None, month).await.unwrap();
+    for (stream, retention) in [(DEAD, Retention::FOR_EVER), ("chosen", month)] {
+        let join = async || {
+            let member = kore.stranger().await.consumer("ledger", STREAM);
+            member.join_processor(RetryPolicy::new(stream)).await.unwrap()
+        };
+        soon(futures::future::join_all([join(), join(), join()])).await;
+        assert_eq!(
+            kore.client.describe().await.unwrap().catalog.streams[stream].retention,
+            retention
+        );
+    }
+}
+
+/// Releases before 0.3.0 left a large event out of its letter.
+#[tokio::test]
+async fn a_letter_that_omits_its_event_replays_the_original_or_fails() {
+    let kore = Kore::with_dead_letters(1).await;
+    kore.append(0, &["large"]).await;
+    let time = kore.replay(0).await[0].time;
+    let (stream, group) = (STREAM.into(), "ledger".into());
+    let (partition, offset, error) = (StreamPartition(0), Offset(0), String::new());
+    let letter = DeadLetter { stream, partition, offset, group, attempts: 1, error, event: None };
+    for time in [time.0, time.0 + 1] {
+        let mut letter = letter.encode();
+        let value = Some(time.to_string().into());
+        letter.headers.push(kore_client::Header { name: "kore.dead.time".into(), value });
+        kore.client.append(DEAD, letter).await.unwrap();
+    }
+    kore.run("stream replay payments.dead --to payments").failed(1, &["1 of 2 letters"]);
+    let original = Event { created: Some(time), ..kore.event_on(0, "large") };
+    let copies = Vec::from_iter(kore.replay(0).await.into_iter().skip(1).map(|it| it.event));
+    assert_eq!(copies, [original]);
 }
 
 #[tokio::test]
@@ -218,7 +317,7 @@ async fn a_processor_gets_past_the_offsets_that_compaction_has_emptied() {
     })
     .await;
     let member = kore.client.consumer("ledger", "latest");
-    let mut processor = member.join_processor(policy(1, Duration::ZERO)).await.unwrap();
+    let mut processor = member.join_processor(policy(Duration::ZERO)).await.unwrap();
     kore.process_up_to(&mut processor, 3).await;
     assert_eq!(kore.count().await, 1);
 }
@@ -232,8 +331,8 @@ type Reached = Arc<[AtomicU64; Kore::PARTITIONS as usize]>;
 
 /// Publishes the origin of each good event to `done`, on the partition that it came from.
 async fn run_member(mut processor: Processor, reached: Reached) {
-    let handler = async |events: &[ConsumerRecord]| {
-        let mut batch = count(events).await?;
+    let handler = async |events: &[ConsumerRecord], attempt: &Attempt| {
+        let mut batch = count(events, attempt).await?;
         for ConsumerRecord { partition, record } in events {
             let event = Event::new("", record.offset.to_string());
             batch.events.push(kore_client::Append {
@@ -288,7 +387,7 @@ async fn each_event_has_its_effect_or_its_dead_letter_while_nodes_and_members_fa
     let impatient = kore.stranger().await.with_timeout(Duration::from_millis(150));
     let start_member = async |instance: usize| loop {
         let member = impatient.consumer("ledger", STREAM).instance(instance.to_string());
-        if let Ok(joined) = member.join_processor(policy(2, Duration::from_millis(1))).await {
+        if let Ok(joined) = member.join_processor(policy(Duration::from_millis(1))).await {
             break tokio::spawn(run_member(joined, reached.clone()));
         }
     };

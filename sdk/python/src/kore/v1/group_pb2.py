@@ -28,7 +28,7 @@ from kore.v1 import outcome_pb2 as kore_dot_v1_dot_outcome__pb2
 from kore.v1 import stream_pb2 as kore_dot_v1_dot_stream__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13kore/v1/group.proto\x12\x07kore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"\xae\x03\n\x0cGroupRequest\x12\r\n\x05group\x18\x01 \x01(\t\x12%\n\x07options\x18\x02 \x01(\x0b\x32\x14.kore.v1.CallOptions\x12,\n\theartbeat\x18\x03 \x01(\x0b\x32\x17.kore.v1.GroupHeartbeatH\x00\x12\x0f\n\x05leave\x18\x04 \x01(\tH\x00\x12\x39\n\rfetch_offsets\x18\x05 \x01(\x0b\x32 .kore.v1.GroupRequest.PartitionsH\x00\x12\x32\n\rreset_offsets\x18\x06 \x01(\x0b\x32\x19.kore.v1.CommittedOffsetsH\x00\x12!\n\x08\x64\x65scribe\x18\x07 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\x1f\n\x06\x64\x65lete\x18\x08 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12,\n\x0chandler_call\x18\t \x01(\x0b\x32\x14.kore.v1.HandlerCallH\x00\x1a=\n\nPartitions\x12/\n\npartitions\x18\x01 \x03(\x0b\x32\x1b.kore.v1.StreamPartitionRefB\t\n\x07request\"\xa8\x01\n\x0bHandlerCall\x12\x0e\n\x06member\x18\x01 \x01(\t\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12*\n\x06\x65vents\x18\x03 \x03(\x0b\x32\x1a.kore.v1.HandlerCall.Range\x12\x14\n\x0cis_exclusive\x18\x04 \x01(\x08\x1a\x37\n\x05Range\x12\x11\n\tpartition\x18\x01 \x01(\r\x12\r\n\x05\x66irst\x18\x02 \x01(\x04\x12\x0c\n\x04last\x18\x03 \x01(\x04\",\n\x07\x43rashes\x12\x12\n\nis_suspect\x18\x01 \x01(\x08\x12\r\n\x05\x63ount\x18\x02 \x01(\r\"\x8d\x03\n\x0eGroupHeartbeat\x12\x0e\n\x06member\x18\x01 \x01(\t\x12#\n\x06\x63lient\x18\x02 \x01(\x0b\x32\x13.kore.v1.ClientInfo\x12\x0e\n\x06stream\x18\x03 \x01(\t\x12\x12\n\npartitions\x18\x04 \x03(\r\x12\x1a\n\x12session_timeout_ms\x18\x05 \x01(\r\x12\x1a\n\x12release_timeout_ms\x18\x06 \x01(\r\x12\x18\n\x10known_generation\x18\x07 \x01(\r\x12\x18\n\x10\x61\x63ked_generation\x18\x08 \x01(\r\x12\x15\n\x08instance\x18\t \x01(\tH\x00\x88\x01\x01\x12\x16\n\tstream_id\x18\n \x01(\rH\x01\x88\x01\x01\x12\x15\n\x08replaces\x18\x0b \x01(\tH\x02\x88\x01\x01\x12\x11\n\tis_rejoin\x18\x0c \x01(\x08\x12\x0f\n\x07idle_ms\x18\r \x01(\r\x12$\n\x05start\x18\x0e \x01(\x0b\x32\x15.kore.v1.ReadPositionB\x0b\n\t_instanceB\x0c\n\n_stream_idB\x0b\n\t_replaces\"&\n\nClientInfo\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04host\x18\x02 \x01(\t\"\x9f\x01\n\x10\x43ommittedOffsets\x12\x30\n\x07offsets\x18\x01 \x03(\x0b\x32\x1f.kore.v1.CommittedOffsets.Entry\x1aY\n\x05\x45ntry\x12.\n\tpartition\x18\x01 \x01(\x0b\x32\x1b.kore.v1.StreamPartitionRef\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x10\n\x08metadata\x18\x03 \x01(\t\"\x8e\x02\n\rGroupResponse\x12\x1d\n\x04\x64one\x18\x01 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\'\n\x08\x61ssigned\x18\x02 \x01(\x0b\x32\x13.kore.v1.AssignmentH\x00\x12,\n\x07offsets\x18\x03 \x01(\x0b\x32\x19.kore.v1.CommittedOffsetsH\x00\x12\x30\n\x0b\x64\x65scription\x18\x04 \x01(\x0b\x32\x19.kore.v1.GroupDescriptionH\x00\x12$\n\x05\x65rror\x18\x05 \x01(\x0b\x32\x13.kore.v1.GroupErrorH\x00\x12#\n\x07\x63rashes\x18\x06 \x01(\x0b\x32\x10.kore.v1.CrashesH\x00\x42\n\n\x08response\"\xa5\x01\n\nAssignment\x12\x12\n\ngeneration\x18\x01 \x01(\r\x12\x37\n\npartitions\x18\x02 \x03(\x0b\x32#.kore.v1.Assignment.PartitionsEntry\x12\x17\n\x0finstance_holder\x18\x03 \x01(\t\x1a\x31\n\x0fPartitionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"\xb3\x03\n\nGroupError\x12.\n\rnot_attempted\x18\x01 \x01(\x0b\x32\x15.kore.v1.NotAttemptedH\x00\x12(\n\x0funknown_outcome\x18\x02 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12%\n\x0cinvalid_name\x18\x03 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12&\n\runknown_group\x18\x04 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\'\n\x0eunknown_member\x18\x05 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12%\n\x0cincompatible\x18\x06 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12(\n\x0finvalid_timeout\x18\x07 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\"\n\tnot_empty\x18\x08 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12*\n\x11instance_replaced\x18\t \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12(\n\x0fstream_replaced\x18\n \x01(\x0b\x32\r.kore.v1.UnitH\x00\x42\x08\n\x06reason\"\xc5\x01\n\x0cGroupSummary\x12\r\n\x05group\x18\x01 \x01(\t\x12*\n\x05state\x18\x02 \x01(\x0e\x32\x1b.kore.v1.GroupSummary.State\x12\x15\n\rprotocol_type\x18\x03 \x01(\t\x12\x0f\n\x07members\x18\x04 \x01(\r\"R\n\x05State\x12\x0f\n\x0bSTATE_EMPTY\x10\x00\x12\x11\n\rSTATE_JOINING\x10\x01\x12\x13\n\x0fSTATE_ASSIGNING\x10\x02\x12\x10\n\x0cSTATE_STABLE\x10\x03\"\x91\x03\n\x10GroupDescription\x12&\n\x07summary\x18\x01 \x01(\x0b\x32\x15.kore.v1.GroupSummary\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x10\n\x08protocol\x18\x03 \x01(\t\x12\x31\n\x07members\x18\x04 \x03(\x0b\x32 .kore.v1.GroupDescription.Member\x12\x37\n\x07streams\x18\x05 \x03(\x0b\x32&.kore.v1.GroupDescription.StreamsEntry\x1a\x92\x01\n\x06Member\x12\x0e\n\x06member\x18\x01 \x01(\t\x12\x15\n\x08instance\x18\x02 \x01(\tH\x00\x88\x01\x01\x12#\n\x06\x63lient\x18\x03 \x01(\x0b\x32\x13.kore.v1.ClientInfo\x12/\n\npartitions\x18\x04 \x03(\x0b\x32\x1b.kore.v1.StreamPartitionRefB\x0b\n\t_instance\x1a.\n\x0cStreamsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\":\n\x11ListGroupsRequest\x12%\n\x07options\x18\x01 \x01(\x0b\x32\x14.kore.v1.CallOptions\"F\n\tGroupList\x12%\n\x06groups\x18\x01 \x03(\x0b\x32\x15.kore.v1.GroupSummary\x12\x12\n\npartitions\x18\x02 \x03(\rBA\n\x11\x64\x65v.kore.proto.v1B\nGroupProtoP\x01Z\x1e\x65xample.com/kore/sdk/go/korepbb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13kore/v1/group.proto\x12\x07kore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x15kore/v1/outcome.proto\x1a\x14kore/v1/stream.proto\"\x86\x03\n\x0cGroupRequest\x12\r\n\x05group\x18\x01 \x01(\t\x12%\n\x07options\x18\x02 \x01(\x0b\x32\x14.kore.v1.CallOptions\x12,\n\theartbeat\x18\x03 \x01(\x0b\x32\x17.kore.v1.GroupHeartbeatH\x00\x12\x0f\n\x05leave\x18\x04 \x01(\tH\x00\x12\x39\n\rfetch_offsets\x18\x05 \x01(\x0b\x32 .kore.v1.GroupRequest.PartitionsH\x00\x12\x32\n\rreset_offsets\x18\x06 \x01(\x0b\x32\x19.kore.v1.CommittedOffsetsH\x00\x12!\n\x08\x64\x65scribe\x18\x07 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\x1f\n\x06\x64\x65lete\x18\x08 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x1a=\n\nPartitions\x12/\n\npartitions\x18\x01 \x03(\x0b\x32\x1b.kore.v1.StreamPartitionRefB\t\n\x07requestJ\x04\x08\t\x10\n\"=\n\nEventRetry\x12\x0e\n\x06offset\x18\x01 \x01(\x04\x12\x10\n\x08\x61ttempts\x18\x02 \x01(\r\x12\r\n\x05\x65rror\x18\x03 \x01(\t\"\x89\x04\n\x0eGroupHeartbeat\x12\x0e\n\x06member\x18\x01 \x01(\t\x12#\n\x06\x63lient\x18\x02 \x01(\x0b\x32\x13.kore.v1.ClientInfo\x12\x0e\n\x06stream\x18\x03 \x01(\t\x12\x12\n\npartitions\x18\x04 \x03(\r\x12\x1a\n\x12session_timeout_ms\x18\x05 \x01(\r\x12\x1a\n\x12release_timeout_ms\x18\x06 \x01(\r\x12\x18\n\x10known_generation\x18\x07 \x01(\r\x12\x18\n\x10\x61\x63ked_generation\x18\x08 \x01(\r\x12\x15\n\x08instance\x18\t \x01(\tH\x00\x88\x01\x01\x12\x16\n\tstream_id\x18\n \x01(\rH\x01\x88\x01\x01\x12\x15\n\x08replaces\x18\x0b \x01(\tH\x02\x88\x01\x01\x12\x11\n\tis_rejoin\x18\x0c \x01(\x08\x12\x0f\n\x07idle_ms\x18\r \x01(\r\x12$\n\x05start\x18\x0e \x01(\x0b\x32\x15.kore.v1.ReadPosition\x12\x35\n\x07retries\x18\x0f \x03(\x0b\x32$.kore.v1.GroupHeartbeat.RetriesEntry\x1a\x43\n\x0cRetriesEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\"\n\x05value\x18\x02 \x01(\x0b\x32\x13.kore.v1.EventRetry:\x02\x38\x01\x42\x0b\n\t_instanceB\x0c\n\n_stream_idB\x0b\n\t_replaces\"&\n\nClientInfo\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04host\x18\x02 \x01(\t\"\x9f\x01\n\x10\x43ommittedOffsets\x12\x30\n\x07offsets\x18\x01 \x03(\x0b\x32\x1f.kore.v1.CommittedOffsets.Entry\x1aY\n\x05\x45ntry\x12.\n\tpartition\x18\x01 \x01(\x0b\x32\x1b.kore.v1.StreamPartitionRef\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x10\n\x08metadata\x18\x03 \x01(\t\"\xef\x01\n\rGroupResponse\x12\x1d\n\x04\x64one\x18\x01 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\'\n\x08\x61ssigned\x18\x02 \x01(\x0b\x32\x13.kore.v1.AssignmentH\x00\x12,\n\x07offsets\x18\x03 \x01(\x0b\x32\x19.kore.v1.CommittedOffsetsH\x00\x12\x30\n\x0b\x64\x65scription\x18\x04 \x01(\x0b\x32\x19.kore.v1.GroupDescriptionH\x00\x12$\n\x05\x65rror\x18\x05 \x01(\x0b\x32\x13.kore.v1.GroupErrorH\x00\x42\n\n\x08responseJ\x04\x08\x06\x10\x07\"\xa5\x01\n\nAssignment\x12\x12\n\ngeneration\x18\x01 \x01(\r\x12\x37\n\npartitions\x18\x02 \x03(\x0b\x32#.kore.v1.Assignment.PartitionsEntry\x12\x17\n\x0finstance_holder\x18\x03 \x01(\t\x1a\x31\n\x0fPartitionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\"\xb3\x03\n\nGroupError\x12.\n\rnot_attempted\x18\x01 \x01(\x0b\x32\x15.kore.v1.NotAttemptedH\x00\x12(\n\x0funknown_outcome\x18\x02 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12%\n\x0cinvalid_name\x18\x03 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12&\n\runknown_group\x18\x04 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\'\n\x0eunknown_member\x18\x05 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12%\n\x0cincompatible\x18\x06 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12(\n\x0finvalid_timeout\x18\x07 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12\"\n\tnot_empty\x18\x08 \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12*\n\x11instance_replaced\x18\t \x01(\x0b\x32\r.kore.v1.UnitH\x00\x12(\n\x0fstream_replaced\x18\n \x01(\x0b\x32\r.kore.v1.UnitH\x00\x42\x08\n\x06reason\"\xc5\x01\n\x0cGroupSummary\x12\r\n\x05group\x18\x01 \x01(\t\x12*\n\x05state\x18\x02 \x01(\x0e\x32\x1b.kore.v1.GroupSummary.State\x12\x15\n\rprotocol_type\x18\x03 \x01(\t\x12\x0f\n\x07members\x18\x04 \x01(\r\"R\n\x05State\x12\x0f\n\x0bSTATE_EMPTY\x10\x00\x12\x11\n\rSTATE_JOINING\x10\x01\x12\x13\n\x0fSTATE_ASSIGNING\x10\x02\x12\x10\n\x0cSTATE_STABLE\x10\x03\"\x96\x04\n\x10GroupDescription\x12&\n\x07summary\x18\x01 \x01(\x0b\x32\x15.kore.v1.GroupSummary\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\x10\n\x08protocol\x18\x03 \x01(\t\x12\x31\n\x07members\x18\x04 \x03(\x0b\x32 .kore.v1.GroupDescription.Member\x12\x37\n\x07streams\x18\x05 \x03(\x0b\x32&.kore.v1.GroupDescription.StreamsEntry\x1a\x97\x02\n\x06Member\x12\x0e\n\x06member\x18\x01 \x01(\t\x12\x15\n\x08instance\x18\x02 \x01(\tH\x00\x88\x01\x01\x12#\n\x06\x63lient\x18\x03 \x01(\x0b\x32\x13.kore.v1.ClientInfo\x12/\n\npartitions\x18\x04 \x03(\x0b\x32\x1b.kore.v1.StreamPartitionRef\x12>\n\x07retries\x18\x05 \x03(\x0b\x32-.kore.v1.GroupDescription.Member.RetriesEntry\x1a\x43\n\x0cRetriesEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\"\n\x05value\x18\x02 \x01(\x0b\x32\x13.kore.v1.EventRetry:\x02\x38\x01\x42\x0b\n\t_instance\x1a.\n\x0cStreamsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\r:\x02\x38\x01\":\n\x11ListGroupsRequest\x12%\n\x07options\x18\x01 \x01(\x0b\x32\x14.kore.v1.CallOptions\"F\n\tGroupList\x12%\n\x06groups\x18\x01 \x03(\x0b\x32\x15.kore.v1.GroupSummary\x12\x12\n\npartitions\x18\x02 \x03(\rBA\n\x11\x64\x65v.kore.proto.v1B\nGroupProtoP\x01Z\x1e\x65xample.com/kore/sdk/go/korepbb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,48 +36,52 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'kore.v1.group_pb2', _global
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\021dev.kore.proto.v1B\nGroupProtoP\001Z\036example.com/kore/sdk/go/korepb'
+  _globals['_GROUPHEARTBEAT_RETRIESENTRY']._loaded_options = None
+  _globals['_GROUPHEARTBEAT_RETRIESENTRY']._serialized_options = b'8\001'
   _globals['_ASSIGNMENT_PARTITIONSENTRY']._loaded_options = None
   _globals['_ASSIGNMENT_PARTITIONSENTRY']._serialized_options = b'8\001'
+  _globals['_GROUPDESCRIPTION_MEMBER_RETRIESENTRY']._loaded_options = None
+  _globals['_GROUPDESCRIPTION_MEMBER_RETRIESENTRY']._serialized_options = b'8\001'
   _globals['_GROUPDESCRIPTION_STREAMSENTRY']._loaded_options = None
   _globals['_GROUPDESCRIPTION_STREAMSENTRY']._serialized_options = b'8\001'
   _globals['_GROUPREQUEST']._serialized_start=122
-  _globals['_GROUPREQUEST']._serialized_end=552
-  _globals['_GROUPREQUEST_PARTITIONS']._serialized_start=480
-  _globals['_GROUPREQUEST_PARTITIONS']._serialized_end=541
-  _globals['_HANDLERCALL']._serialized_start=555
-  _globals['_HANDLERCALL']._serialized_end=723
-  _globals['_HANDLERCALL_RANGE']._serialized_start=668
-  _globals['_HANDLERCALL_RANGE']._serialized_end=723
-  _globals['_CRASHES']._serialized_start=725
-  _globals['_CRASHES']._serialized_end=769
-  _globals['_GROUPHEARTBEAT']._serialized_start=772
-  _globals['_GROUPHEARTBEAT']._serialized_end=1169
-  _globals['_CLIENTINFO']._serialized_start=1171
-  _globals['_CLIENTINFO']._serialized_end=1209
-  _globals['_COMMITTEDOFFSETS']._serialized_start=1212
-  _globals['_COMMITTEDOFFSETS']._serialized_end=1371
-  _globals['_COMMITTEDOFFSETS_ENTRY']._serialized_start=1282
-  _globals['_COMMITTEDOFFSETS_ENTRY']._serialized_end=1371
-  _globals['_GROUPRESPONSE']._serialized_start=1374
-  _globals['_GROUPRESPONSE']._serialized_end=1644
-  _globals['_ASSIGNMENT']._serialized_start=1647
-  _globals['_ASSIGNMENT']._serialized_end=1812
-  _globals['_ASSIGNMENT_PARTITIONSENTRY']._serialized_start=1763
-  _globals['_ASSIGNMENT_PARTITIONSENTRY']._serialized_end=1812
-  _globals['_GROUPERROR']._serialized_start=1815
-  _globals['_GROUPERROR']._serialized_end=2250
-  _globals['_GROUPSUMMARY']._serialized_start=2253
-  _globals['_GROUPSUMMARY']._serialized_end=2450
-  _globals['_GROUPSUMMARY_STATE']._serialized_start=2368
-  _globals['_GROUPSUMMARY_STATE']._serialized_end=2450
-  _globals['_GROUPDESCRIPTION']._serialized_start=2453
-  _globals['_GROUPDESCRIPTION']._serialized_end=2854
-  _globals['_GROUPDESCRIPTION_MEMBER']._serialized_start=2660
-  _globals['_GROUPDESCRIPTION_MEMBER']._serialized_end=2806
-  _globals['_GROUPDESCRIPTION_STREAMSENTRY']._serialized_start=2808
-  _globals['_GROUPDESCRIPTION_STREAMSENTRY']._serialized_end=2854
-  _globals['_LISTGROUPSREQUEST']._serialized_start=2856
-  _globals['_LISTGROUPSREQUEST']._serialized_end=2914
-  _globals['_GROUPLIST']._serialized_start=2916
-  _globals['_GROUPLIST']._serialized_end=2986
+  _globals['_GROUPREQUEST']._serialized_end=512
+  _globals['_GROUPREQUEST_PARTITIONS']._serialized_start=434
+  _globals['_GROUPREQUEST_PARTITIONS']._serialized_end=495
+  _globals['_EVENTRETRY']._serialized_start=514
+  _globals['_EVENTRETRY']._serialized_end=575
+  _globals['_GROUPHEARTBEAT']._serialized_start=578
+  _globals['_GROUPHEARTBEAT']._serialized_end=1099
+  _globals['_GROUPHEARTBEAT_RETRIESENTRY']._serialized_start=992
+  _globals['_GROUPHEARTBEAT_RETRIESENTRY']._serialized_end=1059
+  _globals['_CLIENTINFO']._serialized_start=1101
+  _globals['_CLIENTINFO']._serialized_end=1139
+  _globals['_COMMITTEDOFFSETS']._serialized_start=1142
+  _globals['_COMMITTEDOFFSETS']._serialized_end=1301
+  _globals['_COMMITTEDOFFSETS_ENTRY']._serialized_start=1212
+  _globals['_COMMITTEDOFFSETS_ENTRY']._serialized_end=1301
+  _globals['_GROUPRESPONSE']._serialized_start=1304
+  _globals['_GROUPRESPONSE']._serialized_end=1543
+  _globals['_ASSIGNMENT']._serialized_start=1546
+  _globals['_ASSIGNMENT']._serialized_end=1711
+  _globals['_ASSIGNMENT_PARTITIONSENTRY']._serialized_start=1662
+  _globals['_ASSIGNMENT_PARTITIONSENTRY']._serialized_end=1711
+  _globals['_GROUPERROR']._serialized_start=1714
+  _globals['_GROUPERROR']._serialized_end=2149
+  _globals['_GROUPSUMMARY']._serialized_start=2152
+  _globals['_GROUPSUMMARY']._serialized_end=2349
+  _globals['_GROUPSUMMARY_STATE']._serialized_start=2267
+  _globals['_GROUPSUMMARY_STATE']._serialized_end=2349
+  _globals['_GROUPDESCRIPTION']._serialized_start=2352
+  _globals['_GROUPDESCRIPTION']._serialized_end=2886
+  _globals['_GROUPDESCRIPTION_MEMBER']._serialized_start=2559
+  _globals['_GROUPDESCRIPTION_MEMBER']._serialized_end=2838
+  _globals['_GROUPDESCRIPTION_MEMBER_RETRIESENTRY']._serialized_start=992
+  _globals['_GROUPDESCRIPTION_MEMBER_RETRIESENTRY']._serialized_end=1059
+  _globals['_GROUPDESCRIPTION_STREAMSENTRY']._serialized_start=2840
+  _globals['_GROUPDESCRIPTION_STREAMSENTRY']._serialized_end=2886
+  _globals['_LISTGROUPSREQUEST']._serialized_start=2888
+  _globals['_LISTGROUPSREQUEST']._serialized_end=2946
+  _globals['_GROUPLIST']._serialized_start=2948
+  _globals['_GROUPLIST']._serialized_end=3018
 # @@protoc_insertion_point(module_scope)

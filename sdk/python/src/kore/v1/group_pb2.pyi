@@ -11,7 +11,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class GroupRequest(_message.Message):
-    __slots__ = ("group", "options", "heartbeat", "leave", "fetch_offsets", "reset_offsets", "describe", "delete", "handler_call")
+    __slots__ = ("group", "options", "heartbeat", "leave", "fetch_offsets", "reset_offsets", "describe", "delete")
     class Partitions(_message.Message):
         __slots__ = ("partitions",)
         PARTITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -25,7 +25,6 @@ class GroupRequest(_message.Message):
     RESET_OFFSETS_FIELD_NUMBER: _ClassVar[int]
     DESCRIBE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
-    HANDLER_CALL_FIELD_NUMBER: _ClassVar[int]
     group: str
     options: _options_pb2.CallOptions
     heartbeat: GroupHeartbeat
@@ -34,40 +33,27 @@ class GroupRequest(_message.Message):
     reset_offsets: CommittedOffsets
     describe: _batch_pb2.Unit
     delete: _batch_pb2.Unit
-    handler_call: HandlerCall
-    def __init__(self, group: _Optional[str] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., heartbeat: _Optional[_Union[GroupHeartbeat, _Mapping]] = ..., leave: _Optional[str] = ..., fetch_offsets: _Optional[_Union[GroupRequest.Partitions, _Mapping]] = ..., reset_offsets: _Optional[_Union[CommittedOffsets, _Mapping]] = ..., describe: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., delete: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., handler_call: _Optional[_Union[HandlerCall, _Mapping]] = ...) -> None: ...
+    def __init__(self, group: _Optional[str] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., heartbeat: _Optional[_Union[GroupHeartbeat, _Mapping]] = ..., leave: _Optional[str] = ..., fetch_offsets: _Optional[_Union[GroupRequest.Partitions, _Mapping]] = ..., reset_offsets: _Optional[_Union[CommittedOffsets, _Mapping]] = ..., describe: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., delete: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ...) -> None: ...
 
-class HandlerCall(_message.Message):
-    __slots__ = ("member", "stream", "events", "is_exclusive")
-    class Range(_message.Message):
-        __slots__ = ("partition", "first", "last")
-        PARTITION_FIELD_NUMBER: _ClassVar[int]
-        FIRST_FIELD_NUMBER: _ClassVar[int]
-        LAST_FIELD_NUMBER: _ClassVar[int]
-        partition: int
-        first: int
-        last: int
-        def __init__(self, partition: _Optional[int] = ..., first: _Optional[int] = ..., last: _Optional[int] = ...) -> None: ...
-    MEMBER_FIELD_NUMBER: _ClassVar[int]
-    STREAM_FIELD_NUMBER: _ClassVar[int]
-    EVENTS_FIELD_NUMBER: _ClassVar[int]
-    IS_EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
-    member: str
-    stream: str
-    events: _containers.RepeatedCompositeFieldContainer[HandlerCall.Range]
-    is_exclusive: bool
-    def __init__(self, member: _Optional[str] = ..., stream: _Optional[str] = ..., events: _Optional[_Iterable[_Union[HandlerCall.Range, _Mapping]]] = ..., is_exclusive: bool = ...) -> None: ...
-
-class Crashes(_message.Message):
-    __slots__ = ("is_suspect", "count")
-    IS_SUSPECT_FIELD_NUMBER: _ClassVar[int]
-    COUNT_FIELD_NUMBER: _ClassVar[int]
-    is_suspect: bool
-    count: int
-    def __init__(self, is_suspect: bool = ..., count: _Optional[int] = ...) -> None: ...
+class EventRetry(_message.Message):
+    __slots__ = ("offset", "attempts", "error")
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    offset: int
+    attempts: int
+    error: str
+    def __init__(self, offset: _Optional[int] = ..., attempts: _Optional[int] = ..., error: _Optional[str] = ...) -> None: ...
 
 class GroupHeartbeat(_message.Message):
-    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id", "replaces", "is_rejoin", "idle_ms", "start")
+    __slots__ = ("member", "client", "stream", "partitions", "session_timeout_ms", "release_timeout_ms", "known_generation", "acked_generation", "instance", "stream_id", "replaces", "is_rejoin", "idle_ms", "start", "retries")
+    class RetriesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: EventRetry
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[_Union[EventRetry, _Mapping]] = ...) -> None: ...
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
@@ -82,6 +68,7 @@ class GroupHeartbeat(_message.Message):
     IS_REJOIN_FIELD_NUMBER: _ClassVar[int]
     IDLE_MS_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
+    RETRIES_FIELD_NUMBER: _ClassVar[int]
     member: str
     client: ClientInfo
     stream: str
@@ -96,7 +83,8 @@ class GroupHeartbeat(_message.Message):
     is_rejoin: bool
     idle_ms: int
     start: _stream_pb2.ReadPosition
-    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ..., replaces: _Optional[str] = ..., is_rejoin: bool = ..., idle_ms: _Optional[int] = ..., start: _Optional[_Union[_stream_pb2.ReadPosition, _Mapping]] = ...) -> None: ...
+    retries: _containers.MessageMap[int, EventRetry]
+    def __init__(self, member: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., stream: _Optional[str] = ..., partitions: _Optional[_Iterable[int]] = ..., session_timeout_ms: _Optional[int] = ..., release_timeout_ms: _Optional[int] = ..., known_generation: _Optional[int] = ..., acked_generation: _Optional[int] = ..., instance: _Optional[str] = ..., stream_id: _Optional[int] = ..., replaces: _Optional[str] = ..., is_rejoin: bool = ..., idle_ms: _Optional[int] = ..., start: _Optional[_Union[_stream_pb2.ReadPosition, _Mapping]] = ..., retries: _Optional[_Mapping[int, EventRetry]] = ...) -> None: ...
 
 class ClientInfo(_message.Message):
     __slots__ = ("id", "host")
@@ -122,20 +110,18 @@ class CommittedOffsets(_message.Message):
     def __init__(self, offsets: _Optional[_Iterable[_Union[CommittedOffsets.Entry, _Mapping]]] = ...) -> None: ...
 
 class GroupResponse(_message.Message):
-    __slots__ = ("done", "assigned", "offsets", "description", "error", "crashes")
+    __slots__ = ("done", "assigned", "offsets", "description", "error")
     DONE_FIELD_NUMBER: _ClassVar[int]
     ASSIGNED_FIELD_NUMBER: _ClassVar[int]
     OFFSETS_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
-    CRASHES_FIELD_NUMBER: _ClassVar[int]
     done: _batch_pb2.Unit
     assigned: Assignment
     offsets: CommittedOffsets
     description: GroupDescription
     error: GroupError
-    crashes: Crashes
-    def __init__(self, done: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., assigned: _Optional[_Union[Assignment, _Mapping]] = ..., offsets: _Optional[_Union[CommittedOffsets, _Mapping]] = ..., description: _Optional[_Union[GroupDescription, _Mapping]] = ..., error: _Optional[_Union[GroupError, _Mapping]] = ..., crashes: _Optional[_Union[Crashes, _Mapping]] = ...) -> None: ...
+    def __init__(self, done: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., assigned: _Optional[_Union[Assignment, _Mapping]] = ..., offsets: _Optional[_Union[CommittedOffsets, _Mapping]] = ..., description: _Optional[_Union[GroupDescription, _Mapping]] = ..., error: _Optional[_Union[GroupError, _Mapping]] = ...) -> None: ...
 
 class Assignment(_message.Message):
     __slots__ = ("generation", "partitions", "instance_holder")
@@ -203,16 +189,25 @@ class GroupSummary(_message.Message):
 class GroupDescription(_message.Message):
     __slots__ = ("summary", "generation", "protocol", "members", "streams")
     class Member(_message.Message):
-        __slots__ = ("member", "instance", "client", "partitions")
+        __slots__ = ("member", "instance", "client", "partitions", "retries")
+        class RetriesEntry(_message.Message):
+            __slots__ = ("key", "value")
+            KEY_FIELD_NUMBER: _ClassVar[int]
+            VALUE_FIELD_NUMBER: _ClassVar[int]
+            key: int
+            value: EventRetry
+            def __init__(self, key: _Optional[int] = ..., value: _Optional[_Union[EventRetry, _Mapping]] = ...) -> None: ...
         MEMBER_FIELD_NUMBER: _ClassVar[int]
         INSTANCE_FIELD_NUMBER: _ClassVar[int]
         CLIENT_FIELD_NUMBER: _ClassVar[int]
         PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+        RETRIES_FIELD_NUMBER: _ClassVar[int]
         member: str
         instance: str
         client: ClientInfo
         partitions: _containers.RepeatedCompositeFieldContainer[_stream_pb2.StreamPartitionRef]
-        def __init__(self, member: _Optional[str] = ..., instance: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[_stream_pb2.StreamPartitionRef, _Mapping]]] = ...) -> None: ...
+        retries: _containers.MessageMap[int, EventRetry]
+        def __init__(self, member: _Optional[str] = ..., instance: _Optional[str] = ..., client: _Optional[_Union[ClientInfo, _Mapping]] = ..., partitions: _Optional[_Iterable[_Union[_stream_pb2.StreamPartitionRef, _Mapping]]] = ..., retries: _Optional[_Mapping[int, EventRetry]] = ...) -> None: ...
     class StreamsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]

@@ -284,4 +284,8 @@ fn groups(out: &mut Exposition, lags: &[GroupLag]) {
     for lag in lags {
         out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.partitions_unanswered);
     }
+    out.gauge("kore_group_partitions_retrying", "Stream partitions that wait for a failed event.");
+    for lag in lags {
+        out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.partitions_retrying);
+    }
 }

@@ -82,12 +82,3 @@ fn a_coordinator_that_is_cut_off_calls_no_member_replaced() -> Judgement {
     assert!(reply.as_ref().is_err_and(|it| it.is_retryable()), "{reply:?}");
     Ok(())
 }
-
-/// The coordinator hears the same of a kill as of a crash. A processor gives up at a count of 3.
-#[test]
-#[should_panic(expected = "known issue 1320")]
-fn slow_kills_of_a_hanging_handler_do_not_count_against_its_event() {
-    let mut story = Story::new().unwrap();
-    let counts = ["a", "b", "c", "d"].map(|member| story.restart_and_call(member, &[0]).unwrap());
-    assert!(counts[3] < Some(3), "known issue 1320: {counts:?}");
-}

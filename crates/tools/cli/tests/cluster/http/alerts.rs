@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use kore_client::Start;
+use kore_client::{EventError, RetryPolicy, Start};
 use kore_local::Options;
 use kore_model::{Batch, Event};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -37,7 +37,7 @@ impl Prometheus {
             for wait in ["30s", "1m", "2m", "5m"] {
                 rules = rules.replace(&format!("for: {wait}"), "for: 1s");
             }
-            rules = rules.replace("[1m]", "[7s]");
+            rules = rules.replace("[1m]", "[7s]").replace("events[5m]", "events[7s]");
         }
         let tool = Tool::start(|dir, port| {
             std::fs::write(dir.join("prometheus.yml"), config).unwrap();
@@ -51,7 +51,7 @@ impl Prometheus {
         });
         let tool = tool.await;
         until("it is ready", async || tool.http.get("/-/ready").await.status == 200).await;
-        Self { tool, timeout: if is_real_time { 8 * TEST_TIMEOUT } else { TEST_TIMEOUT } }
+        Self { tool, timeout: if is_real_time { 12 * TEST_TIMEOUT } else { TEST_TIMEOUT } }
     }
 
     async fn query(&self, expression: &str) -> Vec<Value> {
@@ -103,6 +103,20 @@ async fn alerts_fire_for_a_slow_disk_a_lagging_group_a_dead_node_and_a_lost_quor
             .wait_until_firing(&format!(r#"alertname="KoreGroupLagging",group={group:?}"#))
             .await;
         prometheus.wait_for("max(kore_group_lag_events) == 12000").await;
+        prometheus.wait_until_firing(r#"alertname="KoreGroupStalled""#).await;
+        client.create_stream("dead", Some(1), Default::default()).await.unwrap();
+        let member = client.consumer(group, STREAM).join_processor(RetryPolicy::new("dead"));
+        let mut processor = member.await.unwrap();
+        let fail = async {
+            loop {
+                processor.process(async |_, _| Err(EventError::Retry("no".into()))).await.unwrap();
+            }
+        };
+        tokio::select! {
+            () = prometheus.wait_until_firing(r#"alertname="KoreGroupRetrying""#) => {}
+            () = fail => {}
+        }
+        processor.leave().await.unwrap();
         kore.client.reset_group(group, STREAM, Start::End).await.unwrap();
 
         let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();

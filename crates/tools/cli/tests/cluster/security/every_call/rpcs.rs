@@ -134,12 +134,6 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let ordered = MetadataChange::CreateOrderedTable { table: "new".into(), changes: None };
     let id = || RequestId::chosen("pay/7".into(), TEST_TIMEOUT);
     let (table, stream) = ("new".into(), TABLE.into());
-    let returned = kore_model::group::HandlerCall {
-        member: "member".into(),
-        stream: "payments".into(),
-        events: [].into(),
-        is_exclusive: false,
-    };
     let with_changes = MetadataChange::CreateTableWithChanges { table, stream, retention };
     let admin = Some("admin:cluster");
     let resume = SnapshotRequest {
@@ -165,7 +159,6 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Tail, Some("read:stream:payments")),
         (Rpc::Group(NativeGroupRequest::Describe), Some("read:group:ledger")),
         (Rpc::Group(NativeGroupRequest::FetchOffsets(Vec::new())), Some("read:group:ledger")),
-        (Rpc::Group(NativeGroupRequest::HandlerCall(returned)), Some("write:group:ledger")),
         (Rpc::Group(NativeGroupRequest::Leave("member".into())), Some("write:group:ledger")),
         (Rpc::Group(NativeGroupRequest::ResetOffsets(vec![position])), Some("write:group:ledger")),
         (Rpc::Group(NativeGroupRequest::Delete), Some("admin:group:ledger")),

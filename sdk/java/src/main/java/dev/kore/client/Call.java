@@ -146,7 +146,6 @@ abstract class Call<T> {
 
   private boolean hasTurn;
   private long lastSent;
-  private CallWatch[] watches = CallWatch.NONE;
 
   Call(Router router) {
     this.router = router;
@@ -233,10 +232,6 @@ abstract class Call<T> {
     retryCutoff = deadline - (timeout + hold) / 8;
     router.budget.earn();
     isRepeat = router.repeats.recognize(began, this);
-    watches = hold > 0 ? CallWatch.NONE : router.watches.toArray(CallWatch.NONE);
-    for (CallWatch watch : watches) {
-      watch.noteCall();
-    }
     attempt();
     return result;
   }
@@ -394,23 +389,14 @@ abstract class Call<T> {
           router.after(0, this::attempt);
           return;
         }
-        noteAnswer();
         value = decode(response);
       } catch (RuntimeException failure) {
-        noteAnswer();
         fail(failure);
         return;
       }
       decoded = value;
       deliver(() -> result.complete(value));
     }
-  }
-
-  private void noteAnswer() {
-    for (CallWatch watch : watches) {
-      watch.noteAnswer(began, copies, result.isDone());
-    }
-    watches = CallWatch.NONE;
   }
 
   static Reason reasonOf(UnknownOutcome outcome) {
@@ -430,7 +416,6 @@ abstract class Call<T> {
       deadline = began + Math.min((deadline - began) / Time.MS, spareMs) * Time.MS;
     }
     if (reason == Reason.TOO_OLD) {
-      noteAnswer();
       router.requestRefresh(ClusterMap.CONTROL);
       giveUp();
     } else {
@@ -563,7 +548,6 @@ abstract class Call<T> {
 
   /** Fails with the refusal, unless an earlier copy may have run. */
   private void refuse(NotAttemptedException refusal) {
-    noteAnswer();
     boolean isCertain = unknown == null || isRepeatable();
     fail(
         isCertain

@@ -1,9 +1,7 @@
 package dev.kore.client;
 
-import dev.kore.proto.v1.Crashes;
 import dev.kore.proto.v1.GroupRequest;
 import dev.kore.proto.v1.GroupResponse;
-import dev.kore.proto.v1.HandlerCall;
 import dev.kore.proto.v1.Page;
 import dev.kore.proto.v1.PartitionCommit;
 import dev.kore.proto.v1.StreamInfo;
@@ -34,7 +32,7 @@ public final class GroupConsumer implements AutoCloseable {
   /** Is raised by a new assignment, by fetched offsets and by pages. */
   private final Signal ready = new Signal();
 
-  private final Session session;
+  final Session session;
   private final Committer committer;
 
   final OwnedPartitions owned = new OwnedPartitions();
@@ -289,14 +287,6 @@ public final class GroupConsumer implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
-  }
-
-  Crashes announce(HandlerCall.Builder call) {
-    call.setStream(config.stream);
-    var request = GroupRequest.newBuilder().setGroup(config.group).setHandlerCall(call);
-    return Query.group(router, request, GroupResponse.ResponseCase.CRASHES)
-        .await(timeout)
-        .getCrashes();
   }
 
   private void sendLeave(long left) {

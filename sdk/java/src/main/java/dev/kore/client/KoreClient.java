@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  */
 public final class KoreClient implements AutoCloseable {
   private static final long JOIN_RETRY_DELAY_MS = 200;
+  private static final Duration FOR_EVER = Duration.ofDays(100 * 365);
 
   final Router router;
   private final long timeout;
@@ -357,9 +358,9 @@ public final class KoreClient implements AutoCloseable {
    * It leaves the group as it ends, unless the member is static.
    *
    * <p>If the handler fails or its batch is aborted, each half of the events is tried by itself,
-   * until the event at fault is found. That event holds up only its own partition. After the
-   * policy's last attempt it is appended to the dead-letter stream, in the same commit as its
-   * offset. An outage or a rebalance never counts as an attempt. Failures are logged with {@link
+   * until the event at fault is found. That event holds up only its own partition. It is retried
+   * until it succeeds, or the handler throws {@link Handler.DeadLetterException}. The handler can
+   * judge that by the record's attempt and last error. Failures are logged with {@link
    * System.Logger}.
    *
    * @throws KoreException for a failure that every event would meet, such as a missing table or
@@ -372,7 +373,7 @@ public final class KoreClient implements AutoCloseable {
           "a processor needs another stream for its dead letters, and no automatic commits");
     }
     try (GroupConsumer consumer = joinThroughOutage(config, policy)) {
-      new Processor(router, consumer, config, policy, handler).run();
+      new Processor(consumer, config, policy, handler).run();
     }
   }
 
@@ -380,7 +381,7 @@ public final class KoreClient implements AutoCloseable {
       throws InterruptedException {
     while (true) {
       try {
-        Metadata.stream(router, policy.deadLetters(), timeout);
+        keepDeadLetters(policy.deadLetters());
         return join(config);
       } catch (KoreException e) {
         if (!e.isRetryable()) {
@@ -391,6 +392,36 @@ public final class KoreClient implements AutoCloseable {
             "A processor could not yet join " + config.group + ": " + e.getMessage());
       }
       Thread.sleep(JOIN_RETRY_DELAY_MS);
+    }
+  }
+
+  /** Makes a stream that has the default retention keep its events for ever. */
+  private void keepDeadLetters(String name) {
+    long defaultMs = StreamConfig.DEFAULT.retention().toMillis();
+    var stream = Metadata.stream(router, name, timeout);
+    if (stream.getRetention().getAgeMs() != defaultMs) {
+      return;
+    }
+    var alter =
+        AlterClusterRequest.AlterStream.newBuilder()
+            .setName(name)
+            .setRetention(stream.getRetention().toBuilder().setAgeMs(FOR_EVER.toMillis()))
+            .setIfRevision(stream.getRevision());
+    try {
+      Metadata.change(router, AlterClusterRequest.newBuilder().setAlterStream(alter), timeout);
+    } catch (NotAttemptedException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      // Another member may have been first.
+      if (Metadata.stream(router, name, timeout).getRetention().getAgeMs() == defaultMs) {
+        throw NotAttemptedException.invalid(
+            Reason.MALFORMED,
+            "dead letters would expire after 7 days: run `kore stream alter "
+                + name
+                + " --retention forever`, which this client could not do: "
+                + e.getMessage());
+      }
     }
   }
 

@@ -38,9 +38,6 @@ final class OwnedPartitions {
     /** A seek since a commit failed. The rewind goes here, and not to the committed offset. */
     Long sought;
 
-    /** Set once a processor has committed events here, past all that were in a crash. */
-    boolean isPastCrashes;
-
     Owned(int generation) {
       this.generation = generation;
     }
@@ -260,5 +257,11 @@ final class OwnedPartitions {
     if (owned != null) {
       owned.isInitialized = false;
     }
+  }
+
+  /** Whether the member owns the partition, and does not know that this event is committed. */
+  boolean awaits(int partition, long offset) {
+    Owned owned = partitions.get(partition);
+    return owned != null && owned.committed <= offset;
   }
 }

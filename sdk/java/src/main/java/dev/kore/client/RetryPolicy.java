@@ -6,30 +6,22 @@ import java.util.Objects;
 /**
  * Says what {@link KoreClient#process} does with an event that fails.
  *
- * @param deadLetters the stream for the events that it gives up on, which must exist
- * @param attempts how many times an event is tried by itself; failures are counted in each process,
- *     and crashes by the group, which allows for at least 3 and at most 100
+ * @param deadLetters the stream for the events that the handler gives up on, which must exist; if
+ *     it has the default retention of seven days, the processor changes that to for ever
  * @param backoff the wait after the first attempt, which doubles up to {@code backoffMax}
  */
-public record RetryPolicy(String deadLetters, int attempts, Duration backoff, Duration backoffMax) {
+public record RetryPolicy(String deadLetters, Duration backoff, Duration backoffMax) {
   public RetryPolicy {
     Objects.requireNonNull(deadLetters);
-    if (attempts < 1) {
-      throw new IllegalArgumentException("an event needs an attempt");
-    }
   }
 
-  /** Returns a policy of 5 attempts, with a backoff from 100 ms to 30 seconds. */
+  /** Returns a policy with a backoff from 100 ms to 30 seconds. */
   public static RetryPolicy deadLettersTo(String stream) {
-    return new RetryPolicy(stream, 5, Duration.ofMillis(100), Duration.ofSeconds(30));
-  }
-
-  public RetryPolicy withAttempts(int count) {
-    return new RetryPolicy(deadLetters, count, backoff, backoffMax);
+    return new RetryPolicy(stream, Duration.ofMillis(100), Duration.ofSeconds(30));
   }
 
   public RetryPolicy withBackoff(Duration first, Duration longest) {
-    return new RetryPolicy(deadLetters, attempts, first, longest);
+    return new RetryPolicy(deadLetters, first, longest);
   }
 
   long pauseAfter(int attempt) {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -51,7 +50,6 @@ final class Router {
   final HotHomes hotHomes = new HotHomes();
   final RetryBudget budget = new RetryBudget();
   final RepeatPacer repeats = new RepeatPacer(this);
-  final List<CallWatch> watches = new CopyOnWriteArrayList<>();
   final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   volatile ClusterMap map;
   volatile boolean isClosed;

@@ -1,6 +1,7 @@
 package dev.kore.client;
 
 import dev.kore.proto.v1.ClientInfo;
+import dev.kore.proto.v1.EventRetry;
 import dev.kore.proto.v1.GroupHeartbeat;
 import dev.kore.proto.v1.GroupRequest;
 import dev.kore.proto.v1.GroupResponse;
@@ -50,6 +51,9 @@ final class Session {
 
   /** When the last poll ended, or 0 during a poll. */
   volatile long idleSince;
+
+  /** The events that a processor is retrying, which each heartbeat reports. */
+  volatile Map<Integer, EventRetry> retries = Map.of();
 
   /**
    * The longest time between two polls. After a removal the member asks for a release timeout that
@@ -162,6 +166,7 @@ final class Session {
             .setSessionTimeoutMs(millis(config.sessionTimeout))
             .setReleaseTimeoutMs(Math.max(millis(config.releaseTimeout), neededMs))
             .setKnownGeneration(known.generation)
+            .putAllRetries(retries)
             .setReplaces(replaces)
             .setIsRejoin(wasRemoved);
     long since = idleSince;

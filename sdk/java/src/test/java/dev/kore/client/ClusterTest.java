@@ -340,31 +340,30 @@ class ClusterTest {
   }
 
   @Test
-  void anEventThatKeepsFailingBecomesADeadLetter() throws Exception {
+  void anEventThatTheHandlerGivesUpOnBecomesADeadLetter() throws Exception {
     client.createStream(name + ".dead", StreamConfig.DEFAULT.withPartitions(1));
     publish(0, "1", "bad", "2");
     publish(1, "4", "8");
     Key sum = Key.of(name, "sum");
     var policy =
         RetryPolicy.deadLettersTo(name + ".dead")
-            .withAttempts(3)
             .withBackoff(Duration.ofMillis(5), Duration.ofMillis(20));
+    Handler handler =
+        records -> {
+          if (records.get(0).attempt() == 8
+              && records.get(0).lastError() instanceof NumberFormatException) {
+            throw new Handler.DeadLetterException("it is no number");
+          }
+          var amounts = records.stream().mapToLong(it -> Long.parseLong(takeText(it.event())));
+          return new Batch().add(sum, amounts.sum());
+        };
     var ended = new CompletableFuture<Exception>();
     Thread processor =
         Threads.start(
             "test-processor",
             () -> {
               try {
-                client.process(
-                    new GroupConfig(name, name),
-                    policy,
-                    records ->
-                        new Batch()
-                            .add(
-                                sum,
-                                records.stream()
-                                    .mapToLong(it -> Long.parseLong(takeText(it.event())))
-                                    .sum()));
+                client.process(new GroupConfig(name, name), policy, handler);
               } catch (InterruptedException | RuntimeException e) {
                 ended.complete(e);
               }
@@ -379,7 +378,7 @@ class ClusterTest {
       Event letter = tail.poll(TIMEOUT).get(0).event();
       assertEquals("bad", letter.text());
       assertEquals(
-          List.of(name, "0", "1", name, "3"),
+          List.of(name, "0", "1", name, "8"),
           letter.headers().stream().limit(5).map(Event.Header::text).toList());
     }
   }

@@ -233,13 +233,18 @@ public final class Driver {
     Handler handler =
         records -> {
           var batch = new Batch();
+          var first = records.get(0);
+          if (first.lastError() != null
+              && first.attempt() == Values.number(request, "gives_up_at")) {
+            throw new Handler.DeadLetterException("after " + first.lastError());
+          }
           if (request.get("stops").getAsBoolean()) {
             Thread.currentThread().interrupt();
             Thread.sleep(Long.MAX_VALUE);
           }
           if (request.get("has_outage").getAsBoolean()) {
             client.commit(batch.add(Key.of(table, "outage"), 1));
-            throw new Handler.TemporaryException("an outage", null);
+            throw new IllegalStateException("an outage");
           }
           for (var it : records) {
             if (it.event().text().equals("crash")) {
@@ -268,31 +273,23 @@ public final class Driver {
               var scan = Scan.of("scanned").reversed().from("a").to("z");
               cursor.ifPresent(row -> client.scanPage(scan, 1, row.text()));
             }
-            long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
-            while (it.event().text().equals("stuck")) {
-              var lookup = client.getAsync(Key.of(table, "never"));
-              lookup.orTimeout(deadline - System.nanoTime(), TimeUnit.NANOSECONDS).join();
-            }
-            boolean hangs = it.event().text().equals("hang");
-            if (hangs || it.event().text().equals("slow")) {
+            if (it.event().text().equals("slow")) {
               client.commitAsync(new Batch().add(Key.of(table, "calls"), 1));
-              Thread.sleep(hangs ? 3_600_000 : 2000);
+              Thread.sleep(2000);
             }
             batch.add(Key.of(table, it.event().text()), 1);
           }
           return batch;
         };
     var policy = RetryPolicy.deadLettersTo(Values.text(request, "dead_letters"));
-    int attempts = (int) Values.number(request, "attempts");
     GroupConfig config = member(request).instance("only");
     try {
-      client.process(config, policy.withAttempts(attempts), handler);
+      client.process(
+          config, policy.withBackoff(Duration.ofMillis(100), Duration.ofMillis(200)), handler);
     } catch (InterruptedException stopped) {
       // Only the handler interrupts this thread.
     } catch (StackOverflowError crash) {
-      if (!request.get("survives").getAsBoolean()) {
-        Runtime.getRuntime().halt(1);
-      }
+      Runtime.getRuntime().halt(1);
     }
   }
 
