@@ -60,7 +60,8 @@ Read these five first:
 | [backup-marker](backup-marker.md) | How does a backup know that its directory is the right one? | `kore backup init` leaves a marker on the volume. A look at `/etc/fstab` missed every other kind of mount. | Stands. |
 | [continuous-backup](continuous-backup.md) | How is a cluster restored to any time? | Replicas keep their entries for a few seconds, and a backup stores them between cuts. A restore replays them from a base. | Stands. |
 | [one-cut](one-cut.md) | How is a promotion decided once? | A promotion is a record that only grows, and a write counts only once the store has shown it. | Stands. |
-| [lost-site](lost-site.md) | What stops a lost site that returns? | A cluster that has a standby changes no data without a site lease. | Stands. |
+| [lost-site](lost-site.md) | What stops a lost site that returns? | A lease that a majority renews by itself. | Replaced by [site-lease](site-lease.md). |
+| [site-lease](site-lease.md) | What keeps two sites from both committing? | A lease that `follow` or all the standby's machines renew, and that a promotion waits out. | Stands. |
 | [two-copies](two-copies.md) | What if two copies of one disk start on two sides of a cut? | A node names in advance the one peer that may attest, and a backup. | Replaced by `flush-record`. |
 | [trust-disk](trust-disk.md) | What if an operator trusts a disk that did forget? | The group jumps to a new epoch of terms, and replicas that diverged start over. | Stands. |
 | [lost-majority](lost-majority.md) | What if a majority is gone for good? | One command fences the lost nodes, and has each group's best survivor go on alone. | Stands. |

@@ -1,6 +1,6 @@
 # A lost site that returns
 
-**A cluster that has a standby changes no data without a site lease, which a majority of its nodes keeps up by itself.** The options were compared by argument.
+**A cluster that has a standby changes no data without a site lease, which a majority of its nodes keeps up by itself.** The options were compared by argument. [Another lease](site-lease.md) has since replaced it.
 
 | option | covers | costs |
 |---|---|---|

@@ -121,7 +121,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 78. A crashed coordinator or client leaves nothing stuck, with no need for the dead node or an operator. An undecided batch holds up nobody else's events. When faults end, no batch is left holding a key. *(brief; README; guarantees, Recovery)*
 79. A follower that rejoins catches up in one pass under load, if its disk and network are faster than the writes. When faults end, every replica catches up, with all retained events. *(brief; architecture, On disk; guarantees, Recovery)*
 80. Failover under a key with 30% of the traffic does not feed on its retries, and 45 holds throughout. A killed leader pauses writes for about 0.1 s, and a frozen one for under a second. *(brief; README; protocol)*
-81. A partition whose majority is healthy commits and delivers, whatever has become of the others. Reads, writes and failover go on while the control group is down, except for a new stream's first keyed event, calls that must know all of a stream's partitions, and on a secured cluster every user but root. *(guarantees, Recovery and What is not promised; architecture, opening)*
+81. A partition whose majority is healthy commits and delivers, whatever has become of the others, while its leader has any site lease that it needs. Reads, writes and failover go on while the control group is down, except for a new stream's first keyed event, calls that must know all of a stream's partitions, and on a secured cluster every user but root. *(guarantees, Recovery and What is not promised; architecture, opening)*
 82. When an accident ends, so does the outage, with no operator and no loss: after kills, pauses, cuts (one-way too), power cuts of all nodes in any order, wrong clocks, a changed address or a slow node. A stop of all machines without synchronised clocks, or a pause of all, needs `accept-clocks`, and a late volume needs a restart of its node. *(guarantees, Recovery; restarts; clocks, The rule; runbooks, KoreClusterDown)*
 83. A node that is killed, however often, or stopped cleanly, and started beside a dead machine or a lost disk serves again with no operator. That holds if it keeps its flush record: its machine has not rebooted or been paused, it has the same path and `/dev/shm`, and it had once caught up. *(guarantees, Recovery; restarts, When a restarted node waits; CHANGELOG, What you will notice)*
 84. Nodes that boot before their volumes wait, and retire no member, and the real disks are taken back. A replacement prints `ready` only once it has copied the old member's partitions. `kore serve` never founds a cluster. *(restarts, opening and Replace a disk; CHANGELOG, What breaks)*
@@ -296,12 +296,12 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 
 ## AC. A second site
 
-205. A standby is always at one instant of the first cluster, so no batch is torn. It serves nothing until it is promoted, and commits never wait for it. *(second-site, opening)*
+205. A standby is always at one instant of the first cluster, so no batch is torn. It serves nothing until it is promoted, and commits never wait for it. While all its machines run, the first site serves without `follow` and the store. *(second-site, opening; The site lease)*
 206. After a planned switch the standby has every batch that the first cluster ever acknowledged. Request IDs and groups' offsets are kept, and open Kafka transactions are aborted. *(second-site, A planned switch)*
-207. A fenced cluster commits nothing more, even after a restart. It refuses each new batch with a reason that names the standby, and its status shows the fence. It still serves gets, events and retries of committed batches. *(second-site, A planned switch)*
+207. A fenced cluster commits nothing more, even after a restart. It refuses each new batch with a reason that names the standby, and its status shows the fence. It serves no reads, and is not ready. *(second-site, A planned switch)*
 208. No key expires on a fenced cluster, so a timer fires only on the standby. A get or a scan of an overdue key fails there. *(second-site, A planned switch)*
 209. If the fence does not come within `--wait`, `promote` fails and its request stays, to be run again or withdrawn by `cancel`. Only a `follow` with `admin:backup` can fence. *(second-site, A planned switch; Setting it up)*
-210. `promote --site-is-lost` prints a time, and the standby has every batch that was acknowledged before then. The first cluster is fenced once its `follow` reaches both it and the store, and the backup then has what the standby lacks. *(second-site, The first site is lost)*
+210. `promote --site-is-lost` prints a time, and the standby has every batch that was acknowledged before then. From then on the first cluster serves nothing, even if it is only cut off. It is fenced once its `follow` reaches both it and the store, and the backup then has what the standby lacks. *(second-site, The first site is lost)*
 211. `standby run` succeeds only at the promotion. A promotion while it copies again, after its restart or a gap, loses no more. It deletes only what it wrote itself. *(second-site, Setting it up)*
 212. The same steps, with a new location, switch back. *(second-site, The way back)*
 

@@ -467,7 +467,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1450-promote-outlives-cancel](bug-1450-promote-outlives-cancel.md) | A `promote` that was checking the base went on after a `cancel`. | It ends if a cancellation takes its step. | Fixed. |
 | [bug-1451-damaged-point-defeats-fall-back](bug-1451-damaged-point-defeats-fall-back.md) | A damaged newest point blocked a lost site's promotion. | `fall-back` covers the point itself. | Fixed. |
 | [bug-1452-export-of-a-cut-in-doubt](bug-1452-export-of-a-cut-in-doubt.md) | `backup export` of a cut in a doubt gave early expiry times, and exited with 0. | It prints every row, and fails. | Fixed. |
-| [bug-1453-cut-off-site-takes-writes](bug-1453-cut-off-site-takes-writes.md) | A site that is only cut off takes writes after the promotion. | None keeps the other promises. | Open. |
+| [bug-1453-cut-off-site-takes-writes](bug-1453-cut-off-site-takes-writes.md) | A site that is only cut off takes writes after the promotion. | A lease that the promotion waits out. | Fixed. |
 | [bug-1454-backup-on-a-bare-mount-point](bug-1454-backup-on-a-bare-mount-point.md) | A backup that starts on a bare mount point writes there. | A directory needs the marker of `kore backup init`. | Fixed. |
 | [bug-1455-standby-empties-itself-at-a-gap](bug-1455-standby-empties-itself-at-a-gap.md) | At a gap, a standby emptied itself before it had read the new base. | It checks the base first. | Fixed. |
 | [bug-1650-read-from-a-time-after-late-ntp](bug-1650-read-from-a-time-after-late-ntp.md) | After a reboot with late NTP, a read from a time began too early. | The believed stop bounds the doubt's dates. | Fixed. |

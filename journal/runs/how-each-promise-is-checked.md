@@ -218,10 +218,10 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 204 | in part | `a_damaged_or_incomplete_backup_is_refused`, `an_incremental_backup_in_s3_restores_to_a_larger_cluster` |  |
 | 205 | in part | borrowed `backup-torn`, `backup-lacks`, `restored-ids` |  |
 | 206 | in part | borrowed `backup-torn`, `backup-lacks`, `restored-ids` |  |
-| 207 | in part | rule `fenced-commits` |  |
+| 207 | in part | rules `fenced-commits`, `fenced-reads` |  |
 | 208 | in part | rule `fenced-expires` |  |
 | 209 | in part | rule `promoted-unfenced` | 2111 |
-| 210 | in part | `a_standby_outlasts_a_gap_and_a_lost_site_which_is_fenced_when_it_returns` | 1453 |
+| 210 | in part | `a_standby_outlasts_a_gap_and_a_lost_site_which_is_fenced_when_it_returns`, `a_site_that_keeps_running_while_cut_off_takes_no_write_after_the_promotion` |  |
 | 211 | in part | rule `standby-fails` |  |
 | 212 | checked | `a_planned_switch_to_the_standby_and_back_loses_nothing` |  |
 | 213 | checked | `every_form_of_a_file_gives_the_same_rows`, `named_columns_give_the_value_routing_key_and_expiry` |  |

@@ -120,12 +120,14 @@ func (m *Nemesis) acceptClocks() {
 
 // The continuous backup, and the standby.
 
+const siteLease = 20 * second
+
 func (m *Nemesis) follow() {
 	m.follower = m.rig.spawn("follow", "backup", "follow", followStore, "--every=500ms", "--base-every=1m")
 }
 
 func (m *Nemesis) standBy() {
-	words := []string{"standby", "run", followStore, "--nodes", addresses(m.rig.nodes[:3]), "--replicas=3"}
+	words := []string{"standby", "run", followStore, "--nodes", addresses(m.rig.nodes[:3]), "--replicas=3", "--lease=" + siteLease.String()}
 	for _, n := range m.rig.nodes[:3] {
 		words = append(words, "--into", fmt.Sprintf("%s=%s/%v", n.address(), standbyDirs, n))
 	}
@@ -171,6 +173,9 @@ func (m *Nemesis) restartFollowers() {
 func (m *Nemesis) pauseFollower() {
 	m.rig.fault("pause kore backup follow")
 	m.follower.Process.Signal(unix.SIGSTOP)
+	if m.standby != nil {
+		time.Sleep(siteLease) // Only the standby renews the lease meanwhile.
+	}
 	m.wait(3, 6)
 	m.expectService("follow-stops-writes", m.allParts(), m.rig.members())
 	if m.standby != nil {

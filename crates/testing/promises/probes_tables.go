@@ -169,6 +169,10 @@ func (m *Nemesis) setTimerForFence() (check func()) {
 	put := m.askWeb("batch", []object{{"put": object{"table": table, "key": "timer", "value": "set", "ttl": ttl.String()}}})
 	due := now() + ttl
 	return func() {
+		for _, path := range []string{"tables/" + table + "/keys/other?timeout=500ms", "tables/" + table + "/keys/timer?timeout=500ms"} {
+			get := m.askWeb(path, nil)
+			m.h.expect("fenced-reads", get.Status != 200 && get.Reason != "absent", "a fenced cluster answered a get with %s", get.Text)
+		}
 		if put.Status == 200 && now() < sent+ttl-clockSlack {
 			time.Sleep(due + clockSlack - now())
 			get := m.askWeb("tables/"+table+"/keys/timer?timeout=500ms", nil)

@@ -115,6 +115,7 @@ var rules = map[string][]int{
 	"follow-fails":               {195, 198},
 	"standby-fails":              {211},
 	"fenced-commits":             {207},
+	"fenced-reads":               {207},
 	"no-token":                   {100},
 	"rights":                     {101},
 	"private-ids":                {102},

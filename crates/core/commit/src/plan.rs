@@ -351,11 +351,6 @@ impl BatchPlan {
         self.home_partition
     }
 
-    /// Whether it leaves no trace. A batch that writes away from home has a request ID.
-    pub fn only_reads(&self) -> bool {
-        self.id.is_none() && !self.sub_batch(&self.own).writes()
-    }
-
     pub fn home(&self) -> RaftGroupId {
         self.own.partition
     }

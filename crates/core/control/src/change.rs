@@ -245,7 +245,7 @@ impl ClusterMap {
             MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,
             MetadataChange::ReportKey { node, key } => self.report_key(node, key),
             MetadataChange::RecordTear { partition, tear } => self.tears.record(partition, tear),
-            MetadataChange::Standby(change) => self.standby.apply(change),
+            MetadataChange::Standby(change) => self.standby.apply(&change),
             MetadataChange::ClearTears => self.tears.clear(),
             MetadataChange::EnableTier(id) => self.tier = self.tier.or(Some(id)),
             MetadataChange::TrustDisks(is_on) => self.trusts_disks = is_on,

@@ -1,9 +1,11 @@
-//! What a cluster's map records of its standby. See `journal/lost-site.md`.
+//! What a cluster's map records of its standby. See `journal/site-lease.md`.
 //!
 //! A standby gets the tables, streams and users from the map of its last restore point. So that point
 //! is final only once the map is fenced too, and refuses every change of those.
 
-use kore_model::{FenceChange, PromotionId};
+use std::time::Duration;
+
+use kore_model::{FenceChange, Instant, NotAttempted, PromotionId};
 use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;
@@ -14,13 +16,55 @@ pub struct StandbyState {
     pub exists: bool,
     /// The map's side of the fence. Each Raft group has its own, which stops the commits.
     fenced_for: Vec<PromotionId>,
+    /// The lease of each location that has a standby. A node serves only while it holds them all.
+    #[serde(default)]
+    pub leases: Vec<SiteLeaseTerms>,
+}
+
+/// Identifies one location's site lease. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SiteLeaseId(pub u64);
+
+/// How long a grant of a site lease lasts, and which of the standby's directories may give one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteLeaseTerms {
+    pub id: SiteLeaseId,
+    pub length: Duration,
+    /// For each node of the standby, the first [`Seat::holder`] that still counts. None ever falls.
+    pub holders: Vec<u32>,
+}
+
+/// One directory's place among those that renew a site lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The place of its node in the standby, from 0.
+    pub node: usize,
+    /// How many other directories have renewed for that node before it.
+    pub holder: u32,
+}
+
+/// Who says that no promotion has ended a site lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grantor {
+    /// The location's continuous backup, which has read the store.
+    Follower(SiteLeaseTerms),
+    Standby(SiteLeaseId, Seat),
 }
 
 /// What a continuous backup has found in its store, or an operator knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StandbyChange {
     Fence(FenceChange),
+    /// `false` ends the need for every lease. Only earlier releases logged `true`.
     Exists(bool),
+    RequireLease(SiteLeaseTerms),
+    ForgetLease(SiteLeaseId),
+}
+
+impl SiteLeaseTerms {
+    pub fn admits(&self, seat: Seat) -> bool {
+        self.holders.get(seat.node).is_some_and(|&first| seat.holder >= first)
+    }
 }
 
 impl StandbyState {
@@ -28,18 +72,62 @@ impl StandbyState {
         !self.fenced_for.is_empty()
     }
 
-    /// Whether the change would do nothing.
-    pub fn has(&self, change: StandbyChange) -> bool {
-        match change {
-            StandbyChange::Fence(change) => change.is_applied_to(&self.fenced_for),
-            StandbyChange::Exists(exists) => self.exists == exists,
+    pub fn lease(&self, id: SiteLeaseId) -> Option<&SiteLeaseTerms> {
+        self.leases.iter().find(|it| it.id == id)
+    }
+
+    /// Whether the standby may be serving, for all that a node knows whose leases last until `lease_ends`.
+    pub fn has_lapsed(&self, lease_ends: Instant, now: impl FnOnce() -> Instant) -> bool {
+        self.exists && now() >= lease_ends
+    }
+
+    /// Why such a node may show a client no data, if it may not.
+    pub fn refusal(
+        &self,
+        lease_ends: Instant,
+        now: impl FnOnce() -> Instant,
+    ) -> Option<NotAttempted> {
+        match self.is_fenced() {
+            true => Some(FenceChange::refusal()),
+            false => self
+                .has_lapsed(lease_ends, now)
+                .then_some(NotAttempted::Unavailable { partition: None }),
         }
     }
 
-    pub(crate) fn apply(&mut self, change: StandbyChange) {
-        match change {
+    /// Whether the change would do nothing.
+    pub fn has(&self, change: &StandbyChange) -> bool {
+        if let StandbyChange::Fence(change) = change {
+            return change.is_applied_to(&self.fenced_for);
+        }
+        let mut changed = self.clone();
+        changed.apply(change);
+        changed == *self
+    }
+
+    pub(crate) fn apply(&mut self, change: &StandbyChange) {
+        match *change {
             StandbyChange::Fence(change) => change.apply_to(&mut self.fenced_for),
-            StandbyChange::Exists(exists) => self.exists = exists,
+            StandbyChange::Exists(exists) => {
+                self.exists = exists;
+                self.leases.retain(|_| exists);
+            }
+            StandbyChange::RequireLease(ref terms) => {
+                self.exists = true;
+                let Some(known) = self.leases.iter_mut().find(|it| it.id == terms.id) else {
+                    return self.leases.push(terms.clone());
+                };
+                known.holders.resize(known.holders.len().max(terms.holders.len()), 0);
+                known
+                    .holders
+                    .iter_mut()
+                    .zip(&terms.holders)
+                    .for_each(|(it, new)| *it = *new.max(it));
+            }
+            StandbyChange::ForgetLease(id) => {
+                self.leases.retain(|it| it.id != id);
+                self.exists = !self.leases.is_empty();
+            }
         }
     }
 }

@@ -53,9 +53,9 @@ pub enum FenceChange {
 }
 
 impl FenceChange {
-    /// What a change that meets a fence is told.
+    /// What a request that meets a fence is told.
     pub fn refusal() -> NotAttempted {
-        let why = "this cluster commits nothing more, because its standby is taking over: use that";
+        let why = "this cluster serves nothing more, because its standby is taking over: use that";
         Invalid::Malformed(why.into()).into()
     }
 

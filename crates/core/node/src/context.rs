@@ -154,14 +154,35 @@ impl Context<'_> {
         self.state.config.id
     }
 
-    pub fn has_site_lease(&self) -> bool {
-        self.now.instant < self.state.site_lease_ends
+    /// Why we may serve no client, if the standby is taking over or may have.
+    pub fn site_refusal(&self) -> Option<NotAttempted> {
+        self.state.map.standby.refusal(self.state.site_lease_ends, || self.now.instant)
     }
 
-    /// Whether we must change no data, because the standby is taking over or may have.
+    /// Whether we must change no data, for that reason.
     pub fn defers_to_standby(&self) -> bool {
-        let standby = &self.state.map.standby;
-        standby.is_fenced() || standby.exists && !self.has_site_lease()
+        self.state.map.standby.is_fenced() || self.has_site_lease_lapsed()
+    }
+
+    pub fn has_site_lease_lapsed(&self) -> bool {
+        self.state.map.standby.has_lapsed(self.state.site_lease_ends, || self.now.instant)
+    }
+
+    /// A request may have begun under the lease, and then waited through a promotion. A fence hides no
+    /// outcome while the lease lasts, since a standby that has taken over by then has them all.
+    #[cold]
+    fn withhold_for_standby(&self, response: Response) -> Response {
+        match response {
+            Response::Final(_) | Response::Replayed(_) if self.has_site_lease_lapsed() => {
+                Response::Unknown(kore_model::UnknownOutcome::Interrupted)
+            }
+            Response::Row(_)
+            | Response::Unconfirmed(_)
+            | Response::NoOutcome
+            | Response::Scanned(_)
+            | Response::Snapshot(_) => self.site_refusal().map_or(response, Response::NotAttempted),
+            response => response,
+        }
     }
 
     pub fn status(&self, replicas: Vec<LocalReplicaStatus>) -> WorkerStatus {
@@ -334,7 +355,10 @@ impl Context<'_> {
         self.effects.push(Effect::Forward { to, input: input.into() });
     }
 
-    pub fn reply(&mut self, caller: Caller, response: Response) {
+    pub fn reply(&mut self, caller: Caller, mut response: Response) {
+        if self.defers_to_standby() {
+            response = self.withhold_for_standby(response);
+        }
         self.effects.push(Effect::Reply { caller, response });
     }
 

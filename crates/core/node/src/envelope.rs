@@ -45,18 +45,13 @@ pub(crate) enum PeerMessage {
     /// The answer to a `Ping`.
     Pong,
     /// Announces a busy partition's new leader to the nodes that have no replica of it.
-    Elected {
-        term: Term,
-    },
+    Elected { term: Term },
     /// The changes that make a newer cluster map of the receiver's, between system workers.
     MapChanges(Box<MapChanges>),
     /// Asks the control group's leader which version of the map is current.
     MapQuestion(MapQuestion),
     /// A map of this version has every change that was acknowledged before the question.
-    MapAnswer {
-        question: MapQuestion,
-        version: u64,
-    },
+    MapAnswer { question: MapQuestion, version: u64 },
     /// Passes between the event stores of two nodes, by way of their system workers.
     Compaction(Vec<CompactionProgress>),
     /// Makes a system worker's connection carry packets of full size. Only drivers send it.
@@ -70,8 +65,6 @@ pub(crate) enum PeerMessage {
     NumberingAnswer(u64),
     /// Tells the control group's leader of a torn batch that the map does not know of.
     Tear(RaftGroupId, u64),
-    SiteLeaseQuestion(message::SiteLeaseQuestion),
-    SiteLeaseAnswer(message::SiteLeaseQuestion, bool),
 }
 
 /// A two-phase commit message, with what is needed to route its answer.

@@ -149,8 +149,8 @@ pub enum Input {
     /// Tells the system worker the fractions of recent packets that were sent again, and that
     /// arrived out of order, whenever either changes.
     PacketLoss { ppm: u32, out_of_order_ppm: u32 },
-    /// Tells the system worker that nobody had asked for the standby's promotion by this instant.
-    GrantSiteLease { as_of: Instant },
+    /// Tells the system worker that the grantor knew of no promotion at some time after this instant.
+    GrantSiteLease { as_of: Instant, grantor: Box<kore_control::Grantor> },
     /// Tells every worker that the process will soon end. Its groups transfer their leadership
     /// where they can, and do not take it back.
     Stopping,
@@ -325,6 +325,8 @@ pub enum Effect {
     MapCurrent {
         as_of: Instant,
     },
+    /// The node's site leases now end at this instant. It comes ahead of a map that changes that.
+    SiteLease(Instant),
     /// Says whether a node is now near its memory limit, for the group coordinator.
     ShortOfMemory(NodeId, bool),
     /// Passes on a node's last [`Input::StagingRoom`].

@@ -55,6 +55,14 @@ pub enum Error {
     NoPromotion,
     #[error("the standby has been promoted, and may be serving")]
     Promoted,
+    #[error("a promotion has been asked for at that location, so its standby may be serving")]
+    Promoting,
+    #[error("a standby with other flags has been promoted from that location, and may be serving")]
+    OtherPromoted,
+    #[error(
+        "a standby with other flags renews it; to replace that one, run `kore standby forget LOCATION`"
+    )]
+    OtherRenewers,
     #[error("node {0} has been promoted in another directory, and may have served from that")]
     NodePromoted(kore_model::NodeId),
     /// One try at a restore point has failed.

@@ -32,8 +32,8 @@ pub use create::{Options, create};
 pub use error::Error;
 pub use load::{Verified, verify};
 pub use log::{
-    ChosenCut, LogStart, OnDamage, Promoter, Promotion, Schedule, StandbyCursor, StandbyStep,
-    Window, follow, forget_standby,
+    ChosenCut, LeaseWait, LeasedSite, LogStart, OnDamage, Promoter, Promotion, Renewer, Schedule,
+    SiteLease, StandbyCursor, StandbyStep, Window, follow, forget_standby,
 };
 pub use manifest::{Manifest, Object};
 pub use regroup::Regrouping;

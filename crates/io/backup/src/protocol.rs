@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use kore_control::{ClusterMap, StandbyChange};
+use kore_control::{ClusterMap, Grantor, StandbyChange};
 use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
@@ -36,8 +36,8 @@ pub enum NodeRequest {
     /// Has the control group's leader change the map. Any node is done once its map has that.
     Standby(StandbyChange),
     Ticket,
-    /// Says that there is a standby, and that the store had no promotion after this ticket was issued.
-    NotPromoted(LeaseTicket),
+    /// Extends the node's site lease from this ticket. A follower's is done once the node's map has its terms.
+    GrantLease(LeaseTicket, Grantor),
     /// Asks what an earlier release's events take on the node. Their partitions' leader uses it.
     Sizes(Vec<SizeQuestion>),
 }
@@ -128,7 +128,7 @@ impl NodeRequest {
     pub fn needs_right_to_fence(&self) -> bool {
         match self {
             Self::Steps(steps) => steps.iter().any(|(_, step)| step.changes_fence()),
-            Self::Standby(_) | Self::Ticket | Self::NotPromoted(_) => true,
+            Self::Standby(_) | Self::Ticket | Self::GrantLease(..) => true,
             Self::Map
             | Self::ReadFile(_)
             | Self::ReadEvents(_)

@@ -396,13 +396,13 @@ impl Display for Problem {
             ProblemCause::Fenced => {
                 write!(
                     f,
-                    "A standby is taking over, so a fence stops all commits in {groups}.\n  "
+                    "A standby is taking over, or the site lease has ended, so no client is served in {groups}.\n  "
                 )?;
                 write!(
                     f,
-                    "Move the clients to it. If it has not been promoted, `kore standby cancel` lifts the fence.\n  \
-                     After a stop of most nodes a promotion is assumed, until `kore backup follow` has read the store \
-                     or you run `kore standby forget`."
+                    "If it was promoted, move the clients to it. If not, `kore standby cancel` lifts a fence, and \
+                     `kore backup follow` renews the lease.\n  \
+                     With no store and no standby, `kore standby forget` lets the cluster go on."
                 )
             }
             ProblemCause::TornBatches => {

@@ -45,6 +45,12 @@ impl Connection {
         self.open_at(self.servers()).await
     }
 
+    /// Connects to these nodes, or to any that the user has named.
+    pub async fn open_also_at(&self, mut servers: Vec<String>) -> Result<Client, Failure> {
+        servers.extend(self.servers.iter().cloned());
+        self.open_at(servers).await
+    }
+
     pub fn uses_tls(&self) -> bool {
         self.ca.is_some()
     }

@@ -25,6 +25,7 @@ mod serve;
 mod standby;
 mod stream;
 mod table;
+mod tokens;
 mod user;
 
 use std::io::Write;

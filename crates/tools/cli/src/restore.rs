@@ -90,6 +90,10 @@ impl Args {
         let directories = self.cluster.into.into_iter().map(|(_, dir)| dir).collect();
         output.print(&Restored { cluster: map.cluster.to_string(), directories, contents })?;
         other_machines.into_iter().for_each(note);
+        crate::tokens::note_restored(&map, manifest.taken);
+        note(
+            "A restore does not fence the original cluster. Stop that first, or both take writes.",
+        );
         note(advice);
         if manifest.cluster_version < ClusterVersion::SYNCHRONISED_CLOCKS {
             note(

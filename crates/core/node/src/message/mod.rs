@@ -13,7 +13,7 @@ pub(crate) use self::replica::{
     StateSummary, is_response,
 };
 pub(crate) use self::system::{
-    MapChanges, MapDigest, MapQuestion, NodeHeartbeat, Pressure, SiteLeaseQuestion, SpeedReport,
+    MapChanges, MapDigest, MapQuestion, NodeHeartbeat, Pressure, SpeedReport,
 };
 pub use self::transfer::CheckpointCursor;
 pub(crate) use self::transfer::{TransferCursor, TransferMessage};

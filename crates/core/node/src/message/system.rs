@@ -95,10 +95,3 @@ pub(crate) struct MapQuestion {
     /// Whether a follower should ask the leader in its turn, and pass the answer on.
     pub wants_relay: bool,
 }
-
-/// Asks whether a voter holds its site lease. The answer echoes it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct SiteLeaseQuestion {
-    pub incarnation: Incarnation,
-    pub asked: Instant,
-}

@@ -105,6 +105,13 @@ impl LeaderState {
         partition: &Partition,
         cx: &mut Context,
     ) {
+        // The other queries are those of replicas, and of batches that may have committed.
+        if let JobBody::Read(query) | JobBody::UnconfirmedRead(query) = &body
+            && matches!(query, ReadQuery::Row(_) | ReadQuery::Scan(..) | ReadQuery::EndOffset(_))
+            && let Some(refusal) = refusal_for_standby(partition, cx)
+        {
+            return cx.refuse(caller, refusal);
+        }
         match body {
             // A batch whose ID is from the future must not run, because its outcome would have to
             // be kept until then. But it may already have run while the clocks were ahead, so "not
@@ -118,7 +125,7 @@ impl LeaderState {
                 }
             }
             JobBody::Batch(plan) => {
-                match refusal_for_standby(&plan, partition, cx)
+                match refusal_for_standby(partition, cx)
                     .or_else(|| cx.refusal_for_limits(&plan))
                     .or_else(|| {
                         Some(super::drop_check::refusal(plan.first_dropped(partition)?, cx))
@@ -496,17 +503,12 @@ fn run_action(
     }
 }
 
-/// A group's own fence stops every expiry. Until it has one, even a read could fire a timer.
-fn refusal_for_standby(
-    plan: &BatchPlan,
-    partition: &Partition,
-    cx: &Context,
-) -> Option<NotAttempted> {
-    if (partition.is_fenced() || cx.state.map.standby.is_fenced()) && !plan.only_reads() {
+/// A node with no site lease says that it does not lead, so that clients wait for the lease.
+fn refusal_for_standby(partition: &Partition, cx: &Context) -> Option<NotAttempted> {
+    if partition.is_fenced() || cx.state.map.standby.is_fenced() {
         return Some(FenceChange::refusal());
     }
-    let must_wait = cx.defers_to_standby() && !partition.is_fenced();
-    must_wait.then(|| NotAttempted::not_leader(partition.id(), None))
+    cx.defers_to_standby().then(|| NotAttempted::not_leader(partition.id(), None))
 }
 
 /// Whether the batch's generated ID claims a time that is more than an ID window ahead.

@@ -62,6 +62,8 @@ struct PendingChange {
     /// The name that the change drops. A drop is acknowledged only once no partition can serve that
     /// name.
     dropped: Option<Name>,
+    /// Such a change is acknowledged only under the site lease, as a batch is.
+    reaches_standby: bool,
     is_applied: bool,
 }
 
@@ -181,6 +183,7 @@ impl ControlReplica {
                     caller,
                     deadline,
                     dropped,
+                    reaches_standby: proposal.change.reaches_standby(),
                     is_applied: false,
                 });
             }
@@ -304,7 +307,9 @@ impl ControlReplica {
         let is_still_dropping = |name: &Name| self.map.is_formed() && self.map.is_dropping(name);
         let done = Response::Changed { map_version: self.map.version };
         let is_done = |it: &PendingChange| {
-            it.is_applied && !it.dropped.as_ref().is_some_and(is_still_dropping)
+            it.is_applied
+                && !it.dropped.as_ref().is_some_and(is_still_dropping)
+                && !(it.reaches_standby && cx.has_site_lease_lapsed())
         };
         answer(&mut self.waiting, is_done, &done, &mut replies);
         let (now, leads) =

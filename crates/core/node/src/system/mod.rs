@@ -38,7 +38,7 @@ use self::map_log::MapLog;
 use self::neighbours::Neighbours;
 use self::pressure::PressureReports;
 use self::previous_incarnation::PreviousIncarnation;
-use self::site_lease::SiteLease;
+use self::site_lease::SiteLeases;
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
 use self::trust::TrustCommand;
@@ -70,7 +70,7 @@ pub(crate) struct SystemWorker {
     map_check: MapCheck,
     /// What the node, and what this worker, had written to the WAL when we last kept up with it.
     kept_up_at: (u64, u64),
-    site_lease: SiteLease,
+    site_leases: SiteLeases,
     /// For each shard.
     backup_log_bytes: Vec<usize>,
     map_log: MapLog,
@@ -127,7 +127,7 @@ impl SystemWorker {
             control: ControlReplica::new(map.first()),
             map_check: MapCheck::default(),
             kept_up_at: (0, 0),
-            site_lease: SiteLease::default(),
+            site_leases: SiteLeases::default(),
             backup_log_bytes: vec![0; config.shards],
             map_log: MapLog::default(),
             neighbours: Neighbours::default(),
@@ -312,7 +312,11 @@ impl SystemWorker {
                 };
                 cx.effects.push(Effect::Status { caller, status });
             }
-            Input::GrantSiteLease { as_of } => self.site_lease.grant(as_of, cx),
+            Input::GrantSiteLease { as_of, grantor } => {
+                let map = cx.state.map.clone();
+                self.site_leases.grant(&grantor, as_of.min(cx.now.instant), &map.standby);
+                self.announce_site_lease(&map, cx);
+            }
             Input::CheckMap { asked } => self.map_check.ask(asked, cx),
             Input::Compaction { to, progress } => {
                 cx.send(to, GroupId::Control, PeerMessage::Compaction(progress))
@@ -486,14 +490,6 @@ impl SystemWorker {
             PeerMessage::MapAnswer { question, version } => {
                 self.map_check.hear_answer(question, version, cx)
             }
-            PeerMessage::SiteLeaseQuestion(question) => cx.send(
-                from,
-                GroupId::Control,
-                PeerMessage::SiteLeaseAnswer(question, cx.has_site_lease()),
-            ),
-            PeerMessage::SiteLeaseAnswer(question, is_held) => {
-                self.site_lease.hear_answer(from, question, is_held, cx)
-            }
             PeerMessage::Compaction(progress) => {
                 cx.effects.push(Effect::Compaction { from, progress })
             }
@@ -558,7 +554,6 @@ impl SystemWorker {
             }
             self.release_log(cx);
             self.pressure.tick(cx);
-            self.site_lease.tick(cx);
             self.neighbours.ping_if_unanswered(cx);
             let is_unreachable = self.neighbours.is_unreachable(cx.now.instant);
             if is_unreachable != cx.state.health.is_unreachable {
@@ -588,6 +583,14 @@ impl SystemWorker {
         let round_trip = Duration::from_millis(round_trip.as_millis() as u64);
         if round_trip != cx.state.health.round_trip {
             announce(LocalMessage::RoundTrip(round_trip), cx);
+        }
+    }
+
+    fn announce_site_lease(&self, map: &ClusterMap, cx: &mut Context) {
+        let ends = self.site_leases.end(&map.standby);
+        if map.standby.exists && ends != cx.state.site_lease_ends {
+            announce(LocalMessage::SiteLease(ends), cx);
+            cx.effects.push(Effect::SiteLease(ends));
         }
     }
 
@@ -695,6 +698,7 @@ impl SystemWorker {
     }
 
     fn install_map(&mut self, map: Arc<ClusterMap>, cx: &mut Context) {
+        self.announce_site_lease(&map, cx);
         self.map_log.follow_map(&map);
         cx.effects.push(Effect::Map(Arc::clone(&map)));
         announce(LocalMessage::Map(map), cx);

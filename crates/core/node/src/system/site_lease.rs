@@ -1,92 +1,101 @@
-//! Keeps a site that was down from taking writes, since its standby may have been promoted meanwhile.
+//! Says until when this node may serve, in a cluster that has a standby.
 //!
-//! In a cluster that has a standby, a node changes no data without a *site lease*.
+//! - A node needs the *site lease* of every location in its map. The leases are only in memory.
+//! - The location's continuous backup extends one by itself. The standby's machines extend it only all
+//!   together, so that any one of them can end it.
+//! - A grant counts from a ticket that this node issued earlier, so a delayed one extends nothing.
 //!
-//! - The continuous backup grants it, from an instant after which it has found no promotion in the store.
-//! - A node also gets it while a majority of the control group's voters hold theirs. So an outage of the
-//!   store or the backup stops nothing, and neither does a restart of a minority.
-//! - It is in memory, and short. So every node loses it if a majority stops, also one that keeps running.
-//!
-//! See `journal/lost-site.md`.
+//! See `journal/site-lease.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use kore_control::GroupId;
-use kore_model::{Instant, NodeId};
+use kore_control::{Grantor, SiteLeaseId, StandbyState};
+use kore_model::Instant;
 
-use super::announce;
-use crate::context::{Context, Interval};
-use crate::envelope::PeerMessage;
-use crate::local_message::LocalMessage;
-use crate::message::SiteLeaseQuestion;
-
-const LEASE: Duration = Duration::from_secs(5);
-const RENEWAL_PERIOD: Duration = Duration::from_millis(500);
-/// A grant reaches the other nodes within about this time.
-const GRANT_SPREAD: Duration = Duration::from_secs(1);
-
-/// Renews this node's lease.
+/// The grants that this process has had.
 #[derive(Debug, Default)]
-pub(super) struct SiteLease {
-    renewals: Interval,
-    /// Each voter's last answer, with the time of its question.
-    answers: BTreeMap<NodeId, (Instant, bool)>,
-    /// When the last grant came.
-    granted: Instant,
+pub(super) struct SiteLeases {
+    ends: BTreeMap<SiteLeaseId, Instant>,
+    /// When the last grant of each of a standby's nodes ends.
+    seats: BTreeMap<(SiteLeaseId, usize), Instant>,
 }
 
-impl SiteLease {
-    pub fn grant(&mut self, as_of: Instant, cx: &mut Context) {
-        self.granted = cx.now.instant;
-        extend_from(as_of.min(self.granted), cx);
-    }
-
-    /// Call it every Raft tick.
-    pub fn tick(&mut self, cx: &mut Context) {
-        let asked = cx.now.instant;
-        if !cx.state.map.standby.exists
-            || cx.has_site_lease() && !self.renewals.is_due(asked, RENEWAL_PERIOD)
-        {
-            return;
-        }
-        let question = SiteLeaseQuestion { incarnation: cx.state.config.incarnation, asked };
-        for voter in cx.state.map.control.replicas.clone() {
-            match voter == cx.id() {
-                true => self.hear_answer(voter, question, cx.has_site_lease(), cx),
-                false => cx.send(voter, GroupId::Control, PeerMessage::SiteLeaseQuestion(question)),
+impl SiteLeases {
+    pub fn grant(&mut self, grantor: &Grantor, as_of: Instant, standby: &StandbyState) {
+        let (id, ends) = match *grantor {
+            Grantor::Follower(ref terms) => (terms.id, as_of + terms.length),
+            Grantor::Standby(id, seat) => {
+                let Some(terms) = standby.lease(id).filter(|it| it.admits(seat)) else { return };
+                let own = self.seats.entry((id, seat.node)).or_default();
+                *own = (*own).max(as_of + terms.length);
+                let of = |node| self.seats.get(&(id, node)).copied().unwrap_or_default();
+                (id, (0..terms.holders.len()).map(of).min().unwrap_or_default())
             }
-        }
+        };
+        let known = self.ends.entry(id).or_default();
+        *known = (*known).max(ends);
+        self.ends.retain(|_, ends| *ends > as_of);
+        self.seats.retain(|_, ends| *ends > as_of);
     }
 
-    pub fn hear_answer(
-        &mut self,
-        from: NodeId,
-        question: SiteLeaseQuestion,
-        is_held: bool,
-        cx: &mut Context,
-    ) {
-        if question.incarnation != cx.state.config.incarnation {
-            return;
-        }
-        let last = self.answers.entry(from).or_default();
-        *last = (*last).max((question.asked, is_held));
-        let voters = &cx.state.map.control.replicas;
-        self.answers.retain(|node, _| voters.contains(node));
-        let (mut holders, mut others): (Vec<(Instant, bool)>, Vec<_>) =
-            self.answers.values().partition(|it| it.1);
-        holders.sort_unstable();
-        others.retain(|&(asked, _)| asked > self.granted + GRANT_SPREAD);
-        if let Some(&(asked, _)) = holders.iter().nth_back(voters.len() / 2) {
-            extend_from(asked, cx);
-        } else if others.len() > voters.len() / 2 && cx.has_site_lease() {
-            announce(LocalMessage::SiteLease(cx.now.instant), cx);
-        }
+    /// When the first of the map's leases ends. An earlier release's map names none, so that has ended.
+    pub fn end(&self, standby: &StandbyState) -> Instant {
+        let ends =
+            standby.leases.iter().map(|it| self.ends.get(&it.id).copied().unwrap_or_default());
+        ends.min().unwrap_or_default()
     }
 }
 
-fn extend_from(start: Instant, cx: &mut Context) {
-    if start + LEASE > cx.state.site_lease_ends {
-        announce(LocalMessage::SiteLease(start + LEASE), cx);
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kore_control::{Seat, SiteLeaseTerms};
+
+    use super::*;
+
+    const LENGTH: Duration = Duration::from_secs(60);
+
+    fn terms(id: u64, holders: &[u32]) -> SiteLeaseTerms {
+        SiteLeaseTerms { id: SiteLeaseId(id), length: LENGTH, holders: holders.into() }
+    }
+
+    fn at(seconds: u64) -> Instant {
+        Instant::default() + Duration::from_secs(seconds)
+    }
+
+    fn map_with(leases: &[SiteLeaseTerms]) -> StandbyState {
+        let mut standby = StandbyState::default();
+        standby.leases = leases.into();
+        standby
+    }
+
+    #[test]
+    fn a_node_needs_the_lease_of_every_location() {
+        let (mut leases, all) = (SiteLeases::default(), [terms(1, &[]), terms(2, &[])]);
+        let standby = map_with(&all);
+        for (location, time, end) in
+            [(0, 10, 0), (1, 20, 70), (1, 50, 70), (0, 5, 70), (0, 60, 110)]
+        {
+            leases.grant(&Grantor::Follower(all[location].clone()), at(time), &standby);
+            assert_eq!(leases.end(&standby), at(end));
+        }
+    }
+
+    #[test]
+    fn a_standby_extends_the_lease_only_as_far_as_all_its_present_machines_do() {
+        let (mut leases, standby) = (SiteLeases::default(), map_with(&[terms(1, &[0, 1])]));
+        for (node, holder, time, end) in [
+            (0, 0, 10, 0),
+            (1, 0, 10, 0),
+            (2, 0, 10, 0),
+            (1, 1, 20, 70),
+            (1, 1, 40, 70),
+            (0, 0, 50, 100),
+        ] {
+            let grantor = Grantor::Standby(SiteLeaseId(1), Seat { node, holder });
+            leases.grant(&grantor, at(time), &standby);
+            assert_eq!(leases.end(&standby), at(end));
+        }
     }
 }

@@ -5,35 +5,39 @@
 //! the leaders that we do not. While there is no promotion, each node is granted its site lease.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
-use kore_control::{ClusterMap, StandbyChange};
+use futures::future::{join, join_all, select};
+use kore_control::{ClusterMap, Grantor, SiteLeaseId, SiteLeaseTerms, StandbyChange};
 use kore_model::{CutRequest, CutResponse, FenceChange};
 
 use crate::protocol::{NodeRequest, NodeResponse};
 use crate::session::{STEP_TIMEOUT, Session};
-use crate::{Error, Options, Progress, Promotion, Repository, Source};
+use crate::{Error, LeasedSite, Options, Progress, Promotion, Repository, SiteLease, Source};
 
 /// The store is read at least this often, however rare the points are.
 const PERIOD_MAX: Duration = Duration::from_secs(2);
 /// A silent node must not use up the others' leases.
 const LEASE_TIMEOUT: Duration = Duration::from_millis(700);
 
-/// Tells a cluster that it has no standby, so that it needs no site lease.
+/// Tells a cluster that it needs this site lease no more, or none at all. Returns how many it still needs.
 pub async fn forget_standby(
     source: &impl Source,
     map: Arc<ClusterMap>,
+    lease: Option<SiteLeaseId>,
     stall_timeout: Duration,
-) -> Result<(), Error> {
+) -> Result<usize, Error> {
     let options = Options { stall_timeout, ..Options::new("") };
     let session = Session::new(source, map, &options);
     let deadline = session.deadline();
+    let change = lease.map_or(StandbyChange::Exists(false), StandbyChange::ForgetLease);
     loop {
-        session.change_standby(StandbyChange::Exists(false)).await?;
-        if !session.latest_map().await?.standby.exists {
-            return Ok(());
+        session.change_standby(&change).await?;
+        let standby = &session.latest_map().await?.standby;
+        if standby.has(&change) {
+            return Ok(standby.leases.len());
         }
         session.pause(deadline, "the control group has no leader").await?;
     }
@@ -46,8 +50,15 @@ impl<S: Source> Session<'_, S> {
         loop {
             let last = repository.last_step().await;
             let last = last.map(|(number, step)| (number, step.map(Promotion::fence)));
+            let mut pause = PERIOD_MAX;
             if let Ok((number, None | Some(FenceChange::Lift(_)))) = last {
-                _ = self.grant_leases(repository, number).await;
+                match self.keep_lease(repository, number).await {
+                    Ok(lease) => pause = lease.map_or(pause, SiteLease::period),
+                    Err(error @ (Error::Refused(_) | Error::Damaged { .. })) => {
+                        (repository.warn)(&error)
+                    }
+                    Err(_) => {}
+                }
             }
             if let Ok((_, Some(change))) = last {
                 let is_done = self.send_fence(change).await;
@@ -58,34 +69,82 @@ impl<S: Source> Session<'_, S> {
                     self.source.report(is_done.map_or(Progress::MayNotFence, |_| Progress::Fenced));
                 }
             }
-            self.source.sleep(period.min(PERIOD_MAX)).await;
+            self.source.sleep(period.min(pause)).await;
         }
     }
 
-    /// Grants each node its site lease, if there is a standby and `last_step` is still the last.
-    async fn grant_leases(&self, repository: &Repository, last_step: u32) -> Result<(), Error> {
+    /// Grants each node the lease, if there is a standby, and records once they all need it.
+    async fn keep_lease(
+        &self,
+        repository: &Repository,
+        last_step: u32,
+    ) -> Result<Option<SiteLease>, Error> {
         if !repository.has_standby().await? {
-            return Ok(());
+            return Ok(None);
         }
+        let lease = match repository.site_lease().await? {
+            Some(lease) => lease,
+            // An earlier release's standby wrote only its mark.
+            None => {
+                let id = SiteLeaseId(self.source.random());
+                repository.add_lease(SiteLease { id, length: SiteLease::DEFAULT_LENGTH }).await?
+            }
+        };
+        let seats = repository.unless_damaged(repository.seats(lease).await)?.unwrap_or_default();
+        let holders = seats.iter().map(|it| it.len().saturating_sub(1) as u32).collect();
+        let terms = SiteLeaseTerms { id: lease.id, length: lease.length, holders };
+        self.grant(repository, &self.map(), (lease, &terms), last_step).await?;
+        // A new node needs the lease soon, however rare the points are. A lost control group must not delay the next grant.
+        select(pin!(self.latest_map()), pin!(self.source.sleep(lease.period().min(LEASE_TIMEOUT))))
+            .await;
+        let map = self.map();
+        let addresses = map.nodes().map(|(_, it)| it.address.clone()).collect();
+        let site = LeasedSite { cluster: map.cluster, addresses, terms };
+        // A node that is not in this map begins with a later one, which has the terms too.
+        if map.standby.has(&StandbyChange::RequireLease(site.terms.clone()))
+            && repository.leased_site(lease).await?.as_ref() != Some(&site)
+            && self.grant(repository, &map, (lease, &site.terms), last_step).await?
+        {
+            repository.record_site(lease, &site).await?;
+        }
+        Ok(Some(lease))
+    }
+
+    /// Grants nothing unless `last_step` is still the last. Returns whether every node's map has the terms.
+    async fn grant(
+        &self,
+        repository: &Repository,
+        map: &ClusterMap,
+        (lease, terms): (SiteLease, &SiteLeaseTerms),
+        last_step: u32,
+    ) -> Result<bool, Error> {
         let ask =
-            async |(node, _)| (node, self.ask(node, NodeRequest::Ticket, LEASE_TIMEOUT).await);
-        let tickets = join_all(self.map().nodes().map(ask)).await;
+            async |(node, _)| Ok((node, self.ask(node, NodeRequest::Ticket, LEASE_TIMEOUT).await?));
+        let tickets: Result<Vec<_>, Error> =
+            join_all(map.nodes().map(ask)).await.into_iter().collect();
+        let tickets = tickets?;
         // All that a grant says must be read after its ticket, and in few requests, because the lease counts from that.
         // The step is looked for on both sides of the mark, in case the volume is unmounted for a moment.
         let is_last = async || repository.has_step(last_step + 1).await.map(|has| !has);
-        if is_last().await? && repository.has_standby().await? && is_last().await? {
-            let grants = tickets.into_iter().filter_map(|(node, answer)| {
-                let Ok(NodeResponse::Ticket(ticket)) = answer else { return None };
-                Some(self.ask(node, NodeRequest::NotPromoted(ticket), LEASE_TIMEOUT))
-            });
-            join_all(grants).await;
+        let is_needed = async || {
+            Ok::<_, Error>(
+                repository.has_standby().await? && repository.site_lease().await? == Some(lease),
+            )
+        };
+        if !(is_last().await? && is_needed().await? && is_last().await?) {
+            return Ok(false);
         }
-        Ok(())
+        let grant = async |(node, answer)| {
+            let NodeResponse::Ticket(ticket) = answer else { return false };
+            let request = NodeRequest::GrantLease(ticket, Grantor::Follower(terms.clone()));
+            matches!(self.ask(node, request, LEASE_TIMEOUT).await, Ok(NodeResponse::Done))
+        };
+        Ok(!join_all(tickets.into_iter().map(grant)).await.contains(&false))
     }
 
     /// It fails only if we lack the right. The map shows whether it had any effect.
-    async fn change_standby(&self, change: StandbyChange) -> Result<(), Error> {
-        let ask = |node| self.ask(node, NodeRequest::Standby(change), STEP_TIMEOUT);
+    async fn change_standby(&self, change: &StandbyChange) -> Result<(), Error> {
+        let ask = |node| self.ask(node, NodeRequest::Standby(change.clone()), STEP_TIMEOUT);
         let answers =
             join_all(self.map().control.holders().filter(|&it| !self.avoids(it)).map(ask));
         answers.await.into_iter().try_for_each(|it| it.map(drop))
@@ -111,7 +170,8 @@ impl<S: Source> Session<'_, S> {
     /// Returns whether some group has the change, or `None` if we lack the right.
     async fn send_fence(&self, change: FenceChange) -> Option<bool> {
         let steps = self.at_every_replica(self.groups(), |_| CutRequest::Fence(change));
-        let in_map = self.change_standby(StandbyChange::Fence(change));
+        let in_map = StandbyChange::Fence(change);
+        let in_map = self.change_standby(&in_map);
         let answers = join(self.run_steps(steps, STEP_TIMEOUT), in_map).await.0.ok()?;
         Some(answers.iter().any(|(.., answer)| *answer == CutResponse::Done))
     }

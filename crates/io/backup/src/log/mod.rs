@@ -10,6 +10,7 @@
 //! - `windows` says which times can be restored, and `hashes` checks what a cut needs.
 //! - `promotion` is the record by which a standby takes over. `promoter` writes it, and `cursor` obeys it.
 //!   `steps` stores it, and `copies` has the standby's answers.
+//! - `lease` is the record of the first site's lease, which `fence` and a standby's `renewer` extend.
 //!
 //! See `journal/continuous-backup.md`.
 
@@ -19,10 +20,12 @@ mod fence;
 mod find;
 mod follow;
 mod hashes;
+mod lease;
 mod point;
 mod promoter;
 mod promotion;
 mod prune;
+mod renewer;
 mod replay;
 mod ship;
 mod steps;
@@ -31,9 +34,11 @@ mod windows;
 pub use cursor::{StandbyCursor, StandbyStep};
 pub use fence::forget_standby;
 pub use follow::{Schedule, follow};
+pub use lease::{LeaseWait, LeasedSite, SiteLease};
 pub(crate) use point::LogSinceBase;
 pub use point::LogStart;
 pub use promoter::{OnDamage, Promoter};
 pub use promotion::{ChosenCut, Promotion};
+pub use renewer::Renewer;
 pub(crate) use replay::replay;
 pub use windows::Window;

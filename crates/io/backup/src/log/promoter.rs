@@ -1,16 +1,19 @@
-//! What `kore standby promote` does to the [record](super::promotion). It needs no clock, so its caller waits.
+//! What `kore standby promote` does to the [record](super::promotion). Its caller has the clock, and waits.
+//!
+//! It decides only once the first site has stopped: by a fence, by the end of its [lease](super::lease), or
+//! on an operator's word.
 //!
 //! A decision cannot be undone, so the cut is checked first. A planned switch also checks before its
 //! request, so that damage stops no cluster, and little is left to read while the fence is up.
 
 use std::time::Duration;
 
-use kore_model::{PromotionId, Timestamp};
+use kore_model::{Instant, PromotionId, Timestamp};
 
 use super::follow::Claim;
 use super::hashes::CheckedObjects;
 use super::promotion::FIRST_READ_MAX;
-use crate::{ChosenCut, Error, Manifest, Promotion, Repository};
+use crate::{ChosenCut, Error, LeaseWait, Manifest, Promotion, Repository};
 
 /// What a promotion does if the way to the newest cut is damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +35,10 @@ pub struct Promoter {
     /// The last step that is known to be older than this run. Any later cancellation ends this run.
     first_read: Option<u32>,
     checked: CheckedObjects,
+    /// When the first site's lease ends, once nobody can renew it.
+    lease_ends: Option<Instant>,
+    /// Whether the first site serves no more, even with no fence.
+    has_site_stopped: bool,
 }
 
 impl Promoter {
@@ -49,7 +56,35 @@ impl Promoter {
             id,
             first_read: None,
             checked: CheckedObjects::default(),
+            lease_ends: None,
+            has_site_stopped: false,
         }
+    }
+
+    /// Takes an operator's word that no node of the first site runs, or will again.
+    pub fn with_site_stopped(self, has_site_stopped: bool) -> Self {
+        Self { has_site_stopped, ..self }
+    }
+
+    /// Says how much of a lost site's lease is left. Repeat it after the request, until that is nothing.
+    pub async fn await_lease(&mut self, now: impl Fn() -> Instant) -> Result<LeaseWait, Error> {
+        if self.has_site_stopped {
+            return Ok(LeaseWait::Left(Duration::ZERO));
+        }
+        if self.lease_ends.is_none() {
+            // The renewals begin again only at a cancellation, and a later request has another ID.
+            let (number, last) = self.repository.last_step().await?;
+            if last != Some(Promotion::Requested(self.id)) {
+                return Ok(LeaseWait::Renewed);
+            }
+            match self.repository.lease_left(number).await? {
+                LeaseWait::Left(left) => self.lease_ends = Some(now() + left),
+                other => return Ok(other),
+            }
+        }
+        let left = self.lease_ends.expect("it was just set") - now();
+        self.has_site_stopped = left.is_zero();
+        Ok(LeaseWait::Left(left))
     }
 
     /// Reads the record for the first time. `elapsed` is the time since the command began, and `known` a
@@ -145,6 +180,9 @@ impl Promoter {
                 }
                 checked => checked?,
             };
+            if !is_final && !self.has_site_stopped {
+                return Ok(Err(cut));
+            }
             let decided = Promotion::Decided(self.id, cut);
             last = Some(self.repository.take_step(number + 1, decided).await?);
         }

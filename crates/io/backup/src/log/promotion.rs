@@ -5,7 +5,8 @@
 //! 3. Each machine of the standby goes to exactly that cut, and records that its nodes have.
 //!
 //! ```text
-//! log/standby/follows          says that there is a standby
+//! log/standby/follows          says that there is a standby, which has a lease
+//! log/standby/promoted         names the one standby that was promoted, since several may follow
 //! log/standby/CLUSTER-NODE     names the one directory in which that node was promoted
 //! log/standby/copies-ID/       how far each node's copy had got at that request
 //! ```
@@ -48,6 +49,11 @@ pub struct ChosenCut {
 }
 
 impl Promotion {
+    /// Whether nobody may renew the first site's lease while this is the last step.
+    pub fn ends_lease(self) -> bool {
+        !matches!(self, Self::Cancelled(_))
+    }
+
     pub(super) fn fence(self) -> FenceChange {
         match self {
             Self::Requested(id) | Self::Decided(id, _) => FenceChange::Raise(id),
@@ -69,18 +75,6 @@ impl ChosenCut {
 impl Repository {
     pub async fn promotion(&self) -> Result<Option<Promotion>, Error> {
         Ok(self.last_step().await?.1)
-    }
-
-    /// Records whether a standby follows this location. The continuous backup tells the cluster of one.
-    pub async fn set_has_standby(&self, has_standby: bool) -> Result<(), Error> {
-        match has_standby {
-            true => self.write_once(&standby_path(), "follows".into()).await.map(drop),
-            false => self.delete_all([standby_path()]).await,
-        }
-    }
-
-    pub(super) async fn has_standby(&self) -> Result<bool, Error> {
-        self.exists(&standby_path()).await
     }
 
     /// Gives up a promotion that has no cut yet. Once this has succeeded, no earlier `promote` has any effect.
@@ -141,13 +135,18 @@ impl Repository {
         if found.is_none_or(|it| it == token) { Ok(()) } else { Err(Error::NodePromoted(node)) }
     }
 
-    /// Makes the directory that has this token the only one in which the node is ever promoted.
+    /// Makes the directory that has this token the only one in which the node is ever promoted,
+    /// and its standby the only one of this location.
     pub async fn claim_node(
         &self,
         cluster: ClusterId,
         node: NodeId,
         token: &str,
     ) -> Result<(), Error> {
+        let ours = cluster.to_string();
+        if self.write_once(&cluster_path(), ours.clone().into()).await? != ours {
+            return Err(Error::OtherPromoted);
+        }
         let found = self.write_once(&node_path(cluster, node), token.to_owned().into()).await?;
         if found == token { Ok(()) } else { Err(Error::NodePromoted(node)) }
     }
@@ -221,8 +220,8 @@ impl Repository {
     }
 }
 
-fn standby_path() -> Path {
-    Path::from_iter([ROOT, "standby", "follows"])
+fn cluster_path() -> Path {
+    Path::from_iter([ROOT, "standby", "promoted"])
 }
 
 fn node_path(cluster: ClusterId, node: NodeId) -> Path {

@@ -129,7 +129,7 @@ impl<'a, S: Source> Shipper<'a, S> {
             time,
             fence,
             is_final: self.last.as_ref().is_some_and(|it| it.fence == fence)
-                && fence.is_some_and(|it| before.standby.has(StandbyChange::Fence(it))),
+                && fence.is_some_and(|it| before.standby.has(&StandbyChange::Fence(it))),
             metadata,
             groups: groups.into_values().collect(),
         };

@@ -1,6 +1,7 @@
 //! Answers the requests of `kore backup`. Steps go to the shards, and files are read on the
 //! runtime's blocking threads. See [`kore_backup::protocol`].
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_backup::protocol::{LeaseTicket, NodeRequest, NodeResponse, sizes, stored};
-use kore_control::{ClusterMap, MetadataChange, MetadataProposal, StandbyChange};
+use kore_control::{ClusterMap, Grantor, MetadataChange, MetadataProposal, StandbyChange};
 use kore_model::{CutRequest, CutResponse, RaftGroupId, Response};
 use kore_node::{Input, Job, WorkerId};
 use kore_wire::{AlterCluster, CallOptions};
@@ -24,12 +25,14 @@ use crate::shared::node::Node;
 
 /// Each read holds a few megabytes, and one of the threads that consumers' reads need too.
 const READS_MAX: usize = 4;
+/// A continuous backup and the machines of its standby take turns.
+const CALLERS_MAX: usize = 256;
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a node keeps between a backup's requests.
 pub struct BackupService {
     reads: Semaphore,
-    /// The connection on which the last request came.
+    /// The connections on which the last requests came.
     pub last_reader: LastCaller,
     /// The same, of the requests that need the right to fence.
     pub last_fencer: LastCaller,
@@ -38,7 +41,7 @@ pub struct BackupService {
 }
 
 #[derive(Default)]
-pub struct LastCaller(Mutex<Option<SocketAddr>>);
+pub struct LastCaller(Mutex<VecDeque<SocketAddr>>);
 
 impl Default for BackupService {
     fn default() -> Self {
@@ -53,10 +56,16 @@ impl Default for BackupService {
 }
 
 impl LastCaller {
-    /// Whether the request must be audited. A backup makes thousands, so only the first of each run
-    /// from one connection is.
+    /// Whether the request must be audited. A backup makes thousands, so only the first from each
+    /// connection is.
     pub fn is_new(&self, from: Option<SocketAddr>) -> bool {
-        std::mem::replace(&mut *self.0.lock(), from) != from || from.is_none()
+        let (Some(from), mut known) = (from, self.0.lock()) else { return true };
+        let is_new = !known.contains(&from);
+        if is_new {
+            known.truncate(CALLERS_MAX - 1);
+            known.push_front(from);
+        }
+        is_new
     }
 }
 
@@ -80,15 +89,17 @@ impl Api {
                 let issuer = self.backups.issuer.load(Relaxed);
                 NodeResponse::Ticket(LeaseTicket { issuer, issued: clock::instant() })
             }
-            NodeRequest::NotPromoted(ticket)
+            NodeRequest::GrantLease(ticket, _)
                 if ticket.issuer != self.backups.issuer.load(Relaxed) =>
             {
                 NodeResponse::Unavailable
             }
-            NodeRequest::NotPromoted(LeaseTicket { issued, .. }) => {
-                self.node.inboxes[WorkerId::SYSTEM.0]
-                    .post([Input::GrantSiteLease { as_of: issued }]);
-                self.change_standby(StandbyChange::Exists(true)).await
+            NodeRequest::GrantLease(LeaseTicket { issued, .. }, grantor) => {
+                let grant =
+                    Input::GrantSiteLease { as_of: issued, grantor: grantor.clone().into() };
+                self.node.inboxes[WorkerId::SYSTEM.0].post([grant]);
+                let Grantor::Follower(terms) = grantor else { return NodeResponse::Done };
+                self.change_standby(StandbyChange::RequireLease(terms)).await
             }
             NodeRequest::ReadFile(read) => {
                 let one_block =
@@ -133,11 +144,11 @@ impl Api {
     }
 
     async fn change_standby(&self, change: StandbyChange) -> NodeResponse {
-        if change == StandbyChange::Exists(false) {
+        if matches!(change, StandbyChange::Exists(false) | StandbyChange::ForgetLease(_)) {
             // A backup that read the store before this must not bring the standby back.
             self.backups.issuer.store(rand::random(), Relaxed);
         }
-        if self.node.view.map().standby.has(change) {
+        if self.node.view.map().standby.has(&change) {
             return NodeResponse::Done;
         }
         let proposal = MetadataProposal { token: 0, change: MetadataChange::Standby(change) };

@@ -116,6 +116,7 @@ impl GroupService {
         group: Name,
         request: GroupRequest,
     ) -> GroupResult {
+        self.node.view.check_site()?;
         self.check_room(&group, &request)?;
         let _turn = match &request {
             GroupRequest::FetchOffsets(of) => {

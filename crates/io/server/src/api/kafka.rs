@@ -210,11 +210,13 @@ impl BrokerBackend for KafkaBackend {
     }
 
     async fn catch_up(&self, partition: &TopicPartition) -> Result<(), NotAttempted> {
-        self.0.fanout.catch_up(&cursor(partition, Start::End)).await.map(drop)
+        self.0.fanout.catch_up(&cursor(partition, Start::End)).await?;
+        self.0.node.view.check_site()
     }
 
     fn has_caught_up(&self, partition: &TopicPartition) -> bool {
         self.0.fanout.has_caught_up(&cursor(partition, Start::End))
+            && self.0.node.view.check_site().is_ok()
     }
 
     fn retained_offsets(&self, partition: &TopicPartition) -> Range<Offset> {
@@ -291,7 +293,8 @@ impl BrokerBackend for KafkaBackend {
         from: Start,
         max_bytes: usize,
     ) -> Option<Page> {
-        cursor(partition, from).next_page(&self.0.fanout, max_bytes).await.ok()?
+        let page = cursor(partition, from).next_page(&self.0.fanout, max_bytes).await;
+        self.0.node.view.check_site().and(page).ok()?
     }
 
     fn read_lacking(
@@ -312,7 +315,7 @@ impl BrokerBackend for KafkaBackend {
             {
                 Box::pin(api.fanout.skip_dropped(&cursor, &mut hole, first)).await?;
             }
-            page
+            api.node.view.check_site().and(page)
         })
     }
 
@@ -323,7 +326,9 @@ impl BrokerBackend for KafkaBackend {
         partition: &TopicPartition,
         from: Offset,
     ) -> Option<Page> {
-        cursor(partition, Start::Offset(from)).cached_page(&self.0.node, watcher.tail_cache(nth))
+        let cursor = cursor(partition, Start::Offset(from));
+        let page = cursor.cached_page(&self.0.node, watcher.tail_cache(nth));
+        page.filter(|_| self.0.node.view.check_site().is_ok())
     }
 
     fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Watcher {

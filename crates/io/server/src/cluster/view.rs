@@ -28,6 +28,7 @@ pub struct LocalView {
     map_changed: Notify,
     /// The map has every change that was acknowledged before this instant.
     map_current_as_of: RwLock<Option<Instant>>,
+    site_lease_ends: RwLock<Instant>,
     short_of_memory: RwLock<BTreeSet<NodeId>>,
     pub addresses: AddressBook,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
@@ -62,6 +63,7 @@ impl LocalView {
             map: ArcSwap::from_pointee(map),
             map_changed: Notify::new(),
             map_current_as_of: RwLock::default(),
+            site_lease_ends: RwLock::default(),
             short_of_memory: RwLock::default(),
             leaders: RwLock::default(),
             leader_updates: RwLock::default(),
@@ -102,6 +104,17 @@ impl LocalView {
 
     pub fn map_current_as_of(&self) -> Option<Instant> {
         *self.map_current_as_of.read()
+    }
+
+    pub fn set_site_lease(&self, ends: Instant) {
+        *self.site_lease_ends.write() = ends;
+    }
+
+    /// Refuses a client any data, if the standby is taking over or may have.
+    pub fn check_site(&self) -> Result<(), kore_model::NotAttempted> {
+        let standby = &self.borrow_map().standby;
+        let ends = if standby.exists { *self.site_lease_ends.read() } else { Instant::default() };
+        standby.refusal(ends, clock::instant).map_or(Ok(()), Err)
     }
 
     pub fn set_short_of_memory(&self, node: NodeId, is_short: bool) {

@@ -27,7 +27,12 @@ impl Fanout {
         self.node.auth.charge_fetch(principal, 0)?;
         // A fetch from the end would skip the page if it were sent again.
         let may_repeat = !fetch.wait.is_zero() && fetch.from.start != Start::End;
+        // Only a peer names an epoch, and a stopped site still repairs its replicas.
+        let is_peer = fetch.epoch.is_some();
+        let check_site = || if is_peer { Ok(()) } else { self.node.view.check_site() };
+        check_site()?;
         let page = self.wait_for_page(fetch).await?;
+        check_site()?;
         // Check again, because the right may have been revoked during the wait.
         self.node.auth.authorize(principal, needed)?;
         self.node.auth.check_in_touch(principal)?;

@@ -216,23 +216,25 @@ impl LocalSubscription {
         }
     }
 
-    /// Stops the partitions whose stream was dropped, whose replica is moving away, or which this
+    /// Stops the partitions whose site has stopped, whose stream was dropped, whose replica is moving away, or which this
     /// node was asked to serve as leader and no longer leads. Serving them until the review is
     /// safe, because a former leader's events are still committed ones.
     fn stop_unservable(&mut self, stops: &mut Vec<Stopped>) {
         let changes = self.fanout.node.view.changes();
-        if self.view_changes_seen.replace(changes) == Some(changes) {
+        let site_refusal = self.fanout.node.view.check_site().err();
+        if self.view_changes_seen.replace(changes) == Some(changes) && site_refusal.is_none() {
             return;
         }
         let (node, map) = (&self.fanout.node, self.fanout.node.view.map());
         let dropped = find_stream(&map, &self.name, Some(self.stream)).err();
+        let refusal = dropped.map(Into::into).or(site_refusal);
         for slot in &mut self.partitions {
             let Some(SubscribedPartition { cursor, .. }) = slot else { continue };
             let leader = node.view.leader(node.group_of(cursor.raft_partition));
             let has_left = !node.has_replica(&map, node.group_of(cursor.raft_partition))
                 || self.fanout.is_leaving(cursor.raft_partition);
-            let why = match dropped.clone() {
-                Some(invalid) => invalid.into(),
+            let why = match refusal.clone() {
+                Some(refusal) => refusal,
                 None if has_left || (self.role == TailRole::Leader && leader != Some(node.id)) => {
                     NotAttempted::NotLeader { partition: Some(cursor.raft_partition), leader }
                 }
@@ -328,7 +330,7 @@ impl LocalSubscription {
     /// Adds a page to `push` and advances its cursor, or stops the partition on an error.
     fn add_to_push(&mut self, nth: usize, page: Result<Page, NotAttempted>, push: &mut Push) {
         let Some(subscribed) = &mut self.partitions[nth] else { return };
-        match page {
+        match self.fanout.node.view.check_site().and(page) {
             Ok(page) => {
                 subscribed.cursor.at = Start::Offset(page.next);
                 // Read again if events are left. A peer's end offset says nothing of ours, so

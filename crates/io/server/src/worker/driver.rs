@@ -257,6 +257,7 @@ impl WorkerDriver {
             Effect::StagingRoom(peer, room) => node.staging.lock().hear(peer, room),
             Effect::StagedBytes(bytes) => node.staging.lock().set_staged(self.id, bytes),
             Effect::ShortOfMemory(peer, is_short) => node.view.set_short_of_memory(peer, is_short),
+            Effect::SiteLease(ends) => node.view.set_site_lease(ends),
             Effect::MapCurrent { as_of } => node.view.set_map_current(as_of),
             Effect::Leader { group, leader, term } => {
                 metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));

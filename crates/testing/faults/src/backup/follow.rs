@@ -38,6 +38,8 @@ impl SecondSite {
         old: &Client,
         journal: &mut Journal,
     ) -> Result<usize> {
+        // The main job has ended, and a fenced cluster gives no offsets.
+        let main_ends = wait::until("all partitions answer", || main_ends(old)).await?;
         let kept = kore.run(&["standby", "promote", &self.location, "--yes"]).await?;
         ensure!(kept["nothing_lost"] == true, "the promotion says {kept}");
         journal.await_fence().await?;
@@ -51,7 +53,7 @@ impl SecondSite {
             ensure!(ended.success(), "a standby has failed");
         }
         command::start(&mut self.cluster)?;
-        let (choice, summary, main_ends) = (String::new(), String::new(), main_ends(old).await?);
+        let (choice, summary) = (String::new(), String::new());
         let all =
             Taken { location: self.location, choice, summary, began: Instant::now(), main_ends };
         check(&self.cluster, journal, &all).await.context("the promoted standby")

@@ -3,6 +3,8 @@
 
 pub mod follow;
 pub mod gaps;
+#[cfg(test)]
+mod leases;
 pub mod promotions;
 mod source;
 mod store;

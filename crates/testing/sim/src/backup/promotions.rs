@@ -13,9 +13,9 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use kore_backup::{
     ChosenCut, Error, Manifest, NodeDisks, OnDamage, Options, Promoter, Promotion, Repository,
-    Restore, Schedule, Standby, StandbyCursor, StandbyStep, restored_map,
+    Restore, Schedule, SiteLease, Standby, StandbyCursor, StandbyStep, restored_map,
 };
-use kore_control::ClusterId;
+use kore_control::{ClusterId, SiteLeaseId};
 use kore_model::{NodeId, PromotionId, Timestamp};
 use kore_storage::{EventStoreConfig, MemoryDisk, WalConfig};
 use object_store::memory::InMemory;
@@ -70,7 +70,10 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     }
     site.mount.set_faults(follower_faults(rng));
     // Without site leases, only the fence stops the first site.
-    block_on(site.truth.set_has_standby(rng.percent(30))).expect("it is in memory");
+    if rng.percent(30) {
+        let lease = SiteLease { id: SiteLeaseId(1), length: SiteLease::DEFAULT_LENGTH };
+        block_on(site.truth.add_standby(lease)).expect("it is in memory");
+    }
     let mounts = [(); 3].map(|()| Mount::new(volume, rng.fork()));
     let [ours, first, second] = mounts.each_ref().map(|mount| {
         mount.set_faults(StoreFaults { late_puts: 300, short_listings: 500, unmounts: 20 });
@@ -359,7 +362,9 @@ impl Operator {
             false => OnDamage::Refuse,
         };
         let id = PromotionId(rng.bits());
-        let mut command = Promoter::new(self.repository.clone(), id, is_site_lost, on_damage);
+        // The wait for the lease has runs of its own, in `leases`.
+        let mut command = Promoter::new(self.repository.clone(), id, is_site_lost, on_damage)
+            .with_site_stopped(is_site_lost);
         self.asked_at.get_or_insert(site.newest_reported);
         let requested = block_on(command.request());
         info!("promote, with the site lost: {is_site_lost}: {requested:?}");

@@ -32,7 +32,7 @@ pub struct BackupRun {
     steps: BTreeMap<Caller, (Rc<PendingSteps>, usize)>,
 }
 
-struct SimSource {
+pub(super) struct SimSource {
     rng: RefCell<SimRng>,
     schedule: RefCell<Schedule<Due>>,
     /// Whether a cut has been begun since this was last taken.
@@ -69,8 +69,24 @@ impl BackupRun {
         follow: Option<kore_backup::Schedule>,
         rng: SimRng,
     ) -> Self {
-        let (began, map, mut schedule) =
-            (world.now(), world.cluster.map().clone(), Schedule::new());
+        let map = world.cluster.map().clone();
+        Self::spawn(world, options.bytes_per_second, rng, async move |source| match follow {
+            Some(schedule) => {
+                let ended = kore_backup::follow(source, map, &repository, &options, schedule);
+                ended.await.map(|never| match never {})
+            }
+            None => kore_backup::create(source, map, &repository, &options).await,
+        })
+    }
+
+    /// Runs any task that speaks the backup's protocol.
+    pub(super) fn spawn(
+        world: &mut World,
+        bytes_per_second: Option<NonZero<u64>>,
+        rng: SimRng,
+        task: impl AsyncFnOnce(&SimSource) -> Result<Manifest, Error> + 'static,
+    ) -> Self {
+        let (began, mut schedule) = (world.now(), Schedule::new());
         schedule.skip_to(began);
         let (rng, schedule) = (rng.into(), schedule.into());
         let source = Rc::new(SimSource {
@@ -79,21 +95,13 @@ impl BackupRun {
             has_begun_cut: Cell::default(),
             restorable: RefCell::default(),
             clock_error: Cell::default(),
-            bytes_per_second: options.bytes_per_second,
+            bytes_per_second,
             copied: Default::default(),
             lost_reads: Cell::default(),
         });
         let (mut pool, (finished, result), ours) =
             (LocalPool::new(), oneshot::channel(), source.clone());
-        let run = async move {
-            _ = finished.send(match follow {
-                Some(schedule) => {
-                    let ended = kore_backup::follow(&*ours, map, &repository, &options, schedule);
-                    ended.await.map(|never| match never {})
-                }
-                None => kore_backup::create(&*ours, map, &repository, &options).await,
-            });
-        };
+        let run = async move { _ = finished.send(task(&ours).await) };
         pool.spawner().spawn_local(run).expect("the pool is running");
         pool.run_until_stalled();
         world.set_timer(source.schedule.borrow().next_due());
@@ -190,8 +198,8 @@ impl BackupRun {
                 Some(world.cluster.change_standby(host, self.source.random(), change))
             }
             (_, NodeRequest::Ticket) => Some(NodeResponse::Ticket(world.cluster.ticket(host))),
-            (_, NodeRequest::NotPromoted(ticket)) => {
-                Some(world.cluster.grant_site_lease(host, self.source.random(), ticket))
+            (_, NodeRequest::GrantLease(ticket, grantor)) => {
+                Some(world.cluster.grant_site_lease(host, self.source.random(), ticket, grantor))
             }
             (_, NodeRequest::Stored(_) | NodeRequest::Sizes(_)) => {
                 unreachable!("no backup asks that")

@@ -211,6 +211,11 @@ mod tests {
         let at = |cut: usize| block_on(follower.backups.repository.at(follower.restorable[cut].0));
         let (base, point) = (at(0).unwrap(), at(1).unwrap());
         let mut standby = follower.backups.restore_by_way_of(&[base], &point, &world)?;
+        // A fenced site serves no get.
+        cancel(&follower);
+        follower.await_point(&mut world)?;
+        follower.run_until(&mut world, |_, it| !it.cluster.map().standby.is_fenced())?;
+        world.recover()?;
         for key in keys {
             for site in [&mut world, &mut standby] {
                 let found = site.call(Request::Get(key.clone()), CALL_TIMEOUT)?;

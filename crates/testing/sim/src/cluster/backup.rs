@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use kore_backup::NodeDisks;
 use kore_backup::protocol::{HoldEvents, LeaseTicket, NodeResponse, ReadEvents, ReadFile};
-use kore_control::{ClusterMap, MetadataChange, StandbyChange};
+use kore_control::{ClusterMap, Grantor, MetadataChange, StandbyChange};
 use kore_node::{CheckpointCursor, Input, SnapshotChunk, WorkerId};
 use kore_storage::{CheckpointPosition, WalConfig};
 
@@ -50,7 +50,7 @@ impl Cluster {
         token: u64,
         change: StandbyChange,
     ) -> NodeResponse {
-        if self.running(host).map.standby.has(change) {
+        if self.running(host).map.standby.has(&change) {
             return NodeResponse::Done;
         }
         self.alter_cluster(host, token, MetadataChange::Standby(change));
@@ -66,12 +66,18 @@ impl Cluster {
         host: HostId,
         token: u64,
         ticket: LeaseTicket,
+        grantor: Grantor,
     ) -> NodeResponse {
         if ticket.issuer != self.ticket(host).issuer {
             return NodeResponse::Unavailable;
         }
-        self.post(host, WorkerId::SYSTEM, Input::GrantSiteLease { as_of: ticket.issued });
-        self.change_standby(host, token, StandbyChange::Exists(true))
+        self.post(
+            host,
+            WorkerId::SYSTEM,
+            Input::GrantSiteLease { as_of: ticket.issued, grantor: grantor.clone().into() },
+        );
+        let Grantor::Follower(terms) = grantor else { return NodeResponse::Done };
+        self.change_standby(host, token, StandbyChange::RequireLease(terms))
     }
 
     pub(crate) fn read_file(&mut self, host: HostId, read: ReadFile) -> NodeResponse {

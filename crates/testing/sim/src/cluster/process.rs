@@ -541,7 +541,10 @@ impl Cluster {
                         "{host} refused the clocks"
                     );
                 }
-                Effect::ShortOfMemory(..) | Effect::StagingRoom(..) | Effect::StagedBytes(_) => {}
+                Effect::SiteLease(_)
+                | Effect::ShortOfMemory(..)
+                | Effect::StagingRoom(..)
+                | Effect::StagedBytes(_) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, age, date, origin, .. } => {
                     self.note_doubt(host);

@@ -31,6 +31,7 @@ pub struct Metrics {
     bytes: AtomicU64,
     gaps: AtomicU64,
     pause_micros: AtomicU64,
+    renewals: AtomicU64,
 }
 
 impl Metrics {
@@ -50,6 +51,10 @@ impl Metrics {
             Progress::Cut { pause } => self.pause_micros.store(pause.as_micros() as u64, Relaxed),
             _ => {}
         }
+    }
+
+    pub fn note_renewal(&self) {
+        self.renewals.fetch_add(1, Relaxed);
     }
 
     /// Answers every request at this address with the metrics, from now on.
@@ -88,6 +93,11 @@ impl Metrics {
             .value(self.bytes.load(Relaxed));
         out.counter("kore_backup_gaps_total", "Times that a new base was needed to go on.")
             .value(self.gaps.load(Relaxed));
+        out.counter(
+            "kore_standby_renewals_total",
+            "Times that this machine has renewed the first site's lease.",
+        )
+        .value(self.renewals.load(Relaxed));
         let response = hyper::Response::builder().header(CONTENT_TYPE, exposition::CONTENT_TYPE);
         response.body(out.finish()).expect("the header is valid")
     }

@@ -508,8 +508,11 @@ impl From<Error> for Failure {
             ),
             Error::NodePromoted(_) => (
                 Kind::Failed,
-                "Mount its volume, or replace the node. If the second site has never served, empty every machine's directory and give all a new --label.",
+                "Mount its volume, or replace the node. If the second site has never served, use `kore restore --at latest`.",
             ),
+            Error::Promoting => {
+                (Kind::Failed, "If it has chosen no cut, `kore standby cancel` withdraws it.")
+            }
             Error::RecordDamaged(_) => (
                 Kind::Failed,
                 "If you know that no machine was promoted, delete that object and its copy, and run `kore standby cancel`.",

@@ -93,6 +93,14 @@ impl Recover {
             match recovery.advance().await {
                 Ok(Some(outcome)) => {
                     output.print(&outcome)?;
+                    if recovery.groups.contains(&GroupId::Control) {
+                        match client.users().await {
+                            Ok(users) => crate::tokens::note_recovered(&users),
+                            Err(_) => note(
+                                "A token that was revoked lately may work again. Check `kore user list`.",
+                            ),
+                        }
+                    }
                     let why = "groups that were not in the plan have lost their majority too";
                     let failure = Failure::new(Kind::Failed, why).advise("Run the command again.");
                     return if recovery.unplanned.is_none() { Ok(()) } else { Err(failure) };

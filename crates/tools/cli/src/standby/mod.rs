@@ -4,6 +4,7 @@
 mod directory;
 mod forget;
 mod promote;
+mod renewals;
 mod run;
 
 use tokio::runtime::Runtime;
@@ -30,7 +31,7 @@ Examples:
     /// Give up a promotion that has not chosen its cut, so that the old cluster commits again
     #[command(after_help = "Example:\n  kore standby cancel s3://backups/kore")]
     Cancel(promote::Cancel),
-    /// Tell a cluster that no standby has taken over, so that it takes writes without `kore backup follow`
+    /// Tell a cluster that no standby has taken over or will, so that it serves with no site lease
     #[command(after_help = "\
 Examples:
   kore standby forget

@@ -1,9 +1,10 @@
 //! `kore standby promote` and `cancel`. They reach neither cluster, but only the store.
 
 use std::fmt;
+use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
-use kore_backup::{ChosenCut, Error, OnDamage, Promoter};
+use kore_backup::{ChosenCut, Error, LeaseWait, OnDamage, Promoter};
 use kore_model::PromotionId;
 use kore_objects::IfMissing;
 use serde::Serialize;
@@ -11,7 +12,7 @@ use serde::Serialize;
 use crate::backup::{Location, Outages};
 use crate::confirm::confirm;
 use crate::failure::{Failure, Kind};
-use crate::output::Time;
+use crate::output::{Time, note};
 
 const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// How long a lost site's promotion waits for the standby's machines to say how far they are.
@@ -21,13 +22,16 @@ const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Promote {
     #[command(flatten)]
     location: Location,
-    /// Do not wait for the old cluster to stop. What it acknowledged after its last restore point is lost
+    /// Wait only for the old cluster's lease to end. What it acknowledged after its last restore point is lost
     #[arg(long)]
     site_is_lost: bool,
+    /// Like --site-is-lost, but wait for nothing, on your word that no old node runs or will be started
+    #[arg(long)]
+    site_is_stopped: bool,
     /// What to do if the backup is damaged before its newest cut
     #[arg(long, value_enum, value_name = "WHAT", default_value = "refuse")]
     on_damage: IfDamaged,
-    /// How long to wait for the old cluster to stop
+    /// How long to wait for the old cluster to stop, besides the length of its lease
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     wait: Duration,
     /// Ignore each `cancel` up to this step. If the store is so slow that this is needed, an error gives the number
@@ -72,7 +76,8 @@ pub struct Cancelled {
 
 impl Promote {
     /// It may be run again, and then goes on from where it stopped.
-    pub async fn run(self) -> Result<Kept, Failure> {
+    pub async fn run(mut self) -> Result<Kept, Failure> {
+        self.site_is_lost |= self.site_is_stopped;
         let started = Instant::now();
         let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
         let id = PromotionId(rand::random());
@@ -81,7 +86,8 @@ impl Promote {
             IfDamaged::FallBack => OnDamage::FallBack,
             IfDamaged::Ignore => OnDamage::Ignore,
         };
-        let mut promoter = Promoter::new(repository.clone(), id, self.site_is_lost, on_damage);
+        let mut promoter = Promoter::new(repository.clone(), id, self.site_is_lost, on_damage)
+            .with_site_stopped(self.site_is_stopped);
         promoter.begin(self.after_step, || started.elapsed()).await?;
         let newest = match repository.newest_cut(id).await {
             Err(Error::Damaged { .. }) => "its last sound cut".to_owned(),
@@ -90,7 +96,7 @@ impl Promote {
         if !self.yes {
             let loss = format!(" What it has acknowledged since {newest} may be lost.");
             let loss = if self.site_is_lost { &loss } else { "" };
-            let warning = format!("The old cluster will never commit again.{loss}");
+            let warning = format!("The old cluster will never serve again.{loss}");
             confirm("a promotion", &warning, "promote")?;
         }
         promoter.request().await.map_err(|error| self.explain(error))?;
@@ -98,17 +104,33 @@ impl Promote {
         while began.elapsed() < STANDBY_TIMEOUT && promoter.awaits_standby().await.unwrap_or(true) {
             tokio::time::sleep(POLL_PERIOD).await;
         }
+        let (now, mut said) = (|| kore_model::Instant::default() + began.elapsed(), None);
         loop {
-            let cut = match promoter.try_to_decide().await {
-                Ok(Ok(decided)) => return Ok(decided.into()),
-                Ok(Err(newest)) => newest,
+            let step = async {
+                let lease = match self.site_is_lost {
+                    true => Some(promoter.await_lease(now).await?),
+                    false => None,
+                };
+                Ok((lease, promoter.try_to_decide().await?))
+            };
+            let (lease, cut) = match step.await {
+                Ok((_, Ok(decided))) => {
+                    note(revoked_tokens(decided));
+                    return Ok(decided.into());
+                }
+                Ok((lease, Err(newest))) => (lease, newest),
                 Err(error @ Error::PromotionEnded) => return Err(error.into()),
                 Err(error) => {
                     let advice = "The request stays. Run this again, or run `kore standby cancel`.";
                     return Err(self.explain(error).advise(advice));
                 }
             };
-            if began.elapsed() > self.wait {
+            if let Some(lease) =
+                lease.filter(|it| said.replace(discriminant(it)) != Some(discriminant(it)))
+            {
+                note(describe(lease));
+            }
+            if began.elapsed() > self.wait && !matches!(lease, Some(LeaseWait::Left(_))) {
                 let why = format!(
                     "the old cluster is not known to have stopped: its last cut is of {}",
                     Time(cut.taken)
@@ -117,7 +139,10 @@ impl Promote {
                     .advise(
                         "It stops as soon as `kore backup follow` reaches both it and the store, with the right admin:backup.",
                     )
-                    .advise("Run this again, add --site-is-lost, or run `kore standby cancel`."));
+                    .advise(match lease {
+                        None => "Run this again, add --site-is-lost, or run `kore standby cancel`.",
+                        Some(_) => "Run this again, stop its nodes for good and add --site-is-stopped, or run `kore standby cancel`.",
+                    }));
             }
             tokio::time::sleep(POLL_PERIOD).await;
         }
@@ -134,6 +159,35 @@ impl Promote {
         Failure::new(Kind::Failed, error)
             .advise("No cut was chosen. If every standby machine has a small lag, add --on-damage ignore.")
             .advise(other)
+    }
+}
+
+fn revoked_tokens(cut: ChosenCut) -> String {
+    match cut.is_final {
+        true => "Every token that the old cluster revoked stays revoked.".into(),
+        false => format!(
+            "A token that was revoked after {} works again on the standby, and Kore cannot tell which were. \
+             `kore standby run` lists the tokens that work.",
+            Time(cut.taken)
+        ),
+    }
+}
+
+fn describe(lease: LeaseWait) -> String {
+    match lease {
+        LeaseWait::NoLease => {
+            "The old cluster is not known to need a site lease, so this waits for its fence. \
+            If you have stopped its nodes for good, use --site-is-stopped."
+                .into()
+        }
+        LeaseWait::Renewed => {
+            "Waiting for a machine of the standby to stop renewing the old cluster's lease. \
+            `kore standby run` must be running on one, with its old directory."
+                .into()
+        }
+        LeaseWait::Left(left) => {
+            format!("The old cluster's lease ends within {:.0} s.", left.as_secs_f64().ceil())
+        }
     }
 }
 

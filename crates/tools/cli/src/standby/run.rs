@@ -2,15 +2,16 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kore_backup::{
-    ChosenCut, Error, Manifest, Progress, Promotion, Repository, Restore, Standby, StandbyCursor,
-    StandbyStep,
+    ChosenCut, Error, Manifest, Progress, Promotion, Renewer, Repository, Restore, SiteLease,
+    Standby, StandbyCursor, StandbyStep,
 };
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, SiteLeaseId};
 use kore_model::{NodeId, Timestamp};
 use kore_objects::IfMissing;
 use kore_storage::Disk;
@@ -19,12 +20,17 @@ use tokio::runtime::Runtime;
 
 use super::directory;
 use super::promote::Kept;
+use super::renewals::Renewals;
 use crate::backup::{Location, Metrics, Outages, for_each_group, read_groups};
-use crate::failure::Failure;
+use crate::connection::Connection;
+use crate::failure::{Failure, Kind};
 use crate::new_cluster::{NewCluster, give_identities, node_disks};
 use crate::output::{Output, Time, note};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
+const LEASE_LENGTHS: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(3600);
+/// How long a new standby waits for the first site to take its lease, before it warns.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this many bases that cannot be loaded, the rest are not tried.
 const UNFIT_BASES_MAX: usize = 3;
 
@@ -37,8 +43,14 @@ pub struct Run {
     /// Serve this machine's lag at this address, to anyone
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    /// How long the first site serves with no word from the store or the standby, from 2s to 1h. The
+    /// location's first standby sets it [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    lease: Option<Duration>,
     #[command(flatten)]
     outages: Outages,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 #[derive(Serialize)]
@@ -50,6 +62,9 @@ struct Promoted {
 
 impl Run {
     pub fn run(mut self, runtime: &Runtime, output: Output) -> Result<(), Failure> {
+        if self.lease.is_some_and(|it| !LEASE_LENGTHS.contains(&it)) {
+            return Err(Failure::usage("--lease must be from 2s to 1h"));
+        }
         let all = self.cluster.into.clone();
         // A supervisor runs this at each start, and so may meet directories that it has promoted.
         let served =
@@ -73,6 +88,9 @@ impl Run {
         };
         self.cluster.into = all;
         output.print(&Promoted { cluster: map.cluster.to_string(), kept: cut.into() })?;
+        if !cut.is_final {
+            crate::tokens::note_restored(&map, cut.taken);
+        }
         note(self.cluster.how_to_start(&map, cursor.at().was_secured(), None));
         Ok(())
     }
@@ -85,20 +103,81 @@ impl Run {
         cursor: &mut StandbyCursor,
         disks: &[Arc<dyn Disk>],
     ) -> Result<ChosenCut, Failure> {
-        let (metrics, mut unfit) = (&Arc::<Metrics>::default(), Vec::new());
+        let metrics = &Arc::<Metrics>::default();
         if let Some(address) = self.metrics {
             runtime.block_on(metrics.clone().serve(address))?;
         }
         runtime.block_on(repository.check_conditional_writes())?;
-        runtime.block_on(repository.set_has_standby(true))?;
+        let map = self.map(cursor)?;
+        let tokens = self.empty_directories(runtime, repository, &map, disks)?;
+        let lease = runtime.block_on(self.add_standby(repository))?;
+        let renewals = Renewals {
+            renewer: Renewer::new(repository.clone(), &map, &tokens),
+            repository,
+            connection: &self.connection,
+            metrics,
+            lease: lease.into(),
+            last_note: Default::default(),
+        };
+        // The renewals have a thread of their own, since loading a base takes far longer than a lease.
+        std::thread::scope(|scope| {
+            let (_is_running, has_ended) = tokio::sync::oneshot::channel::<()>();
+            scope.spawn(move || {
+                runtime.block_on(async {
+                    tokio::select! { _ = renewals.run() => {}, _ = has_ended => {} }
+                })
+            });
+            runtime.block_on(await_lease(repository, lease));
+            self.copy(runtime, repository, metrics, cursor, disks)
+        })
+    }
+
+    async fn add_standby(&self, repository: &Repository) -> Result<SiteLease, Failure> {
+        let length = self.lease.unwrap_or(SiteLease::DEFAULT_LENGTH);
+        let lease =
+            repository.add_standby(SiteLease { id: SiteLeaseId(rand::random()), length }).await?;
+        if self.lease.is_some_and(|it| it != lease.length) {
+            let why = format!(
+                "that location has a lease of {}",
+                humantime::format_duration(lease.length)
+            );
+            return Err(Failure::new(Kind::Failed, why).advise(
+                "Leave out --lease. To change it, first run `kore standby forget LOCATION`.",
+            ));
+        }
+        Ok(lease)
+    }
+
+    /// Returns each directory's node and token.
+    fn empty_directories(
+        &self,
+        runtime: &Runtime,
+        repository: &Repository,
+        map: &ClusterMap,
+        disks: &[Arc<dyn Disk>],
+    ) -> Result<Vec<(NodeId, String)>, Failure> {
+        let mut tokens = Vec::new();
+        for (dir, (node, _)) in self.directories().zip(self.cluster.nodes_of(map, disks)?) {
+            let token = directory::empty_for(dir, map.cluster)?;
+            runtime.block_on(repository.check_node(map.cluster, node, &token))?;
+            tokens.push((node, token));
+        }
+        Ok(tokens)
+    }
+
+    fn copy(
+        &self,
+        runtime: &Runtime,
+        repository: &Repository,
+        metrics: &Metrics,
+        cursor: &mut StandbyCursor,
+        disks: &[Arc<dyn Disk>],
+    ) -> Result<ChosenCut, Failure> {
+        let mut unfit = Vec::new();
         loop {
             let (first, map) = (cursor.at().clone(), self.map(cursor)?);
-            let (nodes, mut tokens) = (self.cluster.nodes_of(&map, disks)?, Vec::new());
-            for (dir, &(node, _)) in self.directories().zip(&nodes) {
-                let token = directory::empty_for(dir, map.cluster)?;
-                runtime.block_on(repository.check_node(map.cluster, node, &token))?;
-                tokens.push((node, token));
-            }
+            let nodes = self.cluster.nodes_of(&map, disks)?;
+            let tokens = self.empty_directories(runtime, repository, &map, disks)?;
             let standby =
                 Standby::new(Restore::begin(repository, &first, &map, None, node_disks(&nodes))?);
             match read_groups("restoring", &standby.groups(), |it| {
@@ -146,6 +225,22 @@ impl Run {
 
     fn map(&self, cursor: &StandbyCursor) -> Result<ClusterMap, Failure> {
         self.cluster.map(&cursor.at().for_standby(), None, false)
+    }
+}
+
+/// Warns unless the first site soon serves only under the lease, or is being replaced.
+async fn await_lease(repository: &Repository, lease: SiteLease) {
+    let began = Instant::now();
+    while !matches!(repository.leased_site(lease).await, Ok(Some(_)))
+        && !matches!(repository.promotion().await, Ok(Some(it)) if it.ends_lease())
+    {
+        if began.elapsed() > LEASE_TIMEOUT {
+            return note(
+                "warning: the first site has yet to take its lease, and `promote --site-is-lost` needs that. \
+                 It takes it once `kore backup follow` reaches every node, with the right admin:backup.",
+            );
+        }
+        tokio::time::sleep(POLL_PERIOD / 5).await;
     }
 }
 

@@ -185,8 +185,12 @@ async fn a_backup_needs_admin_and_keeps_the_users() {
     let created = kore.run(&format!("{create} --json")).json();
 
     let mut cluster = Cluster::prepare(Options { secure: true, ..Kore::options(1) }).unwrap();
-    finish(&mut command(&restore(&location.display().to_string(), name(&created), &cluster)))
-        .text();
+    let restored =
+        finish(&mut command(&restore(&location.display().to_string(), name(&created), &cluster)));
+    restored.text();
+    for phrase in ["revoked since then works again", "\n  reader ", "does not fence the original"] {
+        assert!(restored.stderr.contains(phrase), "{restored:?}");
+    }
     start(&mut cluster);
     let (server, ca) = (cluster.address(0), cluster.ca_file());
     let flags =

@@ -50,6 +50,20 @@ async fn one_survivor_brings_the_cluster_back_and_the_lost_nodes_stay_out() {
 
 /// The third node has none of the writes, and each log is cut among them.
 #[tokio::test]
+async fn a_recovery_of_the_control_group_lists_the_tokens_that_may_have_been_revoked() {
+    let mut kore = Kore::secured(3).await;
+    kore.create_user("gateway", "read:cluster").await;
+    kore.settle().await;
+    (1..3).for_each(|node| kore.nodes.kill(node));
+    says(&kore, "kore cluster recover").await;
+    let done = kore.run("cluster recover 2,3 --yes --timeout 5s");
+    assert!(
+        done.stderr.contains("works again") && done.stderr.contains("\n  gateway "),
+        "{done:?}"
+    );
+}
+
+#[tokio::test]
 async fn two_damaged_logs_repair_each_other() {
     let mut kore = Kore::start(3).await;
     kore.nodes.kill(2);

@@ -23,9 +23,13 @@ pub fn standby(store: &Store, verb: &str, flags: &str) -> Finished {
 
 /// Starts one node's standby, and waits until it has the latest cut.
 pub async fn stand_by(store: &Store, cluster: &Cluster, node: usize) -> Running {
+    stand_by_with(store, cluster, node, "").await
+}
+
+pub async fn stand_by_with(store: &Store, cluster: &Cluster, node: usize, more: &str) -> Running {
     let (nodes, dir) = (cluster.addresses().join(","), cluster.data_dir(node));
     let flags = format!("--nodes {nodes} --into {}={}", cluster.address(node), dir.display());
-    let line = format!("standby run {} {flags} --metrics 127.0.0.1:0", store.location());
+    let line = format!("standby run {} {flags} {more} --metrics 127.0.0.1:0", store.location());
     let running = Running::start(command(&line));
     until("it has a cut", async || running.log().contains("follows the backup")).await;
     running
@@ -104,7 +108,7 @@ async fn a_standby_outlasts_a_gap_and_a_lost_site_which_is_fenced_when_it_return
     let follower = store.follow(&kore, "");
     store.next_point().await;
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
-    let machine = stand_by(&store, &second, 0).await;
+    let machine = stand_by_with(&store, &second, 0, "--lease 4s").await;
     drop(follower);
     pay(&kore, 0..10).await;
     cause_gap(&kore).await;

@@ -13,8 +13,9 @@ use crate::backup_follow::{Running, Store, cause_gap, events};
 use crate::standby::{catch_up, fence, is_fenced, stand_by, standby, take_over};
 use crate::support::{Kore, until};
 
-const LOST: &str = "--yes --site-is-lost";
-const FALL_BACK: &str = "--yes --site-is-lost --on-damage fall-back";
+/// These promotions do not wait for the first site's lease, which `lost_site` tests.
+const LOST: &str = "--yes --site-is-stopped";
+const FALL_BACK: &str = "--yes --site-is-stopped --on-damage fall-back";
 const WAIT_FOR_MACHINES: Duration = Duration::from_secs(3);
 
 fn signal(process: &Running, name: &str) {
@@ -47,7 +48,9 @@ async fn promote_with_answer(store: &Store, flags: &str) {
 async fn request_and_await_answer(store: &Store) {
     standby(store, "promote", "--yes --wait 1ms --on-damage ignore").failed(1, &["--site-is-lost"]);
     let files_in = |dir| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
-    let answers = || files_in(store.0.path().join("log/standby")).flat_map(files_in);
+    let is_copies = |dir: &PathBuf| dir.to_str().unwrap().contains("/copies-");
+    let answers =
+        || files_in(store.0.path().join("log/standby")).filter(is_copies).flat_map(files_in);
     until("it answers", async || answers().any(|it| !it.to_str().unwrap().contains('#'))).await;
 }
 

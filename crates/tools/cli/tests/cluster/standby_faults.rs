@@ -9,9 +9,9 @@ use kore_s3::{Quirks, S3Server};
 use crate::backup::pay;
 use crate::backup_choice::flip_a_bit;
 use crate::backup_follow::{Running, Store, events};
-use crate::standby::{catch_up, fence, is_fenced, stand_by, standby, take_over};
+use crate::standby::{catch_up, is_fenced, stand_by, standby, take_over};
 use crate::support::command::{command, finish};
-use crate::support::{Kore, TABLE, until};
+use crate::support::{Kore, until};
 
 fn flags_of(cluster: &Cluster) -> String {
     format!("--nodes {0} --into {0}={1}", cluster.address(0), cluster.data_dir(0).display())
@@ -24,25 +24,6 @@ fn damage_newest_point(store: &Store) {
     flip_a_bit(
         store.objects("data").iter().rfind(|it| it.to_str().unwrap().contains(time)).unwrap(),
     );
-}
-
-#[tokio::test]
-async fn a_fenced_cluster_answers_a_batch_that_only_reads() {
-    let (kore, store) = (Kore::start(1).await, Store::new());
-    pay(&kore, 0..8).await;
-    let gets = ["order/0", "order/0 order/1 order/2 order/3 order/4 order/5"];
-    let read = || gets.map(|keys| kore.run(&format!("table get {TABLE} {keys}")).text().to_owned());
-    let before = read();
-    fence(&kore, &store).await;
-    assert_eq!(read(), before);
-}
-
-/// It still answers reads and retries, and `follow` must reach it to lift the fence.
-#[tokio::test]
-async fn a_fenced_cluster_stays_ready() {
-    let (kore, store) = (Kore::start_with_http(1).await, Store::new());
-    fence(&kore, &store).await;
-    until("it is ready", async || kore.http(0).get("/readyz").await.status == 200).await;
 }
 
 #[tokio::test]
@@ -61,8 +42,8 @@ async fn a_promotion_at_a_damaged_cut_stops_no_site_and_falls_back_only_if_told_
     store.next_point().await;
     drop(follower);
 
-    standby(&store, "promote", "--yes --site-is-lost").failed(1, &["--on-damage fall-back"]);
-    standby(&store, "promote", "--yes --site-is-lost --on-damage fall-back").text();
+    standby(&store, "promote", "--yes --site-is-stopped").failed(1, &["--on-damage fall-back"]);
+    standby(&store, "promote", "--yes --site-is-stopped --on-damage fall-back").text();
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
     assert_eq!(events(&second), 10);
@@ -81,7 +62,7 @@ async fn a_standby_that_has_passed_the_damage_can_be_promoted_with_all_that_it_h
     catch_up(&machine).await;
     drop(follower);
     passed.iter().for_each(|it| flip_a_bit(it));
-    standby(&store, "promote", "--yes --site-is-lost --on-damage ignore").text();
+    standby(&store, "promote", "--yes --site-is-stopped --on-damage ignore").text();
     take_over(vec![machine], &mut second).await;
     assert_eq!(events(&second), 10);
 }

@@ -60,5 +60,6 @@ async fn an_earlier_releases_standby_follows_the_upgrade_and_is_promoted_whole()
 #[tokio::test]
 async fn an_earlier_releases_standby_is_promoted_whole_at_that_releases_last_restore_point() {
     let _room = Kore::room().await;
-    take_over(async |_, store| _ = standby(store, "promote", "--yes --site-is-lost").text()).await;
+    take_over(async |_, store| _ = standby(store, "promote", "--yes --site-is-stopped").text())
+        .await;
 }

@@ -67,6 +67,10 @@ pub fn readiness(api: Option<&Arc<Api>>) -> Result<(), &'static str> {
         Err("too few nodes have joined")
     } else if !node.was_ready.load(Relaxed) && node.view.map().is_replacement(node.id) {
         Err("it replaces another node, and has yet to catch up")
+    } else if node.view.map().standby.is_fenced() {
+        Err("it is fenced, because its standby is taking over")
+    } else if node.view.check_site().is_err() {
+        Err("it has no site lease, so its standby may have taken over")
     } else if leaderless > led + followed {
         Err("most of its replicas have no leader")
     } else {
