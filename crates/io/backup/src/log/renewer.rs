@@ -7,6 +7,7 @@
 //! Its caller repeats [`Renewer::read_store`] and [`Renewer::renew`] side by side, since the first may hang.
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use futures::future::join_all;
 use kore_control::{ClusterMap, Grantor, Seat};
@@ -29,6 +30,8 @@ pub struct Renewer {
     has_reached_site: Cell<bool>,
     /// What it may now say to the first site.
     grants: RefCell<Vec<Grantor>>,
+    /// A silent node delays the next round by this much, so it must be far shorter than the lease.
+    timeout: Cell<Duration>,
 }
 
 impl Renewer {
@@ -40,7 +43,14 @@ impl Renewer {
         };
         let directories = tokens.iter().filter_map(place).collect();
         let (has_reached_site, grants) = Default::default();
-        Self { repository, standby, directories, has_reached_site, grants }
+        Self {
+            repository,
+            standby,
+            directories,
+            has_reached_site,
+            grants,
+            timeout: STEP_TIMEOUT.into(),
+        }
     }
 
     pub fn is_renewing(&self) -> bool {
@@ -51,6 +61,7 @@ impl Renewer {
     pub async fn read_store(&self) -> Result<Option<SiteLease>, Error> {
         let repository = &self.repository;
         let Some(lease) = repository.site_lease().await? else { return Ok(None) };
+        self.timeout.set(lease.period());
         let seats = self.take_seats(lease).await?;
         let (number, last) = repository.last_step().await?;
         let may_renew = !last.is_some_and(Promotion::ends_lease);
@@ -93,7 +104,7 @@ impl Renewer {
     /// Renews the lease of each node in the first site's map. It fails if none answers.
     pub async fn renew(&self, source: &impl Source, map: &ClusterMap) -> Result<(), SourceError> {
         let renew = async |(node, _)| {
-            let ask = |request| source.ask(map, node, request, STEP_TIMEOUT);
+            let ask = |request| source.ask(map, node, request, self.timeout.get());
             let NodeResponse::Ticket(ticket) = ask(NodeRequest::Ticket).await? else {
                 return Err(SourceError::Unreachable);
             };
