@@ -38,7 +38,7 @@ So it finds missing points, and not a flipped bit in an old one. `verify` finds 
 ## Suspicions that were no bugs
 
 - **`/readyz` succeeds on a fenced cluster.** It must. That cluster still owes its clients reads and the receipts of their retries, and a `follow` that connects through a load balancer
-  must reach it to lift the fence after a `cancel`. `a_fenced_cluster_stays_ready` holds that.
+  must reach it to lift the fence after a `cancel`. [The site lease](site-lease.md) has since reversed that: a fenced site serves no reads, and is not ready.
 - **`backup export` succeeds while cluster time is ahead of the wall clocks.** Its check guards against an import that ends rows early. By argument, such a cut's times can only be late, and are right if the wall clocks were wrong.
 - **A restart of all replicas can still leave a gap,** if `follow` is further behind than their write-ahead logs reach ([bug 1424](bugs/bug-1424-gap-after-restart.md)). That log has a fixed size, so to keep more in it would make
   writes wait for the store. The gap is reported, and no time in it is offered.

@@ -7,4 +7,4 @@
 - **Cause.** The fence refused every batch, and the command sends its gets as one.
 - **Fix.** One exhaustive match says which parts write. A batch with none of those and no request ID passes. That holds from the first `Fence` command on, so older entries apply as they did.
 - **Cost.** None.
-- **Test.** `a_fenced_cluster_answers_a_batch_that_only_reads`.
+- **Since.** Those reads were stale, so [a fenced site serves none](../site-lease.md) again, and the test is gone.
